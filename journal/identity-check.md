@@ -47,7 +47,7 @@ And a server with a misspelt directory now takes part for 5 s before it halts.
 ## What remains
 
 - **A test in place, and then a cold start with one of its folders.** The world is off, copies run at its addresses under its identity, and one of them is left among the true folders. The test's 30 deletions reached the world, and nothing halted. e1bf98cf does the same.
-  The logs haven't forked: this is just what two old disks and one current one look like. A new identity at each start of all servers would catch it, but a directory's backup would then need the command after any power cut.
+  The logs haven't forked: this is just what two old disks and one current one look like. A new identity at each start of all servers would catch it, but a directory's backup would then need the command after any power cut. It was later fixed as [L35](bugs/l35-tested-folder-deletes-live-objects.md).
 - An embedded directory keeps no reports over a restart. If a server has been off since then, an old copy of it can still take its name.
 - A healthy server that can't reach the directory during a forced recovery halts until it can. It then went on by itself, and nothing was lost.
 - **Not traced.** A script pauses three of four servers for 10 s while a drain is undone. Once, one of them refused connections 20 s after waking, so it had ended or halted. Its log was overwritten. 115 more runs of the same program did not repeat it.

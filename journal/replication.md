@@ -60,5 +60,6 @@ servers. With real processes (`meridian bench city --side 4 --scale 0.02 --serve
 
 - The tally is fsynced twice a second. Damage to the last half second of the log *together with* a
   power cut passes for a torn write. With other copies that is just an old disk.
+  [L34](bugs/l34-flipped-bit-in-last-write.md) later dealt with that.
 - From its source, the engine panics at start if a file other than the last was cut exactly between
   two batches. The operator must then empty the folder.

@@ -1100,3 +1100,8 @@ A second reading found the story of the starvation as strict as it was. It found
 | `directory/src/member/tests/names.rs` | One test asks for `planned_copies`, which is what `copies` meant. |
 | `access/tests/tokens.rs`, `cli/tests/security.rs` | Their secrets have the mark. |
 | `socket/src/framing.rs` | The test of the limit after the first message went with that rule. `server/tests/server/strangers.rs` takes its place. |
+| `replication/src/tests/seats.rs` | The test that a seat which is given twice does harm now gives it behind a partner's back, since a partner otherwise refuses it. |
+| `region/tests/rules.rs` | Two tests of attempt numbers became `no_copy_of_a_request_undoes_a_later_ruling_however_late_it_comes`, in `rulings.rs`. |
+| `session/src/rulings.rs`, `ban_list.rs`, `host/src/wall_clocks.rs` | They follow the new steps, and assert the same outcomes. |
+| `region/src/receipts/tests.rs` | One receipt stands for refusals with gaps between them only in an old log (W33). |
+| The checker | Its own copy of the rules follows those for saved avatars, for riders of a vehicle that is put back, and for a sale. |

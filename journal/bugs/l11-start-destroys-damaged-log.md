@@ -21,4 +21,4 @@ After a forced recovery, the only copy of a region was set aside as if there wer
 **The cost.** A server that has the mark and a damaged log waits for an operator. In a world of two servers the mark stays until each region has had one more change. Logs that
 were set aside take space until someone deletes them. A write is 20 bytes longer, and the last release can still read it.
 
-**What remains.** The tally is synced twice a second. A bit that flips in the last half second of writes before a power cut looks like a torn write, and those writes are dropped from this one copy.
+**What remained**, until [L34](l34-flipped-bit-in-last-write.md). The tally was synced twice a second. A bit that flipped in the last write before a power cut looked like a tear, and that write was dropped from this one copy.

@@ -1,7 +1,5 @@
 //! Turns the token in a client's Hello into an identity.
 
-use std::time::Duration;
-
 use meridian_world::{Moment, ObjectId, TimeOfDay};
 
 use crate::{Claims, Denial, Grant, Identity, Rejection, Role, TokenKey};
@@ -37,20 +35,30 @@ impl Authenticator {
         avatar: Option<ObjectId>,
     ) -> Result<Identity, Denial> {
         if self.keys.is_empty() {
-            return on_trust(now, token, avatar);
+            return on_trust((now, wall_clock), token, avatar);
         }
-        let since_1970 = Duration::from_micros(wall_clock.0);
+        let since_1970 = wall_clock.since_1970();
         let Claims { grant, expires_s, .. } =
             Claims::verify(token, &self.keys, &self.world, since_1970)?;
-        if avatar.is_some_and(|avatar| !grant.may_view_from(avatar)) {
-            return Err(Denial::OtherAvatar);
-        }
-        Ok(Identity::new(grant, now, Duration::from_secs(expires_s).saturating_sub(since_1970)))
+        check(&grant, avatar)?;
+        Ok(Identity::new(grant, (now, wall_clock), expires_s))
+    }
+}
+
+fn check(grant: &Grant, avatar: Option<ObjectId>) -> Result<(), Denial> {
+    grant.check_account()?;
+    match avatar {
+        Some(avatar) if !grant.may_view_from(avatar) => Err(Denial::OtherAvatar),
+        _ => Ok(()),
     }
 }
 
 /// A world without keys takes a player's bare claims. They can only lower its rights, and let a game try its rules.
-fn on_trust(now: Moment, token: &str, avatar: Option<ObjectId>) -> Result<Identity, Denial> {
+fn on_trust(
+    now: (Moment, TimeOfDay),
+    token: &str,
+    avatar: Option<ObjectId>,
+) -> Result<Identity, Denial> {
     if !token.starts_with('{') {
         return Ok(Identity::anonymous_service());
     }
@@ -58,10 +66,9 @@ fn on_trust(now: Moment, token: &str, avatar: Option<ObjectId>) -> Result<Identi
         serde_json::from_str(token).map_err(|error| Rejection::Malformed(error.to_string()))?;
     if grant.role != Role::Player {
         return Err(Rejection::Malformed("only a player's claims may be bare".to_owned()).into());
-    } else if avatar.is_some_and(|avatar| !grant.may_view_from(avatar)) {
-        return Err(Denial::OtherAvatar);
     }
-    Ok(Identity::new(grant, now, Duration::MAX))
+    check(&grant, avatar)?;
+    Ok(Identity::new(grant, now, u64::MAX))
 }
 
 #[cfg(test)]
@@ -81,6 +88,21 @@ mod tests {
         assert!(log_in(vec![key], ada).is_none());
         assert!(log_in(vec![], r#"{"sub":"olga","role":"operator"}"#).is_none());
         assert!(log_in(vec![], "any.signed.token").unwrap().is_anonymous());
+    }
+
+    #[test]
+    fn no_player_is_let_in_whom_a_ban_could_not_name() {
+        let key = TokenKey::secret(&[b'k'; 32]).unwrap();
+        for (bytes, is_let_in) in [(0, false), (256, true), (257, false)] {
+            let grant = Grant::new("x".repeat(bytes), Role::Player);
+            let bare = serde_json::to_string(&grant).unwrap();
+            let signed = key.mint("town", &Claims { grant, expires_s: 9, starts_s: 0 }).unwrap();
+            for (keys, token) in [(vec![], bare), (vec![key.clone()], signed)] {
+                let who =
+                    Authenticator::new(keys, "town").authenticate(Default::default(), &token, None);
+                assert_eq!(who.is_ok(), is_let_in, "{bytes}");
+            }
+        }
     }
 
     #[test]

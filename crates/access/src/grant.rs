@@ -1,6 +1,8 @@
 //! What each role may do.
 
-use meridian_world::{Change, ControlChange, Edit, Layer, Layers, ObjectId, Refusal, Ruling};
+use meridian_world::{
+    Account, Change, ControlChange, Edit, Layer, Layers, ObjectId, Refusal, Ruling,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Caps;
@@ -61,6 +63,15 @@ impl Grant {
             layers: Layers::NONE,
             camera: false,
         }
+    }
+
+    /// Fails for a player whom no ban could name.
+    pub fn check_account(&self) -> Result<(), crate::Rejection> {
+        if self.role == Role::Player && Account::from(&self.subject[..]).validate().is_err() {
+            let problem = "a player's `sub` is its account, and must have 1 to 256 bytes";
+            return Err(crate::Rejection::Malformed(problem.to_owned()));
+        }
+        Ok(())
     }
 
     /// Whether it may be shown what `avatar` sees.

@@ -1,4 +1,4 @@
-//! `meridian ban`: keeps an account out of the world for a while, or lets it in again.
+//! `meridian ban`: keeps a player's account out of the world for a while, or lets it in again.
 
 use std::time::{Duration, SystemTime};
 
@@ -42,7 +42,9 @@ pub fn run(Args { account, length, reason, connection, .. }: Args) -> anyhow::Re
     })?;
     match length.map(humantime::format_duration) {
         Some(length) => {
-            println!("{account:?} is banned for {length}. Its sessions end within 2 s.")
+            println!(
+                "{account:?} is banned for {length}. Its sessions as a player end within 2 s. A ban doesn't stop a service's or an operator's token."
+            )
         }
         None => println!("{account:?} is not banned."),
     }

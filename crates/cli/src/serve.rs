@@ -124,7 +124,8 @@ pub fn run(args: Args) -> Result<()> {
     let client_tls = args.security.client_tls(&secret, args.names()?)?;
     let scheme = if client_tls.is_some() { "wss" } else { "ws" };
     let profile = args.profile(&peers, (scheme, &clients), &admin)?;
-    let (directory, door) = (args.directory.open()?, Door::new(args.security.operator_keys()?));
+    let directory = args.directory.open()?;
+    let door = Door::new(args.security.operator_keys()?, directory.clone());
     let inspector = Inspector::new(!token_keys.is_empty());
     let for_operators = inspector.routes(&door).merge(cluster_routes(directory.clone(), &door));
     let admin = Admin::start(admin, profile.clone(), for_operators)?;
@@ -153,7 +154,8 @@ pub fn run(args: Args) -> Result<()> {
     config.settings.token_keys = token_keys;
     config.settings.caps = args.security.caps();
     config.peer_address = Some(peer_address);
-    config.seats = membership.take_note().unwrap_or_default();
+    let take_note = membership.note_taker();
+    config.take_seats = Box::new(|| take_note().unwrap_or_default());
     let server = Server::start(config, map.clone())?;
     inspector.attach(id, map.world.clone(), server.probe().clone());
     door.open(&map.world.name);
@@ -268,6 +270,9 @@ impl Running {
         }
         self.reloader.poll(self.server.probe());
         let Some(vitals) = self.monitor.examine(&self.server, &self.map) else { return Ok(None) };
+        if let Some(clock) = self.server.agreed_clock() {
+            self.reloader.door.set_clock(clock);
+        }
         let health = vitals.health.clone();
         self.membership.set_health(Health { affected: vitals.affected.clone(), ..health.clone() });
         let has_directory = self.membership.is_directory_reachable();
@@ -332,8 +337,10 @@ impl Running {
     /// A seat may name entries that were committed without this disk, and only a log that has them can fill it.
     fn leave_seats(&self) {
         let probe = self.server.probe();
-        let Some(seats) = probe.with_host(|host| host.vacate()) else { return };
-        self.membership.leave_note(&seats);
+        let vacate = || probe.with_host(|host| host.vacate()).unwrap_or_default();
+        self.membership.leave_note(vacate);
+        // With the directory down nothing has asked for the seats, and the writes would go on.
+        vacate();
         let deadline = Instant::now() + DISK_PATIENCE;
         while probe.with_host(|host| host.replicas().has_saved_all()) == Some(false)
             && Instant::now() < deadline

@@ -239,11 +239,12 @@ impl Outbox {
         {
             return None;
         }
+        let sent = query.clone();
         if let Kind::SetRule(ruling) = query {
             ruling.attempt += 1;
         }
         progress.last_query_sent = request;
         progress.queries_in_flight += 1;
-        Some(query.clone())
+        Some(sent)
     }
 }

@@ -355,7 +355,9 @@ impl Member {
         }
         let mut state = self.state.lock();
         match &state.life {
-            Life::Halted(Halt::Forked { .. }) | Life::Cleared(_) | Life::Over => {}
+            Life::Halted(Halt::Forked { .. } | Halt::ForgottenRestart { .. })
+            | Life::Cleared(_)
+            | Life::Over => {}
             Life::Halted(Halt::PassedOver { identity, .. })
                 if !theirs.history.includes(*identity) => {}
             Life::Halted(why) => state.life = Life::Cleared(why.clone()),

@@ -99,20 +99,23 @@ impl Membership {
         self.shared.member.leave();
     }
 
-    /// Leaves `note` for this server's next process, if the directory can be reached.
-    pub fn leave_note(&self, note: &impl Serialize) {
+    /// Leaves the note that `make` returns for this server's next process, if the directory can be reached.
+    pub fn leave_note<T: Serialize>(&self, make: impl FnOnce() -> T) {
         if self.is_directory_reachable()
-            && let Err(error) = self.shared.directory.leave_note(&self.shared.name, note)
+            && let Err(error) = self.shared.directory.leave_note(&self.shared.name, make)
         {
             tracing::warn!("this server will have to catch up before it votes again: {error}");
         }
     }
 
-    /// The note that this server's last process left. No other process will be given it.
-    pub fn take_note<T: DeserializeOwned>(&self) -> Option<T> {
-        let take = || self.shared.directory.take_note(&self.shared.name);
-        let taken = self.shared.member.is_confirmed().then(take)?;
-        taken.inspect_err(|error| tracing::warn!("{error}")).ok()?
+    /// A call that takes the note that this server's last process left. No other process will be given it.
+    pub fn note_taker<T: DeserializeOwned>(&self) -> impl FnOnce() -> Option<T> + Send + use<T> {
+        let shared = self.shared.clone();
+        move || {
+            let take = || shared.directory.take_note(&shared.name);
+            let taken = shared.member.is_confirmed().then(take)?;
+            taken.inspect_err(|error| tracing::warn!("{error}")).ok()?
+        }
     }
 
     /// Whether the last report got through, to a directory that holds the ledger.

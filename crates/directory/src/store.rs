@@ -71,6 +71,12 @@ pub(crate) trait Store: Send + Sync {
     /// Waits a few seconds at most for `key` to leave the revision `seen`, and says whether it did.
     fn wait(&self, key: &str, seen: Revision) -> Result<bool, Error>;
 
+    /// Names for the present run of a store that keeps every write over a restart, and so can be put
+    /// back with them. While any one name holds, the store has forgotten nothing. `None` for the others.
+    fn runs(&self) -> Option<Box<dyn Iterator<Item = String> + '_>> {
+        None
+    }
+
     /// Lets a store that keeps old revisions drop those `before` this one.
     fn compact(&self, _before: Revision) -> Result<(), Error> {
         Ok(())

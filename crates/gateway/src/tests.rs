@@ -6,11 +6,12 @@ mod searches;
 use std::time::Duration;
 
 use meridian_region::{
-    Answer, Batch, Command, Findings, Lead, Operation, Pace, Player, Submission, Trace, WriterId,
+    Answer, Batch, Command, Findings, Lead, Operation, Pace, Player, RulingStep, Submission, Trace,
+    WriterId,
 };
 use meridian_world::{
-    Change, Data, Edit, Land, Moment, ObjectId, Patch, Pose, Refusal, RegionId, ServerId, Stamp,
-    TimeOfDay, Version, limits, timing,
+    Change, Data, Edit, Land, Moment, ObjectId, Parcel, Patch, Pose, Refusal, RegionId, Ruling,
+    ServerId, Stamp, TimeOfDay, Version, limits, timing,
 };
 
 use crate::{Clients, ConnectionId, Gateway, Pending, Sighting, Subject};
@@ -123,6 +124,26 @@ impl Stage {
             let [] = self.flush();
         }
     }
+}
+
+#[test]
+fn large_rulings_go_a_window_at_a_time() {
+    let mut stage = Stage::new(None);
+    let [_creation] = stage.flush();
+    let accounts = Some(vec!["x".repeat(256)[..].into(); 128]);
+    let ruling = Ruling::Parcel(Parcel { area: LAND.area(), accounts });
+    for number in 0..250 {
+        let step = RulingStep::Decide(number, ruling.clone());
+        let pending = Pending::new(Operation::StepRuling(step.into()), number, false);
+        stage.gateway.submit(
+            stage.now,
+            (stage.connection, Subject::Region(RegionId(0))),
+            pending,
+            |_| None,
+        );
+    }
+    let [batch] = stage.flush();
+    assert_eq!(batch.requests.len(), limits::CHANGE_WINDOW_BYTES.div_ceil(ruling.size_bytes()));
 }
 
 #[test]

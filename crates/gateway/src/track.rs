@@ -10,7 +10,7 @@ use meridian_region::{
     Absentee, Answer, Batch, Command, Lead, Operation, Replaced, Request, Trace,
 };
 use meridian_world::{
-    Edit, Land, Moment, ObjectId, Place, Refusal, RegionId, Stamp, TimeOfDay, timing,
+    Edit, Land, Moment, ObjectId, Place, Refusal, RegionId, Ruling, Stamp, TimeOfDay, timing,
 };
 use smallvec::SmallVec;
 
@@ -133,9 +133,10 @@ impl Pending {
         !self.is_in_doubt && matches!(self.operation, Operation::Change(_))
     }
 
-    /// Whether it is a change that the gateway can't refuse, since a copy of it may have been made.
+    /// Whether it is a change or a ruling that the gateway can't refuse, since a copy of it may have been made.
     pub(crate) fn may_have_happened(&self) -> bool {
-        self.is_in_doubt && matches!(self.operation, Operation::Change(_))
+        self.is_in_doubt
+            && (matches!(self.operation, Operation::Change(_)) || self.operation.ruling().is_some())
     }
 
     /// Whether it is a read or a scan.
@@ -146,7 +147,10 @@ impl Pending {
 
     /// How much it carries besides its few fixed fields.
     pub(crate) fn carried_bytes(&self) -> usize {
-        if let Operation::Change(it) = &self.operation { it.change.edit.carried_bytes() } else { 0 }
+        match &self.operation {
+            Operation::Change(it) => it.change.edit.carried_bytes(),
+            other => other.ruling().map_or(0, Ruling::size_bytes),
+        }
     }
 
     pub(crate) fn is_creation(&self) -> bool {

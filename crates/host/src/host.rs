@@ -44,7 +44,7 @@ use crate::{
     stand_ins::StandIns,
     succession::Successions,
     verdict::Verdict,
-    wall_clocks::WallClocks,
+    wall_clocks::{DayClock, WallClocks},
 };
 
 /// What a host is told when it starts.
@@ -238,9 +238,9 @@ impl Host {
         self.clock
     }
 
-    /// What most of the cluster's wall clocks read, or this server's if it has heard of no other.
-    pub fn time_of_day(&self) -> TimeOfDay {
-        self.wall_clocks.time_of_day(self.timeouts.real_now())
+    /// The one source of the time of day: what most of the cluster's wall clocks say, once it has heard them.
+    pub fn day_clock(&self) -> Option<DayClock> {
+        self.wall_clocks.agreed()
     }
 
     /// When the next of the entries that were lately committed here was proposed and committed.
@@ -361,8 +361,9 @@ impl Host {
     /// Does what is due. The wall clock may be wrong, and may jump.
     pub fn handle_timeout(&mut self, now: Moment, wall_clock: TimeOfDay) {
         self.advance(now);
-        if let Some(agreed) = self.wall_clocks.agreed() {
-            self.stamp_clock.catch_up(Stamp(agreed.correct(wall_clock, now).0), now);
+        if let Some(reached) = self.wall_clocks.reached() {
+            // Only here does a time of day become a stamp.
+            self.stamp_clock.catch_up(Stamp(reached.correct(wall_clock, now).0), now);
             self.clock = self.clock.max(self.stamp_clock.at(now));
         }
         self.wall_clocks.note_own(now, wall_clock);
@@ -511,7 +512,7 @@ impl Host {
         let (mut with_handoffs, mut roll_calls) = (Vec::new(), Vec::new());
         for (id, ownership) in self.owned.iter_mut().filter(|(_, it)| it.is_open) {
             let region = &self.regions[id];
-            ownership.do_chores((self.now, real_now), region);
+            ownership.do_chores((self.now, real_now), self.wall_clocks.agreed(), region);
             roll_calls.extend(ownership.call_roll(&self.timeouts, region, &self.reach));
             if ownership.drafts.first().is_some() {
                 self.slots.note_command(real_now, Urgency::Chore);
@@ -596,7 +597,11 @@ impl Host {
     fn compare_clocks(&mut self) {
         let was_wrong = self.wall_clocks.error_s() != 0;
         let readings = self.mesh.reachable().map(|(server, _, said)| (server, said.wall_clock));
-        self.wall_clocks.compare(self.timeouts.real_now(), readings, self.map.members.len() == 1);
+        let own_share = match self.map.members.len() {
+            1 => std::cmp::Ordering::Greater,
+            _ => self.map.compare_to_half(|id| id == self.settings.me),
+        };
+        self.wall_clocks.compare(self.timeouts.real_now(), readings, own_share);
         if let ahead_s = self.wall_clocks.error_s()
             && ahead_s != 0
             && !was_wrong

@@ -94,7 +94,12 @@ impl Ownership {
     }
 
     /// Adds the commands that time alone calls for.
-    pub fn do_chores(&mut self, (now, real_now): (Moment, Moment), region: &Region) {
+    pub fn do_chores(
+        &mut self,
+        (now, real_now): (Moment, Moment),
+        day_clock: Option<crate::DayClock>,
+        region: &Region,
+    ) {
         if now >= self.report_at {
             self.report_at = now + REPORT_INTERVAL;
             if region.wants_report() {
@@ -103,6 +108,9 @@ impl Ownership {
         }
         if real_now >= self.collect_at && self.drafts.add(&Command::Collect.encode()) {
             self.collect_at = real_now + self.collection_interval;
+            if let Some(clock) = day_clock.filter(|_| region.has_bans()) {
+                self.drafts.add(&Command::AgeBans(clock.at(real_now)).encode());
+            }
             self.tallies_due.extend(region.land().regions());
         }
     }

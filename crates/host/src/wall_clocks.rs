@@ -1,10 +1,10 @@
 //! The time of day, as most of the cluster has it.
 //!
-//! Tokens and the caps on speed go by the wall clock. If each server trusted its own, one that was
+//! Tokens, bans and the caps on speed go by the wall clock. If each server trusted its own, one that was
 //! ahead would end sessions whose tokens are good, and one that was behind would give players back
 //! what they had used. So heartbeats carry each server's reading, and all go by the middle one.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{cmp::Ordering, collections::BTreeMap, time::Duration};
 
 use meridian_mesh::WallClock;
 use meridian_world::{Moment, ServerId, TimeOfDay};
@@ -17,6 +17,8 @@ const TOLERANCE_US: u64 = 2_000_000;
 const MEMORY: Duration = Duration::from_secs(5);
 /// Two servers that started together have run for the same time, to within this.
 const SAME_AGE_S: u32 = 5;
+/// A server that has just started waits this long for more clocks, if those that it has settle nothing.
+const WAIT_FOR_CLOCKS: Duration = Duration::from_secs(3);
 
 /// A wall clock, as how far it is ahead of this process's steady clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,6 +61,9 @@ pub(crate) struct WallClocks {
     newest: BTreeMap<ServerId, (TimeOfDay, Moment)>,
     period_ends: Moment,
     agreed: Option<DayClock>,
+    reached: Option<DayClock>,
+    /// Since when it has had clocks to go by, though perhaps too few to be sure.
+    comparing_since: Option<Moment>,
 }
 
 impl WallClocks {
@@ -77,12 +82,12 @@ impl WallClocks {
     }
 
     /// Takes the readings of the servers in reach. If there are none, the last agreement stands,
-    /// unless this server `is_alone` in its cluster.
+    /// unless this server is most of its cluster. `own_share` is how it compares with half of that.
     pub fn compare(
         &mut self,
         now: Moment,
         peers: impl Iterator<Item = (ServerId, WallClock)>,
-        is_alone: bool,
+        own_share: Ordering,
     ) {
         if now >= self.period_ends {
             self.period_ends = now + MEMORY;
@@ -110,19 +115,30 @@ impl WallClocks {
             let (time, _) = self.heard[1].get(&server).map_or(best, |&it| it.max(best));
             clocks.push((time, said));
         }
-        if clocks.len() > 1 || is_alone {
-            self.agreed = Some(middle(clocks));
+        // One server of two must be able to run without the other.
+        let may_go_alone = own_share.is_gt() || own_share.is_eq() && self.newest.is_empty();
+        if clocks.len() == 1 && !may_go_alone {
+            return;
+        }
+        clocks.sort_by_key(|(time, _)| *time);
+        let chosen = middle(&clocks);
+        let votes = clocks.iter().filter(|(time, _)| time.agrees_with(chosen)).count();
+        let is_clear = own_share.is_gt() || votes > 1 && 2 * votes > clocks.len();
+        let waited = now - *self.comparing_since.get_or_insert(now);
+        if self.agreed.is_some() || is_clear || waited >= WAIT_FOR_CLOCKS {
+            (self.agreed, self.reached) = (Some(chosen), Some(clocks[(clocks.len() - 1) / 2].0));
         }
     }
 
-    /// The cluster's time, once this server has had any other's to compare its own with.
+    /// The cluster's time, once this server has had others' to compare its own with.
     pub fn agreed(&self) -> Option<DayClock> {
         self.agreed
     }
 
-    /// What that reads `now`, or else this server's own clock.
-    pub fn time_of_day(&self, now: Moment) -> TimeOfDay {
-        self.agreed.unwrap_or(self.own).at(now)
+    /// The latest time that most clocks have reached. Stamps follow this, since they could never go back
+    /// if a tie had been broken wrongly.
+    pub fn reached(&self) -> Option<DayClock> {
+        self.reached
     }
 
     /// By how many seconds this server's own clock is ahead of that, or 0 if it is right.
@@ -132,11 +148,10 @@ impl WallClocks {
     }
 }
 
-/// An even number of clocks have two in the middle, and every server must choose alike. One that was
+/// The `clocks` are in order. An even number have two in the middle, and every server must choose alike. One that was
 /// found wrong while there were more to compare doesn't count. Otherwise the one does that has run
 /// longer without a jump, or else the earlier, which ends no session too soon.
-fn middle(mut clocks: Vec<(DayClock, WallClock)>) -> DayClock {
-    clocks.sort_by_key(|(time, _)| *time);
+fn middle(clocks: &[(DayClock, WallClock)]) -> DayClock {
     let ((earlier, first), (later, second)) =
         (clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]);
     let is_later_better = match (first.is_wrong, second.is_wrong) {
@@ -162,12 +177,13 @@ mod tests {
         let mut clocks = WallClocks::default();
         let reading = |ahead_s| TimeOfDay((NOON_S + 60).saturating_add_signed(ahead_s) * 1_000_000);
         clocks.note_own(at(0), reading(-60));
+        clocks.compare(at(0), std::iter::empty(), Ordering::Greater);
         let peers = others.iter().map(|&(ahead_s, steady_s)| WallClock {
             reading: reading(ahead_s),
             steady_s,
             is_wrong: false,
         });
-        clocks.compare(at(60), (1..).map(ServerId).zip(peers), false);
+        clocks.compare(at(60), (1..).map(ServerId).zip(peers), Ordering::Less);
         clocks.error_s()
     }
 
@@ -194,14 +210,38 @@ mod tests {
             let (mut wrong, mut restarted) = (WallClocks::default(), WallClocks::default());
             wrong.note_own(at(0), time(ahead_s, 0));
             let right = WallClock { reading: time(0, 0), ..WallClock::default() };
-            wrong.compare(at(0), [1, 2].map(|it| (ServerId(it), right)).into_iter(), false);
+            wrong.compare(
+                at(0),
+                [1, 2].map(|it| (ServerId(it), right)).into_iter(),
+                Ordering::Less,
+            );
             restarted.note_own(at(60), time(0, 60));
             for now in (60..90).map(at) {
-                restarted.compare(now, [(ServerId(0), wrong.reading(now))].into_iter(), false);
-                wrong.compare(now, [(ServerId(1), restarted.reading(now))].into_iter(), false);
+                restarted.compare(
+                    now,
+                    [(ServerId(0), wrong.reading(now))].into_iter(),
+                    Ordering::Less,
+                );
+                wrong.compare(
+                    now,
+                    [(ServerId(1), restarted.reading(now))].into_iter(),
+                    Ordering::Less,
+                );
                 assert_eq!([wrong.error_s(), restarted.error_s()], [ahead_s, 0]);
             }
         }
+    }
+
+    #[test]
+    fn a_server_that_starts_beside_one_wrong_clock_waits_for_a_third_and_moves_no_stamps() {
+        let mut clocks = WallClocks::default();
+        clocks.note_own(at(0), TimeOfDay(0));
+        let ahead = WallClock { reading: TimeOfDay(1 << 50), steady_s: 600, is_wrong: false };
+        for (second, has_agreed) in [(0, false), (2, false), (3, true)] {
+            clocks.compare(at(second), [(ServerId(1), ahead)].into_iter(), Ordering::Less);
+            assert_eq!(clocks.agreed().is_some(), has_agreed);
+        }
+        assert_eq!(clocks.reached(), Some(clocks.own));
     }
 
     #[test]
@@ -211,7 +251,11 @@ mod tests {
             WallClock { reading: TimeOfDay(NOON_S * 1_000_000), steady_s: 600, is_wrong: false };
         clocks.note_own(at(0), noon.reading);
         for second in 0..=8 {
-            clocks.compare(at(second), [1, 2].map(|it| (ServerId(it), noon)).into_iter(), false);
+            clocks.compare(
+                at(second),
+                [1, 2].map(|it| (ServerId(it), noon)).into_iter(),
+                Ordering::Less,
+            );
             assert_eq!(clocks.error_s(), 0);
         }
     }
@@ -223,7 +267,11 @@ mod tests {
             WallClock { reading: TimeOfDay(NOON_S * 1_000_000), steady_s: 0, is_wrong: false };
         clocks.note_own(at(0), noon.reading);
         for second in 0..=4 {
-            clocks.compare(at(second), [1, 2].map(|it| (ServerId(it), noon)).into_iter(), false);
+            clocks.compare(
+                at(second),
+                [1, 2].map(|it| (ServerId(it), noon)).into_iter(),
+                Ordering::Less,
+            );
             assert_eq!(clocks.error_s(), 0);
         }
     }

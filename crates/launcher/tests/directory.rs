@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    process::Command,
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -162,5 +163,42 @@ fn of_two_processes_with_one_name_the_younger_gives_way() {
         let twin = stage.join("a", "twin").unwrap();
         eventually(|| matches!(twin.next_map(Duration::ZERO), Err(Error::NameTaken { .. })));
         assert!(servers[0].next_map(Duration::ZERO).is_ok());
+    });
+}
+
+#[test]
+fn every_stop_can_leave_a_note_whatever_notes_were_taken_before() {
+    on_both(|stage, servers| {
+        let longer_name = stage.join("a0", "a0").unwrap();
+        first_map(&longer_name);
+        for (note, server) in [&longer_name, &servers[0], &servers[0]].into_iter().enumerate() {
+            eventually(|| {
+                server.leave_note(|| note);
+                server.note_taker()() == Some(note)
+            });
+            assert_eq!(server.note_taker::<usize>()(), None);
+        }
+    });
+}
+
+#[test]
+fn a_directory_that_is_put_back_gives_out_no_note_again() {
+    on_both(|stage, servers| {
+        let [folder, copy] = ["directory", "copy"].map(|it| stage.folder.path().join(it));
+        servers[0].leave_note(|| 7);
+        stage.directory.kill_all();
+        assert!(Command::new("cp").arg("-a").args([&folder, &copy]).status().unwrap().success());
+        let mut start_and_take = || {
+            stage.directory.restart_all().unwrap();
+            stage.directory.wait_until_ready().unwrap();
+            eventually(|| servers[0].is_directory_reachable());
+            let note = servers[0].note_taker::<u32>()();
+            stage.directory.kill_all();
+            note
+        };
+        start_and_take();
+        fs::remove_dir_all(&folder).unwrap();
+        fs::rename(copy, folder).unwrap();
+        assert_eq!(start_and_take(), None);
     });
 }

@@ -72,6 +72,8 @@ pub struct Guest {
     pub is_asleep: bool,
     /// It writes, and reads nothing.
     pub is_deaf: bool,
+    /// It can reach no other server than this.
+    pub stays_on: Option<usize>,
     pub lines: BTreeMap<u32, Line>,
     pub heard: Vec<(Moment, client::ConnectionId, Vec<u8>)>,
     /// The payloads of the events in its frames.
@@ -208,6 +210,7 @@ impl Town {
             session,
             is_asleep: false,
             is_deaf: false,
+            stays_on: None,
             lines: BTreeMap::new(),
             heard: Vec::new(),
             events: Vec::new(),
@@ -312,6 +315,10 @@ impl Guest {
             match action {
                 Action::Open(id, url) => {
                     let server = url.parse().unwrap();
+                    if self.stays_on.is_some_and(|it| it != server) {
+                        self.session.handle_closed(now, id, "it is out of reach");
+                        continue;
+                    }
                     let front: &mut Front<_> = &mut fronts[server];
                     let end = front.handle_connect(now, Pipe::default());
                     self.lines.insert(id.0, Line { server, end, requests: Vec::new() });
@@ -322,7 +329,7 @@ impl Guest {
                     line.requests.push(request);
                 }
                 Action::Close(id) => {
-                    let Line { server, end, .. } = self.lines[&id.0];
+                    let Some(&Line { server, end, .. }) = self.lines.get(&id.0) else { continue };
                     fronts[server].handle_disconnect(now, end);
                 }
             }

@@ -28,6 +28,15 @@ pub enum Halt {
     )]
     Forked { region: RegionId, server: ServerId },
     #[error(
+        "its copy of region {region} has been through a restart that servers {} and {} don't \
+         remember. Either its data folder is from a test, or both of theirs are old or empty. If \
+         it is from a test, start the server on its true folder, or {START_EMPTY}. If it is the true \
+         one, stop every server, put their newest folders back, and start them all again. If those \
+         are lost, give the two empty folders instead, and then run `meridian recover`",
+        .servers[0], .servers[1]
+    )]
+    ForgottenRestart { region: RegionId, servers: [ServerId; 2] },
+    #[error(
         "other servers say that its data folder is replaced, out of date or of another cluster, and \
          only the directory can tell. Start the directory, or run `meridian restore-directory` if \
          that is lost"

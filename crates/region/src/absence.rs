@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     expiry::Uptime,
     forest::Forest,
-    format::since_6,
+    format::{Rules, since_6},
     format7::Retired,
     group::Group,
     record::{Body, Record},
@@ -86,9 +86,9 @@ impl Absence {
     }
 
     /// Does to the real records, which have come back, all that was done to their stand-ins.
-    pub fn replay(self, forest: &mut Forest) {
+    pub fn replay(self, forest: &mut Forest, rules: Rules) {
         for (id, stand_in) in self.hanging.into_iter().chain(self.parted).flat_map(|it| it.0) {
-            catch_up(&mut forest[id], stand_in);
+            catch_up(&mut forest[id], stand_in, rules);
         }
     }
 
@@ -118,10 +118,10 @@ fn stand_in_for(record: &Record) -> Record {
     Record { body, links: record.links.clone(), gait: record.gait.clone(), ..Record::default() }
 }
 
-fn catch_up(record: &mut Record, mut stand_in: Record) {
+fn catch_up(record: &mut Record, mut stand_in: Record, rules: Rules) {
     let version = Version(record.version.0.saturating_add(stand_in.version.0));
     match stand_in.pose() {
-        None => _ = record.delete(),
+        None => _ = record.delete(rules),
         Some(pose) if stand_in.parent().is_none() => {
             record.put_down(pose.place, pose.rotation, stand_in.layer())
         }

@@ -2,11 +2,11 @@
 
 use meridian_world::{
     Bounds, CutAnswer, CutRequest, Land, Layer, Layers, Object, ObjectId, Outcome, Place, Pose,
-    Refusal, RegionId, SavedRule,
+    Refusal, RegionId, SavedRule, TimeOfDay,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Absentee, BanPage, Cursor, Merged, Page};
+use crate::{Absentee, BanPage, Cursor, Decision, Merged, Page};
 
 /// A region's reply to one [`Request`](crate::Request).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,7 +26,8 @@ pub enum Answer {
     /// Nothing was done, since the record isn't here. Try this region next. A region names itself
     /// if the change must wait for a moment.
     Elsewhere(RegionId),
-    /// The answer to a scan, from a recovered region that doesn't know yet which ids are in use.
+    /// The answer to a scan, from a recovered region that doesn't know yet which ids are in use. Or to a
+    /// copy of a ruling that is too old to judge.
     Unavailable,
     /// Nothing was done, since this parent isn't here. Ask again with a [`Lead`](crate::Lead).
     Seek(ObjectId),
@@ -48,10 +49,12 @@ pub enum Answer {
     CutAsked(Box<CutRequest>),
     /// That answer.
     Cut(Box<CutAnswer>),
-    /// Whether a ruling has been taken. If not, another writer's has a higher stamp.
+    /// Whether a copy of a ruling stands. If not, a later one does.
     Ruled(bool),
     /// What a read of bans has found.
     Bans(Box<BanPage>),
+    /// An arbiter's answer to a ruling.
+    Decided(Decision),
 }
 
 /// What a read has found.
@@ -80,6 +83,21 @@ impl From<Object> for Found {
 }
 
 impl Answer {
+    /// Takes the bans that are over `now` out of a scan or a cut. A region can't, since it has no time of day.
+    #[inline]
+    pub fn drop_expired_bans(&mut self, now: TimeOfDay) {
+        let rules = match self {
+            Self::Scanned(contents) => &mut contents.rules,
+            Self::ScanPage(page) => &mut page.contents.rules,
+            Self::Cut(answer) => match &mut **answer {
+                CutAnswer::Page(page) => &mut page.owned.rules,
+                CutAnswer::Pending(_) | CutAnswer::Done => return,
+            },
+            _ => return,
+        };
+        rules.retain(|rule| rule.holds_at(now));
+    }
+
     /// For the answer to a change, its outcome and the region that has the object now.
     pub fn outcome(&self) -> Option<(Outcome, RegionId)> {
         match self {
@@ -92,6 +110,8 @@ impl Answer {
     /// Whether every region and place that a gateway would go by is on `land`.
     pub fn fits(&self, land: &Land) -> bool {
         match self {
+            Self::Decided(Decision::Spread(copy)) => copy.ruling.validate(land).is_ok(),
+            Self::Decided(_) => true,
             Self::Changed(_, region) | Self::Elsewhere(region) | Self::Forwarded(region) => {
                 land.has(*region)
             }

@@ -208,7 +208,8 @@ fn judge_both_ways<'a>(
 fn missing_parent(commit: &Commit<impl Effects>, attempt: Attempt) -> Option<ObjectId> {
     let parent = attempt.edit().parent()?;
     let is_missing = commit.forest.get(parent).is_none_or(|it| it.body.is_none());
-    (is_missing && plan::admits(&commit.forest[attempt.id()], attempt).is_ok()).then_some(parent)
+    (is_missing && plan::admits(&commit.forest[attempt.id()], attempt, commit.rules).is_ok())
+        .then_some(parent)
 }
 
 /// Where a change's object can follow a `parent` that has just left this region.

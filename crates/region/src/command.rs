@@ -1,6 +1,6 @@
 //! What a region's log holds.
 
-use meridian_world::{Land, ObjectId, RegionId, ServerId, Stamp};
+use meridian_world::{Land, ObjectId, RegionId, ServerId, Stamp, TimeOfDay};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -115,6 +115,10 @@ pub enum Command {
     CheckAbsence(AbsenceCheck),
     /// Forget the handoffs that another region has admitted, if they are the ones that it was sent.
     Confirm(Tally),
+    /// Note the time of day, and forget the bans that have long been over. An owner adds it to each `Collect`.
+    AgeBans(TimeOfDay),
+    /// Keep a ruling that its session may have given up half way, and pass it on to its next keeper.
+    PassRuling(std::sync::Arc<crate::RulingCopy>),
 }
 
 impl Command {
@@ -174,10 +178,11 @@ impl Command {
             }
             Self::Admit(shipment) => shipment.fits(land),
             Self::Confirm(tally) => tally.fits(land),
+            Self::PassRuling(copy) => copy.ruling.validate(land).is_ok(),
             Self::Recover { lineage } => *lineage < MAX_HANDOFFS,
             Self::CheckHolder(check) => land.has(check.origin()),
             Self::Report | Self::Collect | Self::RollCall { .. } => true,
-            Self::CheckAbsence(_) => true,
+            Self::CheckAbsence(_) | Self::AgeBans(_) => true,
             // No server sends these to another.
             Self::Elapse { .. } | Self::OldRollCall(_) | Self::OldConfirm { .. } => false,
         }

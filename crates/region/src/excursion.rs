@@ -101,7 +101,7 @@ fn come_back(
         return forest.let_off(child, site.ground());
     };
     let hangs_from = absence.is_hanging().then_some(parent);
-    absence.replay(forest);
+    absence.replay(forest, site.rules);
     forest[child].links_mut().anchor = None;
     forest.relink(child, None, hangs_from);
     if !is_within_limits(forest, child, site.rules) {

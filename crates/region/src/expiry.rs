@@ -180,7 +180,7 @@ pub(crate) fn expire(commit: &mut Commit<impl Effects>, id: ObjectId) {
         commit.publish_groups(before);
     } else {
         let deletion = Unpublished::of(id, record);
-        record.delete();
+        record.delete(commit.rules);
         commit.publish(&deletion);
     }
 }

@@ -7,8 +7,8 @@
 use std::ops::{Index, IndexMut};
 
 use meridian_world::{
-    Area, Land, Layer, Layers, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, ObjectId, Place, Pose, RegionId,
-    Stamp, Transform, Version,
+    Area, Land, Layer, Layers, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, Movement, ObjectId, Place, Pose,
+    RegionId, Stamp, Transform, Version,
 };
 use serde::Deserialize;
 use smallvec::SmallVec;
@@ -140,6 +140,11 @@ impl Forest {
             above.push(guest);
             (it, guest)
         })
+    }
+
+    /// Whether the object has a movement rule, or anything that hangs from it has.
+    pub fn has_movement_rule_under(&self, id: ObjectId) -> bool {
+        self.downward(id).any(|it| it.record.rules().movement != Movement::NONE)
     }
 
     /// How far from the object its descendants can be.
@@ -448,19 +453,21 @@ impl Forest {
             }
         }
         self.cut_loose(id, ground);
-        self[id].delete()
+        self[id].delete(ground.rules())
     }
 
     /// An object that is detached while it is off the land is put at the land's edge, and takes along
     /// whatever hangs from it. For a rider with a cap on its speed, that would be an uncounted teleport.
-    fn let_off_capped_riders(&mut self, id: ObjectId, ground: Ground) {
+    /// So would being put back from a parcel.
+    pub fn let_off_capped_riders(&mut self, id: ObjectId, ground: Ground) {
         let is_capped = |it: &Member| {
             let movement = it.record.rules().movement;
             it.record.is_avatar()
                 && (it.record.gait.as_ref().is_some_and(|it| !it.is_by_rule_alone)
                     || !movement.may_teleport()
                     || movement.top_speed_mm_per_s.is_some()
-                        && (it.record.gait.is_some() || ground.heeds_rules()))
+                        && (it.record.gait.is_some() || ground.heeds_rules())
+                    || ground.rules().are_since_12() && self.has_movement_rule_under(it.id))
         };
         let riders = Vec::from_iter(self.downward(id).skip(1).filter(is_capped).map(|it| it.id));
         // The lowest first, since a rider may be off the land too, and carry another.

@@ -93,6 +93,11 @@ impl Limit {
         self.allow(distance_mm, gait.walk(distance_mm, self.pace))
     }
 
+    /// The same with no walking.
+    pub fn teleport(self, gait: Gait, distance_mm: u64) -> Result<Gait, Refusal> {
+        self.allow(distance_mm, gait.teleport(self.pace).filter(|_| self.movement.may_teleport()))
+    }
+
     /// The same for a ride.
     pub fn ride(self, gait: Gait, distance_mm: u64) -> Result<Gait, Refusal> {
         self.allow(distance_mm, gait.ride(distance_mm, self.pace))
@@ -127,6 +132,11 @@ pub(crate) struct Gait {
 }
 
 impl Gait {
+    /// That of an object which has never been charged.
+    pub fn uncapped() -> Self {
+        Self { is_by_rule_alone: true, ..Self::default() }
+    }
+
     /// Or a clock that once ran ahead would pin the object until the others caught up.
     pub fn rewind_to(&mut self, now: TimeOfDay) {
         self.walked_until = self.walked_until.min(now);

@@ -38,6 +38,30 @@ impl Passage {
         Box::new(Self { account: account.cloned(), avatar, origin })
     }
 
+    /// The same, but the object will go back facing this way.
+    pub fn facing(mut self: Box<Self>, rotation: Rotation) -> Box<Self> {
+        self.origin.rotation = rotation;
+        self
+    }
+
+    /// The same once `id` has been sold. If it is where only its `buyer` may leave it, it goes back no farther.
+    pub fn after_sale(
+        mut self: Box<Self>,
+        id: ObjectId,
+        buyer: &Account,
+        forest: &Forest,
+        site: Site,
+    ) -> Box<Self> {
+        let is_delivered = |at: &Transform| {
+            trespasses(id, at, self.account.as_ref(), forest, site)
+                && !trespasses(id, at, Some(buyer), forest, site)
+        };
+        if let Some(at) = forest.transform(id).filter(is_delivered) {
+            self.origin = Spot::of(&at, site.ground());
+        }
+        self
+    }
+
     /// Whether one that has come from another server is safe to work with on `land`.
     pub fn fits(&self, land: &Land) -> bool {
         land.contains(self.origin.place)
@@ -64,7 +88,16 @@ pub(crate) fn settle(root: ObjectId, forest: &mut Forest, site: Site) -> Option<
     let with_absent = site.rules.are_since_11().then_some(root);
     let mut parts = Vec::from_iter(forest.downward(root).skip(1).map(|it| it.id));
     absence::with_stand_ins(forest, with_absent.as_slice(), |forest| {
-        forest.transform(root).filter(|it| trespasses(root, it, account.as_ref(), forest, site))?;
+        let at = forest
+            .transform(root)
+            .filter(|it| trespasses(root, it, account.as_ref(), forest, site))?;
+        if site.rules.are_since_12() {
+            // It was sold here, and has not been moved since.
+            if Spot::of(&at, site.ground()) == origin {
+                return None;
+            }
+            forest.let_off_capped_riders(root, site.ground());
+        }
         forest.let_off_before_shift(root, &origin.transform(), site.ground());
         let record = &mut forest[root];
         record.put_down(origin.place, origin.rotation, record.layer());

@@ -43,7 +43,7 @@ impl<'a> Permit<'a> {
     pub fn grant(attempt: Attempt<'a>, forest: &Forest, site: Site) -> Result<Self, Refusal> {
         let Site { land, rules, .. } = site;
         let record = &forest[attempt.id()];
-        plan::admits(record, attempt)?;
+        plan::admits(record, attempt, rules)?;
         let rights = attempt.player().map(|player| Rights { player, attempt, forest, site });
         rights.iter().try_for_each(Rights::check_names)?;
         let mut plan = Plan::of(attempt, record, forest, land, rules)?;
@@ -94,7 +94,7 @@ impl<'a> Permit<'a> {
             }
             Asker::Avatar(_) | Asker::Player(_) => return None,
         };
-        if let Err(refusal) = plan::admits(record, attempt) {
+        if let Err(refusal) = plan::admits(record, attempt, rules) {
             return Some(Err(refusal));
         }
         let body = record.body.as_mut()?;
@@ -182,7 +182,7 @@ impl<'a> Permit<'a> {
                 if record.body.is_none() && site.rules.are_since_8() {
                     record.created = version;
                 }
-                put(record, state, attempt, now);
+                put(record, state, attempt, now, site.rules);
                 if attempt.edit().parent().is_some() && site.rules.are_since_11() {
                     record.links_mut().hung_by_owner = rights::holding_owner(attempt, record);
                 }
@@ -205,7 +205,7 @@ fn swings_nothing(root: &Record) -> bool {
 }
 
 #[inline]
-fn put(record: &mut Record, state: State, attempt: Attempt, now: Uptime) {
+fn put(record: &mut Record, state: State, attempt: Attempt, now: Uptime, rules: Rules) {
     let State { version, pose, data, saved, .. } = state;
     record.version = version;
     if let Some(saved) = saved {
@@ -227,12 +227,17 @@ fn put(record: &mut Record, state: State, attempt: Attempt, now: Uptime) {
             *body = Some(Body { pose, data: data.unwrap_or_default(), login });
         }
     }
+    let is_held = record.tenure().is_some();
     if attempt.edit().parent().is_some() {
         record.links_mut().is_hung_by_player = attempt.player().is_some();
     } else if let Some(links) = &mut record.links
-        && attempt.edit().extras_patch().is_some_and(|it| it.rules.owner.is_some())
+        && let Some(owner) = attempt.edit().extras_patch().and_then(|it| it.rules.owner.as_ref())
     {
         // Whoever hung it there can no longer consent for it. The service has chosen to leave it so.
-        links.is_hung_by_player = false;
+        // But a holder still can, and its attachment must end with its control.
+        links.is_hung_by_player &= is_held && rules.are_since_12();
+        links
+            .hung_by_owner
+            .take_if(|it| rules.are_since_12() && !it.owns_with(attempt.id(), owner));
     }
 }

@@ -1,13 +1,11 @@
 //! What a change would do, worked out in full before anything is altered.
 
-use meridian_world::{
-    Control, Data, Edit, Land, Layer, ObjectId, ObjectRules, Place, Pose, Refusal, SavedAvatar,
-    Version,
-};
+use meridian_world::{Control, Data, Edit, Land, Layer, ObjectId, Pose, Refusal, Version};
 
 use crate::{
     forest::Forest,
     format::Rules,
+    inheritance::{Inheritance, pinned_place},
     passage::Passage,
     placement::Placement,
     record::{Body, Record},
@@ -68,9 +66,9 @@ impl Plan {
             ) => {
                 return Ok(Self::Delete);
             }
-            (Edit::Update(patch), None) if SavedAvatar::takes(patch) => {
-                let avatar = record.saved.avatar().cloned().unwrap_or_default().after(patch)?;
-                return Ok(Self::Save(record.saved.with_avatar(avatar)));
+            (Edit::Update(patch), None) if Inheritance::takes(patch, rules) => {
+                let inheritance = Inheritance::after(record, patch, rules)?;
+                return Ok(Self::Save(record.saved.with_inheritance(inheritance)));
             }
             (Edit::Update(_), None) => {
                 return saved.map(Self::Save).ok_or(Refusal::UnknownId);
@@ -79,6 +77,13 @@ impl Plan {
                 let mut data =
                     (edit.sets_data() || attempt.displaces(record)).then(|| body.data.clone());
                 data.iter_mut().try_for_each(|data| patch.apply_to_data(data))?;
+                if let Some(inheritance) = record.saved.inheritance()
+                    && edit.extras_patch().is_some_and(|it| it.rules.is_for_avatar)
+                {
+                    let inheritance = inheritance.clone().following(patch)?;
+                    saved =
+                        Some(saved.as_ref().unwrap_or(&record.saved).with_inheritance(inheritance));
+                }
                 (patch.applied_to(body.pose), data)
             }
             (Edit::Create(pose, data) | Edit::Login(pose, data), _) => {
@@ -87,11 +92,7 @@ impl Plan {
                     extras.is_avatar = matches!(edit, Edit::Login(..));
                     extras.settings.layers = record.saved.spare(&extras.settings.layers);
                 });
-                saved = record.saved.avatar().map(|_| record.saved.with_avatar(None));
-                if matches!(edit, Edit::Login(..)) && rules.are_since_11() {
-                    let account = attempt.player().and_then(|it| it.account.clone());
-                    saved = Some(record.saved.with_account(account));
-                }
+                saved = Some(saved_after_birth(attempt, record, rules));
                 (*pose, Some(data))
             }
         };
@@ -107,7 +108,7 @@ impl Plan {
             data.edit_extras(|it| it.rules.edit(|rules| rules.unacknowledged_move = Some(version)));
         }
         if let Edit::Login(..) = edit {
-            state.inherit_rules(attempt, forest, land)?;
+            state.inherit(attempt, forest, land, rules)?;
         }
         if record.concerns_group(edit) && pinned_place(attempt, forest, land).is_none() {
             state.hang(attempt, forest, land, rules)?;
@@ -119,33 +120,31 @@ impl Plan {
     }
 }
 
+/// What stays saved once an object has been created, or an avatar has logged in.
+fn saved_after_birth(attempt: Attempt, record: &Record, rules: Rules) -> Saved {
+    let is_login = matches!(attempt.edit(), Edit::Login(..));
+    match attempt.player().filter(|_| is_login && rules.are_since_11()) {
+        Some(player) => record.saved.with_account(player.account.clone()),
+        None => {
+            record.saved.with_inheritance(Inheritance::of(record, None, rules).for_its_player())
+        }
+    }
+}
+
 impl State {
-    /// Gives an avatar that logs in the rules that it had, and to a player's the fields that those protect.
-    fn inherit_rules(
+    /// Gives an avatar that logs in what outlives a login.
+    fn inherit(
         &mut self,
         attempt: Attempt,
         forest: &Forest,
         land: &Land,
+        rules: Rules,
     ) -> Result<(), Refusal> {
         let data = self.data.as_mut().expect("a login sets the data");
         if forest[attempt.id()].body.as_ref().is_some_and(|it| it.data.extras().is_featured) {
             data.edit_extras(|extras| extras.is_featured = true);
         }
-        let Some(earlier) = earlier_avatar(attempt.id(), forest, land) else { return Ok(()) };
-        if data.extras().rules.is_empty() {
-            let SavedAvatar { reserved, movement, .. } = earlier;
-            data.edit_extras(|it| {
-                it.rules = ObjectRules { reserved, movement, ..ObjectRules::NONE }.into()
-            });
-        }
-        if attempt.player().is_some() {
-            earlier.impose_on(&mut self.pose.size_mm, data);
-        }
-        if let Some(place) = pinned_place(attempt, forest, land) {
-            self.pose.place = place;
-            data.edit_extras(|extras| extras.parent = None);
-        }
-        data.extras().validate()
+        Inheritance::at_login(attempt, forest, land, rules).pass_to(self, attempt, rules)
     }
 
     /// Gives it the parent, the pose and the layer that follow from the change's attachment.
@@ -196,20 +195,6 @@ impl State {
     }
 }
 
-/// Where a player's login puts an avatar that may not teleport, whatever place or parent it names.
-pub(crate) fn pinned_place(attempt: Attempt, forest: &Forest, land: &Land) -> Option<Place> {
-    attempt.player().filter(|_| matches!(attempt.edit(), Edit::Login(..)))?;
-    earlier_avatar(attempt.id(), forest, land)?.place
-}
-
-/// The rules of an avatar, logged in or not, with all that they protect.
-fn earlier_avatar(id: ObjectId, forest: &Forest, land: &Land) -> Option<SavedAvatar> {
-    match &forest[id].body {
-        Some(body) => SavedAvatar::of(forest.world_pose(id, land)?, &body.data),
-        None => forest[id].saved.avatar().cloned(),
-    }
-}
-
 /// The version that a change gives. Each move that it stands for has a version too, which nobody will
 /// ever be sent.
 #[inline]
@@ -220,12 +205,12 @@ pub(crate) fn version_after(record: &Record, attempt: Attempt) -> Version {
 
 /// Checks all that a change needs of its own record, wherever it would leave the object.
 #[inline(always)]
-pub(crate) fn admits(record: &Record, attempt: Attempt) -> Result<(), Refusal> {
+pub(crate) fn admits(record: &Record, attempt: Attempt, rules: Rules) -> Result<(), Refusal> {
     let (submission, edit) = (attempt.submission, attempt.edit());
     submission.veto.map_or(Ok(()), Err)?;
     let is_logged_out = record.body.is_none()
         && (edit.lone_access().is_some()
-            || matches!(edit, Edit::Update(patch) if SavedAvatar::takes(patch)));
+            || matches!(edit, Edit::Update(patch) if Inheritance::takes(patch, rules)));
     if !matches!(edit, Edit::Create(..) | Edit::Login(..)) && !is_logged_out {
         let body = record.body.as_ref().ok_or(Refusal::UnknownId)?;
         if submission.as_avatar && body.login.is_none_or(|it| it.writer != attempt.writer) {
@@ -254,6 +239,12 @@ pub(crate) fn admits(record: &Record, attempt: Attempt) -> Result<(), Refusal> {
     match (edit, &record.body) {
         (Edit::Create(..), Some(_)) | (Edit::Login(..), Some(Body { login: None, .. })) => {
             Err(Refusal::DuplicateId)
+        }
+        // The id is still its avatar's.
+        (Edit::Create(..), None)
+            if record.saved.inheritance().is_some() && rules.are_since_12() =>
+        {
+            Err(Refusal::WrongKind)
         }
         _ => Ok(()),
     }

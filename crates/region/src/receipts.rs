@@ -6,7 +6,8 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_world::{ObjectId, Outcome, Refusal, Stamp, Version};
+use meridian_world::{Account, ObjectId, Outcome, Refusal, Stamp, Version};
+use ring::digest;
 use serde::{Deserialize, Serialize};
 
 use self::table::{Key, Table};
@@ -29,13 +30,21 @@ pub(crate) const FEW_RECEIPTS: usize = 64;
 #[derive(Clone, Copy)]
 pub(crate) struct Author {
     pub writer: WriterId,
-    /// The first id in a player's token, which is the same for all of that player's sessions.
+    /// The first id in a player's token, or else [its account's name](Self::name_of). That is the same for all of that player's sessions.
     pub player: ObjectId,
 }
 
 impl Author {
     /// For a service. Before format 4 no player was named either, so all counted as one.
     pub const UNNAMED: ObjectId = ObjectId(0);
+
+    /// For a player whose token has no ids. It is above every id, and nobody can choose an account that shares it.
+    #[cold]
+    pub fn name_of(account: Option<&Account>) -> ObjectId {
+        let hash = digest::digest(&digest::SHA256, account.map_or("", Account::as_str).as_bytes());
+        let first = hash.as_ref().first_chunk().expect("it has 32 bytes");
+        ObjectId(u64::from_le_bytes(*first) | 1 << 63)
+    }
 }
 
 impl From<WriterId> for Author {
@@ -78,7 +87,7 @@ pub(crate) struct Receipt {
     stamp: Stamp,
     /// It also stands for this many changes before it, which made the versions before its own.
     /// So an avatar's backlog of a thousand moves leaves one receipt. A refusal for want of control
-    /// stands for all numbers back to the first such refusal in a row.
+    /// stands for as many that were refused alike.
     streak: u64,
     /// Or else it stands, in the same way, for the moves that were merged with it.
     replaced: Option<Box<Replaced>>,
@@ -157,13 +166,16 @@ impl Receipt {
     }
 
     /// The streak with which `next` can stand for this one too, if it can.
-    fn streak_with(&self, next: &Self) -> Option<u64> {
+    fn streak_with(&self, next: &Self, rules: Rules) -> Option<u64> {
         let gap = next.sequence.checked_sub(self.sequence)?;
         let is_continued = match self.outcome() {
             Ok(version) => gap == 1 && next.outcome() == Ok(version.next()),
             // Any player may be refused so on any object, and must not weigh it down by that.
             refusal @ Err(Refusal::NotInControl | Refusal::NotOwner) => {
-                next.outcome() == refusal && next.player != Author::UNNAMED
+                // A number in a gap may be that of a rightful change, which never got here.
+                next.outcome() == refusal
+                    && next.player != Author::UNNAMED
+                    && (gap == 1 || !rules.are_since_12())
             }
             Err(_) => false,
         };
@@ -244,7 +256,9 @@ impl Receipts {
                 return *only = receipt;
             }
             // A distant player has yet to read the answers to its last few moves.
-            if let Some(streak) = only.streak_with(&receipt).filter(|_| only.refusal.is_none()) {
+            if let Some(streak) =
+                only.streak_with(&receipt, rules).filter(|_| only.refusal.is_none())
+            {
                 return *only = Receipt { streak, ..receipt };
             }
         }
@@ -261,7 +275,7 @@ impl Receipts {
             .newest_of(writer)
             .filter(|it| it.refusal.is_none() || rules.are_since_late_4());
         if let Some((sequence, streak)) =
-            last.and_then(|it| Some((it.sequence, it.streak_with(&receipt)?)))
+            last.and_then(|it| Some((it.sequence, it.streak_with(&receipt, rules)?)))
         {
             receipt.streak = streak;
             self.kept.remove(writer, sequence..=sequence);

@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 
 use meridian_world::{
     Attachment, Bounds, Control, ControlChange, Data, Edit, Land, Layer, Object, ObjectId, Offset,
-    Place, Pose, Refusal, RegionId, Rotation, SavedAvatar, SavedRule, SharedRules, Stamp, Tenure,
-    Version,
+    Place, Pose, Refusal, RegionId, Rotation, SavedRule, SharedRules, Stamp, Tenure, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +22,7 @@ use crate::{
     gait::Gait,
     hold::Lease,
     horizon::Retention,
+    inheritance::Inheritance,
     passage::Passage,
     receipts::Receipts,
     recent_events::RecentEvents,
@@ -39,7 +39,7 @@ pub(crate) struct Record {
     pub is_unused: bool,
     pub body: Option<Body>,
     pub receipts: Receipts,
-    /// Present if the object has ever had a cap on its speed.
+    /// Present if the object has ever had a cap on its speed, or is an avatar that has logged out.
     pub gait: Option<Box<Gait>>,
     /// Present if it has ever been in a group.
     pub links: Option<Box<Links>>,
@@ -178,9 +178,11 @@ impl Record {
         self.body.as_ref().map_or(const { &SharedRules::NONE }, |body| &body.data.extras().rules)
     }
 
-    /// Its rules, if it is an avatar that is logged out and has any.
+    /// What is saved for its player's next login, if it is an avatar that the player has logged out of.
     pub fn saved_rule(&self, id: ObjectId) -> Option<SavedRule> {
-        Some(SavedRule::Avatar(id, self.saved.avatar()?.clone()))
+        self.saved.inheritance()?;
+        let pose = self.pose().filter(|_| self.parent().is_none());
+        Some(SavedRule::Avatar(id, Inheritance::of(self, pose, Rules::Current).whole()))
     }
 
     /// The holder and its term, if the object has a holder.
@@ -239,14 +241,15 @@ impl Record {
         self.links.as_ref().map_or(&[], |links| &links.children)
     }
 
-    /// The size of all that can make it large: its data, properties and outfit, and its events.
+    /// The size of all that can make it large: its data, properties and outfit, live or saved, and its events.
     pub fn carried_bytes(&self) -> usize {
         let own = self.body.as_ref().map_or(0, |it| {
             it.data.len()
                 + it.data.extras().properties.bytes()
                 + it.data.extras().outfit.size_bytes()
         });
-        own + self.events.all().iter().map(Emitted::bytes).sum::<usize>()
+        let saved = self.saved.inheritance().map_or(0, Inheritance::carried_bytes);
+        own + saved + self.events.all().iter().map(Emitted::bytes).sum::<usize>()
     }
 
     pub fn links_mut(&mut self) -> &mut Links {
@@ -310,7 +313,7 @@ impl Record {
         self.body.iter().all(|body| body.pose.fits_with(&body.data, land))
             && self.links.as_deref().is_none_or(are_sound)
             && self.events.all().iter().all(|event| event.fits(land))
-            && self.saved.avatar().and_then(|it| it.place).is_none_or(|place| land.contains(place))
+            && self.saved.inheritance().is_none_or(|it| it.fits(land))
             && self.gait.iter().flat_map(|it| it.last_place).all(|place| land.contains(place))
     }
 
@@ -339,10 +342,11 @@ impl Record {
     }
 
     /// Deletes an object that has neither parent nor children, and returns the deletion's version.
-    pub fn delete(&mut self) -> Version {
-        let avatar = self.body.as_ref().and_then(|it| SavedAvatar::of(it.pose, &it.data));
-        if avatar.is_some() || self.saved.account().is_some() {
-            self.saved = self.saved.with_avatar(avatar);
+    pub fn delete(&mut self, rules: Rules) -> Version {
+        self.saved = self.saved.with_inheritance(Inheritance::of(self, self.pose(), rules));
+        if self.is_avatar() && rules.are_since_12() {
+            // A rule that comes after the logout needs the place too.
+            self.gait.get_or_insert_with(|| Box::new(Gait::uncapped()));
         }
         if let (Some(gait), Some(body)) = (&mut self.gait, self.body.take()) {
             gait.last_place = Some(body.pose.place);

@@ -17,7 +17,7 @@ use crate::{
     format1, format2,
     horizon::Horizon,
     record::Record,
-    rulebook::Rulebook,
+    rulebook::{Rulebook, steps},
     serving,
 };
 
@@ -93,6 +93,11 @@ impl Region {
             }
             _ => panic!("formats only rise along a log"),
         }
+    }
+
+    /// Whether it has any use for [`Command::AgeBans`].
+    pub fn has_bans(&self) -> bool {
+        self.rulebook.has_bans()
     }
 
     /// About how much work it has done since the last call. The unit is what one byte of plain moves takes.
@@ -217,7 +222,7 @@ impl Region {
     pub fn into_contents(mut self) -> Contents {
         self.old.take().into_iter().for_each(|old| self.upgrade(old));
         let mut contents = self.exchange.contents_with(&self.forest);
-        contents.rules.extend(self.rulebook.listed(self.id, &self.land, self.stamp));
+        contents.rules.extend(self.rulebook.listed(self.id, &self.land));
         // Like those in the outbox, they may since have moved on.
         for object in self.exchange.doubtful().objects() {
             contents.avatars.extend(object.data.extras().is_avatar.then_some(object.id));
@@ -278,6 +283,8 @@ fn carry_out(command: Command, commit: &mut Commit<impl Effects>, duplicates: &m
                 AbsenceCheck::start_all(commit);
             }
         }
+        Command::PassRuling(copy) => steps::continue_round(commit, copy),
+        Command::AgeBans(now) => commit.rulebook.age_bans(now),
         Command::CheckHolder(check) => check.step(commit),
         Command::CheckAbsence(check) => check.step(commit),
         // An old record of a deleted id may yet be offered, and only its deletion would overrule it.
@@ -285,7 +292,8 @@ fn carry_out(command: Command, commit: &mut Commit<impl Effects>, duplicates: &m
         Command::Collect if commit.rules.are_since_4() && commit.exchange.is_missing_records() => {}
         Command::Collect => {
             commit.forest.collect(commit.horizon, commit.stamp, commit.rules);
-            commit.rulebook.collect(commit.horizon.stamp());
+            commit.rulebook.collect(commit.horizon.stamp(), commit.rules);
+            steps::begin_rounds(commit);
             commit.exchange.shrink();
         }
     }
@@ -301,7 +309,7 @@ impl Region {
     /// Keeps the present state readable as a part of `cut`, until that is forgotten.
     pub fn mark(&mut self, cut: CutId) {
         assert!(self.old.is_none() && self.can_be_marked(), "the records are all in the forest");
-        let rulings = self.rulebook.listed(self.id, &self.land, self.stamp);
+        let rulings = self.rulebook.listed(self.id, &self.land);
         let mark = Mark::new(cut, self.forest.records().len(), &self.exchange, rulings);
         self.forest.marks_mut().push(mark);
     }

@@ -1,13 +1,13 @@
 //! What a writer asks of a region.
 
 use meridian_world::{
-    Account, Change, CutRequest, Edit, Land, Layers, ObjectId, Patch, Refusal, RegionId, Stamp,
-    Threshold, TimeOfDay,
+    Account, Change, CutRequest, Edit, Land, Layers, ObjectId, Patch, Refusal, RegionId, Ruling,
+    Stamp, Threshold, TimeOfDay,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cursor, Pace, Replaced,
+    Cursor, Pace, Replaced, RulingStep,
     format::{Rules, since_10, since_11},
     receipts::Author,
     record::Record,
@@ -53,6 +53,10 @@ impl Request {
                 it.fits(land) && replaced.as_ref().is_none_or(|moves| moves.is_before(it.sequence))
             }
             (Operation::Rule(copy), None) => copy.ruling.validate(land).is_ok(),
+            (Operation::StepRuling(step), None) => match &**step {
+                RulingStep::Decide(_, ruling) => ruling.validate(land).is_ok(),
+                RulingStep::Announce | RulingStep::Settle(..) => true,
+            },
             (_, replaced) => replaced.is_none(),
         }
     }
@@ -87,13 +91,28 @@ pub enum Operation {
     },
     /// Take, read or give up a cut of the whole world.
     Cut(CutRequest),
-    /// Keep a parcel or a ban. A region that is far from a parcel only notes that there are some.
-    Rule(Box<crate::RulingCopy>),
+    /// Keep a copy of a parcel or a ban. A region that is far from a parcel only notes that there are some.
+    Rule(std::sync::Arc<crate::RulingCopy>),
     /// Read the bans that have been set or lifted since a [page](crate::BanPage) that had this cursor.
     ReadBans(Stamp),
+    /// Take one of the other steps in the making of a parcel or a ban.
+    StepRuling(Box<RulingStep>),
 }
 
 impl Operation {
+    /// The parcel or ban that it would put in force.
+    #[inline]
+    pub fn ruling(&self) -> Option<&Ruling> {
+        match self {
+            Self::Rule(copy) => Some(&copy.ruling),
+            Self::StepRuling(step) => match &**step {
+                RulingStep::Decide(_, ruling) => Some(ruling),
+                RulingStep::Announce | RulingStep::Settle(..) => None,
+            },
+            _ => None,
+        }
+    }
+
     /// The one object that it is about, if there is one.
     pub(crate) fn object(&self) -> Option<ObjectId> {
         match self {
@@ -101,7 +120,7 @@ impl Operation {
             Self::Touch(id) | Self::Read(id) | Self::ReadWithRevocations(id) => Some(*id),
             Self::ReadFormerChildren(id) | Self::Locate(id) | Self::Summon { id, .. } => Some(*id),
             Self::Scan | Self::ContinueScan(_) | Self::Cut(_) => None,
-            Self::Rule(..) | Self::ReadBans(_) => None,
+            Self::Rule(..) | Self::StepRuling(_) | Self::ReadBans(_) => None,
         }
     }
 }
@@ -260,7 +279,11 @@ pub struct Player {
 impl Player {
     /// Whether the id with this `record` is its own.
     pub(crate) fn owns(&self, id: ObjectId, record: &Record) -> bool {
-        let owner = &record.rules().owner;
+        self.owns_with(id, &record.rules().owner)
+    }
+
+    /// Whether the id is its own, if that has this `owner`.
+    pub(crate) fn owns_with(&self, id: ObjectId, owner: &Option<Account>) -> bool {
         if owner.is_some() { *owner == self.account } else { self.has_id(id) }
     }
 
@@ -315,11 +338,17 @@ impl<'a> Attempt<'a> {
         self.player().filter(|_| rules.are_since_late_4())
     }
 
-    /// Before format 9, a player that had an avatar and no other ids had no name.
+    /// Before format 9, a player that had an avatar and no other ids had no name. Before 12, nor had one with no ids.
     #[inline]
     pub fn author(self, rules: Rules) -> Author {
         let named = self.player().filter(|it| it.objects.is_some() || rules.are_since_9());
         let name = named.and_then(|it| it.avatar.or(it.objects.map(|(first, _)| first)));
-        Author { writer: self.writer, player: name.unwrap_or(Author::UNNAMED) }
+        let player = match (name.unwrap_or(Author::UNNAMED), self.player()) {
+            (Author::UNNAMED, Some(it)) if rules.are_since_12() => {
+                Author::name_of(it.account.as_ref())
+            }
+            (name, _) => name,
+        };
+        Author { writer: self.writer, player }
     }
 }

@@ -1,64 +1,99 @@
 //! The parcels and the bans that a region keeps.
 //!
-//! A session sends a [`Ruling`] to each region that keeps it. Copies may come late, twice or in any order. So each
-//! has a stamp, and of two for one area or account the higher stands, in every region alike. One that frees a
-//! parcel or lifts a ban is kept too, until the retry limit has passed.
+//! One keeper of each [`Ruling`] is its [arbiter](Ruling::arbiter). That makes it, at most once, and stamps it. The
+//! session then takes a copy to the other keepers, and answers its client once all have it. In case it never does, the
+//! arbiter sends a copy round them at each collection, until it hears that the ruling is settled.
 //!
-//! A server stamps a copy when it reads it, which may be long after its client has sent it again elsewhere. So a
-//! receipt has the newest copy from each writer, and older ones are ignored.
+//! Copies may come late, twice or in any order, and of two for one area or account the higher stamp stands. One that
+//! frees a parcel or lifts a ban is kept too, until the retry limit has passed.
 
 mod bans;
+mod docket;
+mod format11;
 mod parcels;
+pub(crate) mod steps;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
-use meridian_world::{Account, Area, Ban, Land, RegionId, Ruling, SavedRule, Stamp};
+use meridian_world::{Account, Area, Ban, Land, RegionId, Ruling, SavedRule, Stamp, TimeOfDay};
 use serde::{Deserialize, Serialize};
 
 pub use self::bans::BanPage;
-use self::bans::Bans;
 pub(crate) use self::parcels::Parcels;
-use crate::{RETRY_LIMIT, WriterId};
+use self::{bans::Bans, docket::Docket};
+use crate::{
+    WriterId,
+    format::{Rules, since_12},
+};
 
-/// When a ruling was made, and by whom. No writer gives two rulings one stamp.
+/// When a ruling was stamped, and by whom.
 type Rank = (Stamp, WriterId);
+/// Since format 12 nobody else stamps any.
+const ARBITER: WriterId = WriterId(0);
+/// About 1 MB at most.
+const REISSUES_A_COLLECTION: usize = 32;
 
-/// A ruling, as one server has read it.
+/// A ruling, as it stood at its arbiter.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RulingCopy {
     /// The parcel or the ban.
     pub ruling: Ruling,
-    /// When that server read it.
+    /// When it stood there.
     pub stamp: Stamp,
-    /// It rises with each of its writer's rulings.
+    /// Only before format 12: it rises with each of its writer's rulings.
     pub request: u64,
-    /// It rises each time that the client sends this one again.
+    /// Only before format 12: it rises each time that the client sends this one again.
     pub attempt: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-enum Subject {
+/// What a ruling is about.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each is named by its type")]
+pub enum RulingSubject {
     Area(Area),
     Account(Account),
 }
 
-/// One writer's newest ruling on one subject.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Receipt {
-    /// Its request and its attempt.
-    number: (u64, u64),
-    /// The stamp under which it was taken, if it was.
-    taken: Option<Stamp>,
-    kept_at: Stamp,
+impl From<&Ruling> for RulingSubject {
+    fn from(ruling: &Ruling) -> Self {
+        match ruling {
+            Ruling::Parcel(it) => Self::Area(it.area),
+            Ruling::Ban(it) => Self::Account(it.account.clone()),
+        }
+    }
+}
+
+/// What a session asks about a ruling, other than that a region keep a copy.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum RulingStep {
+    /// Of any region: look out for parcels from now on.
+    Announce,
+    /// Of the arbiter: make the ruling with this request number, unless it was made before.
+    Decide(u64, Ruling),
+    /// Of the arbiter: note that all the other keepers have the copy with this stamp.
+    Settle(RulingSubject, Stamp),
+}
+
+/// How a ruling stands at its arbiter.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Decision {
+    /// It is made. The other keepers need this, which is either it or what has replaced it.
+    Spread(Arc<RulingCopy>),
+    /// It is made, and they need nothing.
+    Settled,
+    /// It is so old that it may have been made.
+    Forgotten,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Rulebook {
     parcels: Parcels,
     bans: Bans,
-    receipts: BTreeMap<(WriterId, Subject), Receipt>,
+    old_receipts: BTreeMap<(WriterId, RulingSubject), format11::Receipt>,
     /// Rulings from before this may have been forgotten.
     horizon: Stamp,
+    #[serde(with = "since_12")]
+    docket: Docket,
 }
 
 impl Rulebook {
@@ -67,31 +102,79 @@ impl Rulebook {
         &self.parcels
     }
 
-    /// Takes a copy of a ruling at the stamp `now`. Returns false if another may outrank it.
-    pub fn take(&mut self, writer: WriterId, copy: &RulingCopy, now: Stamp) -> bool {
-        let (subject, standing) = match &copy.ruling {
-            Ruling::Parcel(it) => (Subject::Area(it.area), self.parcels.rank_of(it.area)),
-            Ruling::Ban(it) => {
-                (Subject::Account(it.account.clone()), self.bans.rank_of(&it.account))
-            }
-        };
-        let (number, rank) = ((copy.request, copy.attempt), (copy.stamp, writer));
-        let receipt = self.receipts.entry((writer, subject)).or_default();
-        if number < receipt.number {
-            return true;
+    /// As its arbiter, makes a writer's numbered `request`, or answers it from its receipt.
+    pub fn decide(
+        &mut self,
+        request: (WriterId, u64),
+        ruling: &Ruling,
+        land: &Land,
+        now: Stamp,
+    ) -> Decision {
+        let key = (request.0, RulingSubject::from(ruling));
+        if self.docket.has_made(&key, request.1) || self.was_replaced_before_12(request, ruling) {
+            return match self.docket.unsettled_on(&key.1).cloned() {
+                Some(standing) => Decision::Spread(self.issue(standing, now)),
+                None => Decision::Settled,
+            };
+        } else if self.docket.may_have_forgotten(request.0, request.1) {
+            return Decision::Forgotten;
         }
-        // An earlier copy may have come through a server whose clock is ahead.
-        let is_in_force = receipt.number.0 == copy.request
-            && receipt.taken.is_some_and(|it| standing == Some((it, writer)));
-        let is_taken = standing < Some(rank) && copy.stamp >= self.horizon;
-        let taken = if is_taken { Some(copy.stamp) } else { receipt.taken.filter(|_| is_in_force) };
-        *receipt = Receipt { number, taken, kept_at: now };
-        match &copy.ruling {
-            _ if !is_taken => return is_in_force,
+        let copy = self.issue(ruling.clone(), now);
+        self.docket.record(request, ruling, copy.stamp);
+        if ruling.other_keepers(land).next().is_some() {
+            return Decision::Spread(copy);
+        }
+        self.settle(&key.1, copy.stamp);
+        Decision::Settled
+    }
+
+    /// See [`RulingStep::Settle`].
+    pub fn settle(&mut self, subject: &RulingSubject, stamp: Stamp) {
+        self.docket.settle(subject, stamp);
+    }
+
+    /// Fresh copies of the unsettled rulings that have gone longest without one.
+    pub fn reissue_unsettled(&mut self, now: Stamp) -> Vec<Arc<RulingCopy>> {
+        let mut all = Vec::from_iter(self.docket.unsettled());
+        all.sort_by_cached_key(|ruling| self.rank_on(ruling));
+        let due = Vec::from_iter(all.into_iter().take(REISSUES_A_COLLECTION).cloned());
+        due.into_iter().map(|ruling| self.issue(ruling, now)).collect()
+    }
+
+    /// Has a ruling stand here under a stamp above all earlier ones, so that no keeper finds its copy too old.
+    fn issue(&mut self, ruling: Ruling, now: Stamp) -> Arc<RulingCopy> {
+        let standing = self.rank_on(&ruling).map_or(Stamp(0), |(stamp, _)| stamp);
+        let stamp = now.max(standing.max(self.bans.newest()).next());
+        self.set(&ruling, (stamp, ARBITER), now);
+        Arc::new(RulingCopy { ruling, stamp, request: 0, attempt: 0 })
+    }
+
+    /// Keeps an arbiter's copy, and says whether it stands. `None` if it is so old that what has replaced it
+    /// may have been forgotten.
+    pub fn keep(&mut self, copy: &RulingCopy, now: Stamp) -> Option<bool> {
+        let (rank, standing) = ((copy.stamp, ARBITER), self.rank_on(&copy.ruling));
+        if standing >= Some(rank) {
+            return Some(standing == Some(rank));
+        } else if copy.stamp < self.horizon {
+            return None;
+        }
+        self.set(&copy.ruling, rank, now.max(copy.stamp));
+        Some(true)
+    }
+
+    /// The rank of what stands on the same area or account.
+    fn rank_on(&self, ruling: &Ruling) -> Option<Rank> {
+        match ruling {
+            Ruling::Parcel(it) => self.parcels.rank_of(it.area),
+            Ruling::Ban(it) => self.bans.rank_of(&it.account),
+        }
+    }
+
+    fn set(&mut self, ruling: &Ruling, rank: Rank, now: Stamp) {
+        match ruling {
             Ruling::Parcel(parcel) => self.parcels.set(parcel, rank),
             Ruling::Ban(ban) => self.bans.set(ban, rank, now),
         }
-        true
     }
 
     /// There is a parcel somewhere in the world.
@@ -104,22 +187,28 @@ impl Rulebook {
         self.bans.after(cursor)
     }
 
-    /// The rulings in force that the region `here` answers for. Each has one such region.
-    pub fn listed(&self, here: RegionId, land: &Land, now: Stamp) -> Vec<SavedRule> {
+    /// The rulings that the region `here` answers for. Each has one such region. A region has no time of
+    /// day, so some of the bans may be over.
+    pub fn listed(&self, here: RegionId, land: &Land) -> Vec<SavedRule> {
         let parcels = self.parcels.starting_in(land.area_of(here)).map(Ruling::Parcel);
-        let bans = self.bans.in_force(now).filter(|_| here == Ban::FIRST_KEEPER);
+        let bans = self.bans.unlifted().filter(|_| here == Ban::FIRST_KEEPER);
         parcels.chain(bans.map(Ruling::Ban)).map(SavedRule::Ruling).collect()
     }
 
+    pub fn has_bans(&self) -> bool {
+        !self.bans.is_empty()
+    }
+
+    pub fn age_bans(&mut self, now: TimeOfDay) {
+        self.horizon = self.horizon.max(self.bans.age(now));
+    }
+
     /// Drops the rulings from before `horizon` that no longer forbid anything.
-    pub fn collect(&mut self, horizon: Stamp) {
-        // A receipt must outlast the stamp of any older copy, which a slow server may have read after it was kept.
-        let is_spent = |_: &_, it: &mut Receipt| {
-            it.kept_at.0.saturating_add(RETRY_LIMIT.as_micros() as u64) < horizon.0
-        };
-        let receipts = self.receipts.extract_if(.., is_spent).count();
-        if receipts + self.parcels.collect(horizon) + self.bans.collect(horizon) > 0 {
-            self.horizon = horizon;
+    pub fn collect(&mut self, horizon: Stamp, rules: Rules) {
+        self.docket.collect(horizon);
+        let receipts = self.collect_old_receipts(horizon);
+        if receipts + self.parcels.collect(horizon) + self.bans.collect(horizon, rules) > 0 {
+            self.horizon = self.horizon.max(horizon);
         }
     }
 }

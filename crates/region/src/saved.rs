@@ -1,8 +1,10 @@
 //! What belongs to an avatar's record and not to its object, and so is sent to no viewer: the layers that it may
-//! not see whatever its token says, its player's account, and the game's rules for it while it is logged out.
+//! not see whatever its token says, its player's account, and what that player's next login inherits.
 
-use meridian_world::{Access, Account, Layers, MAX_REVOCATIONS, Refusal, SavedAvatar};
+use meridian_world::{Access, Account, Layers, MAX_REVOCATIONS, Refusal};
 use serde::{Deserialize, Serialize};
+
+use crate::inheritance::Inheritance;
 
 /// Nearly every record has nothing saved, and then pays for one pointer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -12,7 +14,7 @@ pub(crate) struct Saved(Option<Box<(Layers, Option<Presence>)>>);
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Presence {
     LoggedIn(Account),
-    LoggedOut(Box<SavedAvatar>),
+    LoggedOut(Box<Inheritance>),
 }
 
 /// Before format 10 this was an optional set of layers, which is stored just as the first two kinds are.
@@ -20,7 +22,7 @@ enum Presence {
 enum Stored {
     Nothing,
     Revocations(Layers),
-    LoggedOut(Layers, Box<SavedAvatar>),
+    LoggedOut(Layers, Box<Inheritance>),
     LoggedIn(Layers, Account),
 }
 
@@ -38,7 +40,7 @@ impl Saved {
         self.0.as_deref().map(|(revoked, _)| revoked).filter(|it| !it.is_empty())
     }
 
-    pub fn avatar(&self) -> Option<&SavedAvatar> {
+    pub fn inheritance(&self) -> Option<&Inheritance> {
         if let Some(Presence::LoggedOut(it)) = &self.0.as_ref()?.1 { Some(it) } else { None }
     }
 
@@ -52,11 +54,12 @@ impl Saved {
         Self::new(self.layers().cloned().unwrap_or_default(), account.map(Presence::LoggedIn))
     }
 
-    /// The same revocations, with this `avatar` in place of any other.
-    pub fn with_avatar(&self, avatar: Option<SavedAvatar>) -> Self {
+    /// The same revocations, with this `inheritance` in place of any other.
+    pub fn with_inheritance(&self, inheritance: Inheritance) -> Self {
+        let inheritance = Some(inheritance).filter(|it| *it != Inheritance::default());
         Self::new(
             self.layers().cloned().unwrap_or_default(),
-            avatar.map(Box::new).map(Presence::LoggedOut),
+            inheritance.map(Box::new).map(Presence::LoggedOut),
         )
     }
 

@@ -1,16 +1,18 @@
 //! Serving one gateway's batch of requests.
 
-use meridian_world::{Edit, Emission, ObjectId, Outcome, Refusal, Ruling};
+use meridian_world::{Edit, Emission, ObjectId, Outcome, Refusal};
 
 use crate::{
     Answer, Asker, Batch, Command, Effects, Emitted, Emitter, Merged, Operation, Origin, Player,
-    Request, RulingCopy, Submission, WriterId, absence, attaching,
+    Request, Submission, WriterId, absence, attaching,
     batch_reader::{BatchReader, Heading},
     commit::{Commit, Unpublished},
     hold,
     record::Record,
     request::Attempt,
-    rights, stranding, trespass,
+    rights,
+    rulebook::steps,
+    stranding, trespass,
 };
 
 /// Serves a batch that is about one object, or sends it on after the object.
@@ -118,7 +120,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             }
             hold::summon(self.commit, id, for_ms);
         }
-        let Commit { forest, exchange, land, rulebook, here, stamp, .. } = &*self.commit;
+        let Commit { forest, exchange, land, rulebook, here, .. } = &*self.commit;
         match &request.operation {
             Operation::Change(submission) => self.change_with_replaced(request, submission),
             Operation::Touch(id) => self.touch(writer, *id),
@@ -138,21 +140,14 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             Operation::Cut(request) => Answer::CutAsked(Box::new(*request)),
             Operation::Scan => {
                 let mut contents = exchange.contents_with(forest);
-                contents.rules.extend(rulebook.listed(*here, land, *stamp));
+                contents.rules.extend(rulebook.listed(*here, land));
                 Answer::Scanned(Box::new(contents))
             }
-            Operation::Rule(copy) => self.rule(writer, copy),
+            Operation::Rule(copy) => steps::keep(self.commit, writer, copy),
+            Operation::StepRuling(step) => steps::take(self.commit, writer, step),
             Operation::ReadBans(_) if !E::HEARD => Answer::Unavailable,
             Operation::ReadBans(cursor) => Answer::Bans(Box::new(rulebook.bans_after(*cursor))),
         }
-    }
-
-    fn rule(&mut self, writer: WriterId, copy: &RulingCopy) -> Answer {
-        let Commit { rulebook, here, land, stamp: now, .. } = &mut *self.commit;
-        if let Ruling::Parcel(_) = copy.ruling {
-            rulebook.expect_parcels();
-        }
-        Answer::Ruled(!copy.ruling.is_kept_by(*here, land) || rulebook.take(writer, copy, *now))
     }
 
     fn touch(&mut self, writer: WriterId, id: ObjectId) -> Answer {

@@ -8,8 +8,8 @@
 //! out as it likes. So each [guest](Forest::downward_with_guests) pays for its own swing, and is left
 //! behind if it can't. Otherwise a stowaway could keep a driver from steering.
 //!
-//! A vehicle's own top speed takes the place of its riders'. A thing that has one keeps it when it is carried, and a
-//! guest whose own rule is in the way is left behind.
+//! Whatever has a rule of the game's pays for itself too, whoever drives. A vehicle's own top speed takes the place of
+//! its riders'. A thing that has one keeps it when it is carried, and a guest that can't pay is left behind.
 
 use std::collections::BTreeMap;
 
@@ -17,11 +17,12 @@ use meridian_world::{Movement, ObjectId, Refusal};
 use smallvec::SmallVec;
 
 use crate::{
-    forest::Forest,
+    forest::{Forest, Member},
     gait::{self, Gait, Limit},
+    inheritance,
     permit::Site,
     placement::Placement,
-    plan::{self, State},
+    plan::State,
     request::Attempt,
 };
 
@@ -52,7 +53,7 @@ impl Toll<'_> {
         let own = state.data.as_ref().map_or(record.rules(), |it| &it.extras().rules).movement;
         let is_capped = !record.children().is_empty()
             || ((as_avatar || own != Movement::NONE) && self.limit(own).is_some());
-        if !is_capped || plan::pinned_place(self.attempt, self.forest, self.site.land).is_some() {
+        if !is_capped || self.is_pinned() && !self.site.rules.are_since_12() {
             return Ok(Charges::new());
         } else if own.is_halted() && state.parent.is_some_and(|it| Some(it) != record.parent()) {
             return Err(Refusal::TooFast);
@@ -60,11 +61,19 @@ impl Toll<'_> {
         let Way { own_mm, swings_mm } = self.way(state);
         let mut charges = self.fares(own_mm, own, state)?;
         for (guest, swing_mm) in swings_mm.into_iter().filter(|(_, swing_mm)| *swing_mm > 0) {
-            let Some(limit) = self.limit(self.aboard(own, guest)) else { continue };
-            let charged = charges.iter().find(|(payer, _)| *payer == guest).map(|(_, gait)| *gait);
-            match limit.ride(charged.unwrap_or(self.gait(guest)), swing_mm) {
-                Ok(after) => charges.push((guest, after)),
-                Err(_) => state.left_behind.push(guest),
+            let is_bound = |it: &Member| it.id == guest || self.has_rule(it.id);
+            for it in self.forest.downward(guest).filter(is_bound) {
+                let is_rider = it.record.is_avatar();
+                let rule =
+                    if is_rider { self.aboard(own, it.id) } else { it.record.rules().movement };
+                let Some(limit) = self.limit(rule) else { continue };
+                let charged =
+                    charges.iter().rfind(|(payer, _)| *payer == it.id).map(|(_, gait)| *gait);
+                let pay = if is_rider { Limit::ride } else { Limit::walk };
+                match pay(limit, charged.unwrap_or(self.gait(it.id)), swing_mm) {
+                    Ok(after) => charges.push((it.id, after)),
+                    Err(_) => state.left_behind.push(guest),
+                }
             }
         }
         Ok(charges)
@@ -81,12 +90,17 @@ impl Toll<'_> {
         let is_aboard = |&it: &ObjectId| forest.has(it) && forest.upward(it).any(|it| it.id == id);
         let avatar = self.attempt.player().and_then(|it| it.avatar).filter(is_aboard);
         let driver = self.attempt.submission.as_avatar.then_some(id).or(avatar);
+        let is_pinned = self.is_pinned();
+        // A vehicle that has spent its own allowance goes on only by its driver's teleport.
+        let mut drive: fn(Limit, Gait, u64) -> _ = Limit::travel;
         for (it, guest) in forest.downward_with_guests(id, self.attempt.driver(self.site.rules)) {
             let (rule, gait) = (it.record.rules().movement, || self.gait(it.id));
             let fare = if Some(it.id) == driver {
-                self.limit(self.aboard(own, it.id)).map(|limit| limit.travel(gait(), distance_mm))
+                let limit = self.limit(self.aboard(own, it.id)).filter(|_| !is_pinned);
+                limit.map(|limit| drive(limit, gait(), distance_mm))
             } else if it.record.is_avatar() || it.id == id {
-                let pays = driver.is_none() && !state.left_behind.contains(&it.id);
+                let pays = (driver.is_none() || is_pinned || self.pays_beside_a_driver(own, it.id))
+                    && !state.left_behind.contains(&it.id);
                 let pay = if it.record.is_avatar() { Limit::ride } else { Limit::walk };
                 let limit = self.limit(self.aboard(own, it.id)).filter(|_| pays);
                 limit.map(|limit| pay(limit, gait(), distance_mm))
@@ -95,8 +109,13 @@ impl Toll<'_> {
                 limit.map(|limit| limit.walk(gait(), distance_mm))
             };
             match (fare, guest) {
-                (Some(Err(_)), Some(guest)) if rule != Movement::NONE => {
+                (Some(Err(_)), Some(guest))
+                    if rule != Movement::NONE || self.site.rules.are_since_12() =>
+                {
                     state.left_behind.push(guest)
+                }
+                (Some(Err(_)), _) if it.id == id && driver.is_some_and(|it| it != id) => {
+                    drive = Limit::teleport
                 }
                 (Some(fare), _) => charges.push((it.id, fare?)),
                 (None, _) => {}
@@ -105,10 +124,28 @@ impl Toll<'_> {
         Ok(charges)
     }
 
-    /// The rule for a `rider` of a vehicle that has this `own` rule. No vehicle frees one that is halted.
+    /// Whether it is a login whose place the player doesn't choose. That costs its own avatar nothing.
+    fn is_pinned(&self) -> bool {
+        inheritance::pinned_place(self.attempt, self.forest, self.site.land).is_some()
+    }
+
+    /// Whether the object has a movement rule that binds however it is moved, as none did before format 12.
+    fn has_rule(&self, id: ObjectId) -> bool {
+        self.forest[id].rules().movement != Movement::NONE && self.site.rules.are_since_12()
+    }
+
+    /// Whether a vehicle with this `own` rule, or a passenger of it, has a rule that the driver's fare doesn't cover.
+    fn pays_beside_a_driver(&self, own: Movement, id: ObjectId) -> bool {
+        self.has_rule(id) && (id == self.attempt.id() || self.aboard(own, id) != own)
+    }
+
+    /// The rule for a `rider` of a vehicle that has this `own` rule. No vehicle frees one that is halted, and an
+    /// avatar that carries another is no vehicle.
     fn aboard(&self, own: Movement, rider: ObjectId) -> Movement {
-        let rider = self.forest[rider].rules().movement;
-        let of_vehicle = own.top_speed_mm_per_s.filter(|_| !rider.is_halted());
+        let (is_itself, rider) = (rider == self.attempt.id(), self.forest[rider].rules().movement);
+        let is_a_vehicle = !(self.attempt.submission.as_avatar && self.site.rules.are_since_12());
+        let is_lent = is_a_vehicle || is_itself;
+        let of_vehicle = own.top_speed_mm_per_s.filter(|_| is_lent && !rider.is_halted());
         Movement {
             top_speed_mm_per_s: of_vehicle.or(rider.top_speed_mm_per_s),
             forbids_teleports: own.forbids_teleports || rider.forbids_teleports,

@@ -12,8 +12,9 @@ use meridian_world::{
 };
 
 use crate::{
-    Player,
+    Player, absence,
     forest::Forest,
+    format::Rules,
     passage::{Passage, Spot, is_aboard},
     permit::Site,
     placement::Placement,
@@ -46,6 +47,11 @@ impl<'a> Ground<'a> {
         self.site.is_some()
     }
 
+    /// Those of its site. Any from before format 11 are alike here.
+    pub fn rules(self) -> Rules {
+        self.site.map_or(Rules::Format10, |it| it.rules)
+    }
+
     pub fn overhang_mm(self, transform: &Transform) -> [i32; 2] {
         self.site.map_or([0; 2], |_| transform.overhang_mm(self.land))
     }
@@ -68,18 +74,39 @@ impl<'a> Ground<'a> {
     }
 }
 
-/// The region that must judge a player's change, if this one doesn't know all the parcels that it may reach.
+/// The region that must judge a change, if this one doesn't know all the parcels that it may reach.
 #[inline]
 pub(crate) fn distant_judge(attempt: Attempt, forest: &Forest, site: Site) -> Option<RegionId> {
-    let player = attempt.player().filter(|_| site.parcels.are_in_use())?;
+    if !site.parcels.are_in_use() {
+        return None;
+    } else if let target @ Some(_) = judge_after_a_long_move(attempt, forest, site) {
+        return target;
+    }
+    let player = attempt.player()?;
     let place = attempt.edit().place().filter(|_| !attempt.submission.as_avatar)?;
     let target = Some(site.land.region_at(place)).filter(|&it| it != site.here)?;
     let (id, record) = (attempt.id(), &forest[attempt.id()]);
     let stays_attached = record.parent().is_some() && attempt.edit().attachment().parent.is_none();
     let needs_none = stays_attached
-        || knows(site, reach(id, place, forest))
+        || knows(site, reach(id, place, forest, site))
         || is_aboard(player.avatar, id, forest);
-    (!needs_none && plan::admits(record, attempt).is_ok()).then_some(target)
+    (!needs_none && plan::admits(record, attempt, site.rules).is_ok()).then_some(target)
+}
+
+/// The same for a turn or a sale, if an earlier change of its batch has taken the object far away.
+fn judge_after_a_long_move(attempt: Attempt, forest: &Forest, site: Site) -> Option<RegionId> {
+    let (id, edit, record) = (attempt.id(), attempt.edit(), &forest[attempt.id()]);
+    let is_judged_in_place = matches!(edit, Edit::Update(_)) && edit.place().is_none();
+    if !is_judged_in_place
+        || record.is_avatar()
+        || record.parent().is_some()
+        || !site.rules.are_since_12()
+    {
+        return None;
+    }
+    let place = record.pose()?.place;
+    let target = site.land.region_at(place);
+    (target != site.here && !knows(site, reach(id, place, forest, site))).then_some(target)
 }
 
 /// Judges where a player's change leaves an object, and gives that `state` its passage.
@@ -92,12 +119,16 @@ pub(crate) fn check(
 ) -> Result<(), Refusal> {
     let (id, record) = (attempt.id(), &forest[attempt.id()]);
     let Pose { place, rotation, .. } = state.pose;
-    let is_a_wheel = state.parent.is_some() && !record.has_load();
+    let is_a_wheel = (state.parent.is_some() || site.rules.are_since_12()) && !record.has_load();
     let stays = |old: Pose| old.place == place && (old.rotation == rotation || is_a_wheel);
     // The world's first parcel may come while a thing is held, and being carried is no change to it.
+    let is_a_hand = |parent| {
+        forest[parent].is_avatar()
+            || site.rules.are_since_12() && forest.transform_if_put_back(parent).is_some()
+    };
     let is_handled = || {
         site.rules.are_since_11()
-            && (record.passage().is_some() || state.parent.is_some_and(|it| forest[it].is_avatar()))
+            && (record.passage().is_some() || state.parent.is_some_and(is_a_hand))
     };
     if record.is_avatar()
         || matches!(attempt.edit(), Edit::Login(..))
@@ -110,11 +141,18 @@ pub(crate) fn check(
     let is_known = state.parent.is_some()
         || !site.parcels.are_in_use()
         || attempt.edit().place().is_none()
-        || knows(site, reach(id, place, forest));
+        || knows(site, reach(id, place, forest, site));
     let account = player.account.as_ref();
     let is_far_from_all = record.is_root()
-        && !site.parcels.are_closed_to(account, reach(id, after.place(site.land), forest));
-    let is_clear = is_known && (is_far_from_all || !trespasses(id, &after, account, forest, site));
+        && !site.parcels.are_closed_to(account, reach(id, after.place(site.land), forest, site));
+    let mut is_clear =
+        is_known && (is_far_from_all || !trespasses(id, &after, account, forest, site));
+    let comes_off =
+        record.parent().is_some() && state.parent.is_none() && attempt.edit().place().is_none();
+    if !is_clear && comes_off && site.rules.are_since_12() {
+        state.left_behind.extend(shifted_in_its_fall(id, forest, site));
+        is_clear = !trespasses_without(&state.left_behind, id, &after, account, forest, site);
+    }
     let is_taken_along = match state.parent {
         Some(parent) => forest[parent].is_avatar(),
         None => {
@@ -157,9 +195,17 @@ fn new_origin(
 ) -> Result<Option<Spot>, Refusal> {
     let (account, whole) = (player.account.as_ref(), forest.whole_of(parent));
     let fits = match forest.transform_if_put_back(parent) {
+        // Going back would be no move that its rule has allowed.
+        Some(_)
+            if site.rules.are_since_12()
+                && forest.has_movement_rule_under(child)
+                && forest.whole_of(child) != whole =>
+        {
+            false
+        }
         Some(above) => {
             let there = above.of_child(&pose);
-            knows(site, reach(child, there.place(site.land), forest))
+            knows(site, reach(child, there.place(site.land), forest, site))
                 && !trespasses(child, &there, account, forest, site)
         }
         None => forest[whole].parent().is_none(),
@@ -177,11 +223,21 @@ pub(crate) fn follow_service(attempt: Attempt, state: &mut State, forest: &Fores
     let (id, edit, record) = (attempt.id(), attempt.edit(), &forest[attempt.id()]);
     let is_placed = edit.is_a_move() || !matches!(edit, Edit::Update(_));
     if !is_placed && state.parent != record.parent() && site.rules.are_since_11() {
-        // Putting it back would undo a turn in the very version that acknowledges it.
+        // Putting it back must not undo a turn in the very version that acknowledges it.
         let is_turned = matches!(edit, Edit::Update(patch) if patch.rotation.is_some());
-        state.passage = Some(forest.passage_of(id, site.ground()).filter(|_| !is_turned));
-        let at = forest.transform(id).expect("it is a live object");
-        state.left_behind.extend(site.ground().shifted_onto_parcels(id, &at, forest));
+        state.passage = Some(match forest.passage_of(id, site.ground()) {
+            passage if !is_turned => passage,
+            Some(passage) if site.rules.are_since_12() => Some(passage.facing(state.pose.rotation)),
+            _ => None,
+        });
+        state.left_behind.extend(shifted_in_its_fall(id, forest, site));
+    }
+    if let Some(Some(buyer)) = edit.extras_patch().and_then(|it| it.rules.owner.as_ref())
+        && site.rules.are_since_12()
+    {
+        let passage =
+            state.passage.take().unwrap_or_else(|| record.passage().cloned().map(Box::new));
+        state.passage = Some(passage.map(|it| it.after_sale(id, buyer, forest, site)));
     }
     let Some(hand) = state.parent.filter(|&it| is_placed && forest[it].is_avatar()) else { return };
     let Pose { place, rotation, .. } = state.pose;
@@ -204,6 +260,11 @@ pub(crate) fn follow_service(attempt: Attempt, state: &mut State, forest: &Fores
     }
 }
 
+fn shifted_in_its_fall(id: ObjectId, forest: &Forest, site: Site) -> Vec<ObjectId> {
+    let at = forest.transform(id).expect("it is a live object");
+    site.ground().shifted_onto_parcels(id, &at, forest)
+}
+
 /// Whether an object with this `transform`, or anything that it carries but for riders, is on a parcel of others.
 pub(crate) fn trespasses(
     id: ObjectId,
@@ -212,12 +273,23 @@ pub(crate) fn trespasses(
     forest: &Forest,
     site: Site,
 ) -> bool {
+    trespasses_without(&[], id, transform, account, forest, site)
+}
+
+/// The same, once some of its children are `gone`.
+fn trespasses_without(
+    gone: &[ObjectId],
+    id: ObjectId,
+    transform: &Transform,
+    account: Option<&Account>,
+    forest: &Forest,
+    site: Site,
+) -> bool {
     let is_closed = |area| site.parcels.are_closed_to(account, area);
     is_closed(Area::under(transform.place(site.land)))
-        || forest[id]
-            .children()
-            .iter()
-            .any(|&it| any_part(it, transform, &is_closed, forest, site.land))
+        || forest[id].children().iter().any(|&it| {
+            !gone.contains(&it) && any_part(it, transform, &is_closed, forest, site.land)
+        })
 }
 
 /// Whether `test` holds under a child, or under anything that it carries, with its parent `above`. Riders don't count.
@@ -237,9 +309,12 @@ fn any_part(
 }
 
 /// Where an object's descendants can be, if it is at `place`.
-fn reach(id: ObjectId, place: Place, forest: &Forest) -> Area {
+fn reach(id: ObjectId, place: Place, forest: &Forest, site: Site) -> Area {
     let record = &forest[id];
     let radius_mm = match record.parent().is_some() && record.has_load() {
+        true if site.rules.are_since_12() && absence::under(forest, &[id]).is_empty() => {
+            forest.reach_mm(id).min(MAX_GROUP_RADIUS_MM)
+        }
         true => MAX_GROUP_RADIUS_MM,
         false => record.bounds().map_or(0, |it| it.radius_mm),
     };

@@ -9,8 +9,8 @@ use meridian_world::{Moment, RegionId, ServerId};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 use crate::{
-    Config, Counters, Event, Fork, Health, Message, Probe, Thrift, kept::KeptCopies,
-    parts::Uploads, replica::SlowTogether, roster::Roster, writes::Writes,
+    Config, Counters, Event, ForgottenRestart, Fork, Health, Message, Probe, Thrift,
+    kept::KeptCopies, parts::Uploads, replica::SlowTogether, roster::Roster, writes::Writes,
 };
 
 pub(crate) struct Context {
@@ -43,6 +43,7 @@ pub(crate) struct Context {
     pub last_recoveries: BTreeMap<RegionId, u32>,
     /// The first that was found.
     pub fork: Option<Fork>,
+    pub forgotten_restart: Option<ForgottenRestart>,
 }
 
 impl Context {
@@ -67,6 +68,7 @@ impl Context {
             kept: KeptCopies::default(),
             last_recoveries: BTreeMap::new(),
             fork: None,
+            forgotten_restart: None,
             config,
         }
     }

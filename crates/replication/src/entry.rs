@@ -4,7 +4,10 @@ use bytes::Bytes;
 use raft::eraftpb::{self, EntryType};
 use serde::{Deserialize, Serialize};
 
-use crate::voters::{ReplicaId, Voters};
+use crate::{
+    past::Past,
+    voters::{ReplicaId, Voters},
+};
 
 /// A place in a log. Of two logs, the one whose last position is greater is the better.
 #[derive(
@@ -57,9 +60,9 @@ pub(crate) struct Snapshot {
     pub position: Position,
     pub voters: Voters,
     pub state: Bytes,
-    /// The latest leaps up to there, the oldest first. Records and messages add them at their ends.
+    /// Records and messages add it at their ends.
     #[serde(skip)]
-    pub leaps: Vec<Leap>,
+    pub past: Past,
 }
 
 /// Tells a caller's entry, which may be empty, from the library's own empty one.
@@ -109,7 +112,7 @@ impl From<&eraftpb::Entry> for Entry {
 impl Snapshot {
     /// The start of a log.
     pub fn genesis(voters: Voters, state: Bytes) -> Self {
-        Self { position: Position::GENESIS, voters, state, leaps: Vec::new() }
+        Self { position: Position::GENESIS, voters, state, past: Past::default() }
     }
 
     /// The library refuses a snapshot that doesn't name its reader, so a stranger is named as a
@@ -134,7 +137,7 @@ impl From<&eraftpb::Snapshot> for Snapshot {
             position: Position { term: metadata.term, index: metadata.index },
             voters: metadata.get_conf_state().voters.iter().copied().map(ReplicaId).collect(),
             state: snapshot.data.clone(),
-            leaps: Vec::new(),
+            past: Past::default(),
         }
     }
 }

@@ -14,6 +14,7 @@
 //! - A voter that stopped in order is the one exception: its successor may take its id (`replica/seat.rs`).
 //! - A lone voter has nobody to check its disk, so its restart is provisional (`replica/lone.rs`).
 //! - Several old disks can fork a log. That is noticed when the copies meet (`replica/fork.rs`).
+//! - A disk from a test in the world's place has the best log, and must not win (`replica/doubt.rs`).
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -29,6 +30,7 @@ mod kept;
 mod log;
 mod message;
 mod parts;
+mod past;
 mod record;
 mod replica;
 mod replicas;
@@ -49,6 +51,6 @@ pub use health::{Health, Thrift};
 pub use kept::KeptCopy;
 pub use message::Message;
 pub use record::{MemoryDisk, Saved, Stored, Write};
-pub use replica::{Fork, Probe, Seat};
+pub use replica::{ForgottenRestart, Fork, Probe, Seat};
 pub use replicas::{Event, ProposeError, Replicas};
 pub use status::{ForceError, Obstacle, Risk, Role, Status};

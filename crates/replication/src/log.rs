@@ -6,12 +6,10 @@ use bytes::Bytes;
 use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 
 use crate::{
-    entry::{Entry, Leap, MIN_LEAP, Payload, Position, Snapshot},
+    entry::{Entry, Leap, Payload, Position, Snapshot},
+    past::Past,
     voters::{ReplicaId, Voters},
 };
-
-/// A snapshot remembers this many leaps. A copy that forked before them may pass for one that lags.
-const MAX_LEAPS: usize = 256;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Log {
@@ -69,8 +67,19 @@ impl Log {
     }
 
     /// The leaps that the snapshot covers.
-    pub fn leaps(&self) -> &[Leap] {
-        self.snapshot.as_ref().map_or(&[], |snapshot| &snapshot.leaps)
+    fn leaps(&self) -> &[Leap] {
+        self.snapshot.as_ref().map_or(&[], |snapshot| &snapshot.past.leaps)
+    }
+
+    /// The past up to the committed `index`, which is no older than the snapshot.
+    pub fn past_at(&self, index: u64) -> Past {
+        let Some(snapshot) = &self.snapshot else { return Past::default() };
+        let (mut past, mut before) = (snapshot.past.clone(), snapshot.position);
+        for entry in self.after(before.index).take_while(|it| it.position.index <= index) {
+            past.follow(before, self.voters_at(before.index), entry);
+            before = entry.position;
+        }
+        past
     }
 
     /// Whether `position` can't be in any log that agrees with this one up to the index `sure_to`.
@@ -122,12 +131,13 @@ impl Log {
 
     /// A snapshot with the `state` after `index`, which must lie beyond the present one.
     pub fn snapshot_at(&self, index: u64, state: Bytes) -> Snapshot {
-        let at = |index| self.position_at(index).expect("the log holds all after its snapshot");
-        let steps = (self.snapshot_index()..index).map(|before| [at(before), at(before + 1)]);
-        let mut leaps = self.leaps().to_vec();
-        leaps.extend(steps.filter(|[before, after]| after.term >= before.term + MIN_LEAP));
-        leaps.drain(..leaps.len().saturating_sub(MAX_LEAPS));
-        Snapshot { position: at(index), voters: self.voters_at(index).into(), state, leaps }
+        let position = self.position_at(index).expect("the log holds all after its snapshot");
+        Snapshot {
+            position,
+            voters: self.voters_at(index).into(),
+            state,
+            past: self.past_at(index),
+        }
     }
 
     /// Takes a newer snapshot of this same log. Of the entries that it covers, keeps those that a

@@ -6,9 +6,10 @@ use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    entry::{Entry, Leap, Position, Snapshot},
+    entry::{Entry, Position, Snapshot},
     parts::{Part, Receipt},
-    replica::AfterSave,
+    past::Past,
+    replica::{AfterSave, Claim},
     roster::Sender,
     survey::{Fence, Report},
     voters::ReplicaId,
@@ -49,9 +50,10 @@ pub(crate) enum Body {
         probe: Bytes,
     },
     /// "I hold the seat of this voter. Can the group have gone on without it?"
-    SeatClaim(ReplicaId),
-    /// "Not without me too, and I know of nothing that has replaced it."
-    SeatKept(ReplicaId),
+    SeatClaim(Claim),
+    /// "Not without me too, and I know of nothing that has replaced it." To a claimant that
+    /// has already taken the seat: "I know."
+    SeatKept(Claim),
 }
 
 impl Message {
@@ -114,7 +116,7 @@ pub(crate) struct RaftMessage {
     entries: Vec<Entry>,
     snapshot: Option<Box<Snapshot>>,
     /// The snapshot's, for which the library has no place.
-    pub leaps: Vec<Leap>,
+    pub past: Option<Box<Past>>,
 }
 
 /// The kinds that travel. The rest are local commands, or features that we don't use.
@@ -141,7 +143,7 @@ impl From<eraftpb::Message> for RaftMessage {
             rejection: message.reject.then_some(message.reject_hint),
             entries: message.entries.iter().map(Entry::from).collect(),
             snapshot: message.snapshot.as_ref().map(|snapshot| Box::new(snapshot.into())),
-            leaps: Vec::new(),
+            past: None,
             context: message.context,
         }
     }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Seat,
-    entry::{Entry, Leap, Position, Snapshot},
+    entry::{Entry, Position, Snapshot},
     log::Log,
 };
 
@@ -125,15 +125,15 @@ impl Base {
 }
 
 impl Record {
-    /// What format 3 added to the header comes last, and then what format 4 added to a snapshot. So
+    /// What format 3 added to the header comes last, and then each part of a snapshot's past. So
     /// a log that was begun in an earlier format can hold records of each kind.
     pub fn encode(&self) -> postcard::Result<Vec<u8>> {
         let additions = (self.header.alone_since, self.header.newest_revision);
-        let leaps: &[Leap] = match &self.base {
-            Base::Snapshot(snapshot) | Base::LastPart(_, snapshot) => &snapshot.leaps,
-            Base::Earlier | Base::Nothing | Base::Part(..) => &[],
-        };
-        postcard::to_extend(&(self, additions, leaps), Vec::with_capacity(self.size_bytes()))
+        let bytes = postcard::to_extend(&(self, additions), Vec::with_capacity(self.size_bytes()))?;
+        match &self.base {
+            Base::Snapshot(it) | Base::LastPart(_, it) => postcard::to_extend(&it.past, bytes),
+            Base::Earlier | Base::Nothing | Base::Part(..) => Ok(bytes),
+        }
     }
 
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
@@ -145,7 +145,10 @@ impl Record {
         if let Base::Snapshot(snapshot) | Base::LastPart(_, snapshot) = &mut record.base
             && !rest.is_empty()
         {
-            snapshot.leaps = postcard::from_bytes(rest)?;
+            (snapshot.past.leaps, rest) = postcard::take_from_bytes(rest)?;
+            if !rest.is_empty() {
+                snapshot.past.restarts = postcard::from_bytes(rest)?;
+            }
         }
         Ok(record)
     }

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use meridian_world::{Moment, RegionId, ServerId};
 
 use crate::{
-    Config, Counters, ForceError, Fork, Health, KeptCopy, Message, Probe, Saved, Seat, Status,
-    Stored, Write,
+    Config, Counters, ForceError, ForgottenRestart, Fork, Health, KeptCopy, Message, Probe, Saved,
+    Seat, Status, Stored, Write,
     context::{Context, Quota},
     domains::Domains,
     kept::KeptCopies,
@@ -316,6 +316,12 @@ impl Replicas {
     /// Takes that fork, so that the next can be seen.
     pub fn poll_fork(&mut self) -> Option<Fork> {
         self.context.fork.take()
+    }
+
+    /// Why this disk may be from a test, if that has been found. The region stays stopped, and the
+    /// shell should stop the server and ask an operator.
+    pub fn forgotten_restart(&self) -> Option<ForgottenRestart> {
+        self.context.forgotten_restart
     }
 
     /// Takes a message from the server `from`.

@@ -33,6 +33,7 @@ mod tracer;
 mod views_thread;
 
 pub use clients::Client;
+pub use clock::wall_clock;
 pub use early_marks::{find_marks, save_marks};
 pub use folder::{FORMAT as FOLDER_FORMAT, OLDEST_FORMAT as OLDEST_FOLDER_FORMAT};
 pub use meridian_socket::ServerTls;

@@ -15,6 +15,13 @@ use crate::farewell::Farewell;
 const DISTRUST: Duration = Duration::from_secs(5);
 /// How long a session that has lost its avatar may wait for its last answers.
 const LAST_ANSWERS: Duration = Duration::from_secs(1);
+/// For this long after its region last spoke, the session may act as if the avatar were still its own.
+const LEASE: Duration = Duration::from_secs(2);
+const _: () = assert!(
+    timing::MAX_TOUCH_INTERVAL.as_millis() + 2 * timing::TICK.as_millis() < LEASE.as_millis()
+);
+/// By this long after that, the client has been told which regions have stopped, and has had its first refusals.
+const LONGEST_SILENCE: Duration = Duration::from_secs(9);
 
 pub(crate) struct Avatar {
     id: ObjectId,
@@ -42,6 +49,8 @@ pub(crate) struct Avatar {
     is_touch_awaited: bool,
     /// When the connection began.
     known_since: Moment,
+    /// When its region last showed that no other session has taken it.
+    confirmed_at: Option<Moment>,
     login: Login,
     /// How long the client has to log in.
     login_time: Duration,
@@ -97,6 +106,7 @@ impl Avatar {
             login: Login::Awaited { absent_since: None, was_refused: false },
             is_touch_awaited: false,
             known_since: now,
+            confirmed_at: None,
             login_time: timing::LOGIN_TIME,
         }
     }
@@ -146,6 +156,16 @@ impl Avatar {
     /// Whether the session is about to end because another has the avatar.
     pub fn is_ousted(&self) -> bool {
         matches!(self.login, Login::Ousted { .. })
+    }
+
+    /// Whether another session may have taken it unnoticed.
+    pub fn is_in_doubt(&self, now: Moment) -> bool {
+        self.confirmed_at.is_none_or(|then| now - then > LEASE)
+    }
+
+    /// Whether its region has spoken on this connection, and has long been silent.
+    pub fn is_out_of_reach(&self, now: Moment) -> bool {
+        self.confirmed_at.is_some_and(|then| now - then > LONGEST_SILENCE)
     }
 
     /// Whether it is absent, and no login is on its way.
@@ -234,7 +254,8 @@ impl Avatar {
         match (answer, &mut self.login) {
             (None, Login::Awaited { absent_since, .. })
             | (Some(Err(_)), Login::Awaited { absent_since, was_refused: true }) => {
-                _ = absent_since.get_or_insert(now)
+                absent_since.get_or_insert(now);
+                self.confirmed_at = Some(now);
             }
             (Some(result), _) => {
                 self.note_verdict(now, result.err());
@@ -266,6 +287,9 @@ impl Avatar {
     }
 
     fn note_verdict(&mut self, now: Moment, refusal: Option<Refusal>) {
+        if matches!(refusal, None | Some(Refusal::UnknownId)) {
+            self.confirmed_at = Some(now);
+        }
         self.login = match (refusal, self.login) {
             (_, Login::Ousted { .. }) => return,
             (None, _) => Login::Owned,

@@ -114,10 +114,15 @@ impl<O: Outlet> Connection<O> {
             {
                 return Err(Farewell::new(Reason::TooSlow, "no Hello came in time; send it first"));
             }
-            Stage::Ungreeted { since } => cx.now - since >= cx.balancer.greeting_delay(),
+            Stage::Ungreeted { since } => {
+                if cx.now - since > timing::HELLO_TIME {
+                    cx.check_time()?;
+                }
+                cx.knows_the_time && cx.now - since >= cx.balancer.greeting_delay()
+            }
             // A server that is cut off has lost the others through no fault of theirs.
             Stage::Asking { after, .. } => {
-                !(cx.balancer.is_running(after) || cx.balancer.is_unfit())
+                cx.knows_the_time && !(cx.balancer.is_running(after) || cx.balancer.is_unfit())
             }
             Stage::Greeted { .. } | Stage::Session(_) => false,
         };

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use meridian_access::{Accounts, Authenticator, Caps, Denial, Identity, Rejection, TokenKey};
+use meridian_access::{Accounts, Authenticator, Caps, Identity, TokenKey};
 use meridian_balancer::{Balancer, OverloadLevel};
 use meridian_gateway::{ConnectionId, Gateway, Pending, Sighting, Subject};
 use meridian_placement::Map;
@@ -44,10 +44,10 @@ pub struct Context<'a> {
     pub clock: &'a mut Stamp,
     /// How far stamps must have come by now, even if this server has been paused.
     pub running_stamp: Stamp,
-    /// The time of day, as most servers have it. It matters only to tokens and caps, and may jump.
+    /// The time of day, as most servers have it. It matters only to tokens, bans and caps, and may jump.
     pub wall_clock: TimeOfDay,
-    /// Whether that has been compared with another server's clock yet, if there is another.
-    pub is_wall_clock_checked: bool,
+    /// Whether the server has heard enough others to trust that and its stamps. Until then it has no sessions.
+    pub knows_the_time: bool,
     /// For how long this server has just been stalled, if it has.
     pub held_up: Duration,
     /// The cluster.
@@ -92,9 +92,14 @@ impl Context<'_> {
 
     /// The stamp to give a client for its coming changes.
     pub(crate) fn timestamp(&self) -> Stamp {
-        // A server that has just started or woken may not have heard any other's clock yet. Its wall clock
-        // may be wrong, so stamps rise to that only if a client brings it back.
-        Stamp(self.wall_clock.0).max(self.running_stamp).max(*self.clock)
+        self.running_stamp.max(*self.clock)
+    }
+
+    /// Fails while the server can neither judge a token nor give a timestamp.
+    pub(crate) fn check_time(&self) -> Result<(), Farewell> {
+        let problem =
+            "the server has yet to reach enough of its cluster to learn the time; try another";
+        if self.knows_the_time { Ok(()) } else { Err(Farewell::new(Reason::Unavailable, problem)) }
     }
 
     /// Where clients reach `server`.
@@ -171,16 +176,8 @@ impl Shared {
         token: &str,
         avatar: Option<ObjectId>,
     ) -> Result<Identity, Farewell> {
-        match self.authenticator.authenticate((cx.real_now, cx.wall_clock), token, avatar) {
-            // Either would end the session for good, and another server might decide differently.
-            Err(Denial::Token(Rejection::Expired | Rejection::Early))
-                if !cx.is_wall_clock_checked =>
-            {
-                let problem = "the token is not valid by this server's clock, which it has yet to compare with the others'; try another server";
-                Err(Farewell::new(Reason::Unavailable, problem))
-            }
-            result => Ok(result?),
-        }
+        cx.check_time()?;
+        Ok(self.authenticator.authenticate((cx.real_now, cx.wall_clock), token, avatar)?)
     }
 
     /// Fails if the client is a player that is or may be banned. Only one that `knows_rules` understands that reason.
@@ -205,11 +202,11 @@ impl Shared {
 
     /// Asks for news of bans when that is due. A cluster with no keys seldom has players to ban.
     pub fn poll_bans(&mut self, cx: &mut Context) {
-        let has_owner = |region| cx.gateway.has_owner(region);
-        if (self.authenticator.has_keys() || !self.accounts.is_empty())
-            && let Some((keeper, read)) = self.bans.poll(cx.real_now, &cx.map.world.land, has_owner)
+        while (self.authenticator.has_keys() || !self.accounts.is_empty())
+            && let Some((keeper, read)) =
+                self.bans.poll(cx.real_now, &cx.map.world.land, |it| cx.gateway.has_owner(it))
         {
-            cx.ask((ConnectionId::SERVER, Subject::Region(keeper)), (0, read), None);
+            cx.ask((ConnectionId::SERVER, Subject::Region(keeper)), read, None);
         }
     }
 

@@ -3,12 +3,16 @@
 //! Only its view knows what it sees, so such a change waits here for the view's word. Later changes
 //! to the same object wait behind it, and so do those that name it as a parent. Each keeps
 //! the timestamp of its own Submit.
+//!
+//! While a session on a cut-off server may have been superseded, all its changes wait here too, but for those to its avatar, whose region knows.
 
 use std::time::Duration;
 
 use meridian_access::Needed;
 use meridian_region::Replaced;
-use meridian_world::{Change, Edit, HashSet, Layers, Moment, ObjectId, Refusal, Stamp, Viewpoint};
+use meridian_world::{
+    Change, Edit, HashSet, Layers, Moment, ObjectId, Refusal, Stamp, Viewpoint, timing,
+};
 
 use crate::view_link::Address;
 
@@ -46,14 +50,28 @@ pub(crate) struct HeldChanges {
 }
 
 enum Check {
-    Waiting { needed: Needed, since: Moment },
-    Done { veto: Option<Refusal> },
+    Waiting {
+        needed: Needed,
+        since: Moment,
+    },
+    /// It needs only word that the avatar is still its session's.
+    Doubted {
+        since: Moment,
+    },
+    Done {
+        veto: Option<Refusal>,
+    },
 }
 
 impl HeldChanges {
     /// Whether `change` must follow one that is waiting.
     pub fn blocks(&self, change: &Change) -> bool {
         self.queue.iter().any(|(held, _)| depends_on(change).any(|id| id == held.change.id))
+    }
+
+    /// Whether the oldest change waits for word of the avatar.
+    pub fn has_doubted(&self) -> bool {
+        matches!(self.queue.first(), Some((_, Check::Doubted { .. })))
     }
 
     pub fn layers(&self) -> &Layers {
@@ -99,7 +117,7 @@ impl HeldChanges {
     pub fn questions(&self) -> impl Iterator<Item = ObjectId> {
         self.queue.iter().filter_map(|(_, check)| match check {
             Check::Waiting { needed, .. } => Some(needed.object),
-            Check::Done { .. } => None,
+            Check::Doubted { .. } | Check::Done { .. } => None,
         })
     }
 
@@ -123,14 +141,32 @@ impl HeldChanges {
 
     /// Removes the changes that can go on, each with why its region must refuse it, if it must. A
     /// player that `is_blind` has no avatar, and so sees nothing until a login that is waiting here.
-    pub fn release(&mut self, now: Moment, mut is_blind: bool) -> Vec<(Accepted, Option<Refusal>)> {
+    pub fn release(
+        &mut self,
+        now: Moment,
+        mut is_blind: bool,
+        doubted_avatar: Option<ObjectId>,
+    ) -> Vec<(Accepted, Option<Refusal>)> {
         if is_blind {
             self.layers = Layers::NONE;
         }
         let (mut released, mut blocked) = (Vec::new(), HashSet::default());
-        for (accepted, check) in std::mem::take(&mut self.queue) {
+        for (accepted, mut check) in std::mem::take(&mut self.queue) {
+            let is_doubted = doubted_avatar.is_some_and(|it| it != accepted.change.id);
+            if let Check::Waiting { needed, .. } = check
+                && is_blind
+                && is_doubted
+            {
+                check = Check::Done { veto: needed.refusal };
+            }
+            if is_doubted && matches!(check, Check::Done { veto: None }) {
+                check = Check::Doubted { since: now };
+            }
             let verdict = match check {
                 Check::Done { veto } => Some(veto),
+                Check::Doubted { .. } if !is_doubted => Some(None),
+                Check::Doubted { since } => (now - since > timing::REGION_STOPPED_AFTER)
+                    .then_some(Some(Refusal::Unavailable)),
                 Check::Waiting { needed, .. } if is_blind => Some(needed.refusal),
                 Check::Waiting { since, .. } => {
                     (now - since > PATIENCE).then_some(Some(Refusal::Unavailable))

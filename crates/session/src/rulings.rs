@@ -1,85 +1,163 @@
 //! One connection's parcels and bans, on their way to the regions that keep them.
 //!
-//! A region looks for parcels only once it has heard that the world has any. So a connection's first parcel goes to
-//! every region, and none is acknowledged until all of them have heard.
+//! Each goes to its [arbiter](Ruling::arbiter), and then to its other keepers. It can be refused only while no copy
+//! can have reached the arbiter. After that it waits for every keeper.
+//!
+//! A region looks for parcels only once it has heard that the world has any. So a connection first tells every region
+//! that, before it makes its first parcel.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
 
-use meridian_region::{Answer, Operation, RulingCopy};
+use meridian_gateway::Pending;
+use meridian_region::{Answer, Decision, Operation, RulingStep};
 use meridian_world::{Land, Refusal, RegionId, Ruling, Stamp};
 
 /// The limit on a connection's reads bounds it.
 #[derive(Default)]
 pub(crate) struct Rulings {
-    /// By their stamps, which rise.
-    under_way: BTreeMap<Stamp, UnderWay>,
-    last_stamp: Stamp,
-    /// The regions that have answered a parcel.
+    /// Parcels that wait until every region has been told, oldest first.
+    unannounced: Vec<Asked>,
+    /// The regions that have been told.
     informed: BTreeSet<RegionId>,
-    /// The parcel that is on its way to all the others.
-    announcement: Option<Stamp>,
+    /// How many are being told.
+    awaited_announcements: usize,
+    /// By numbers of this connection's own, since a client might give two the same.
+    under_way: BTreeMap<u64, UnderWay>,
+    last_number: u64,
+    questions: Vec<(RegionId, Pending)>,
+}
+
+/// A client's request.
+pub(crate) struct Asked {
+    pub request: u64,
+    pub ruling: Ruling,
+    /// Whether another server may have had it.
+    pub is_resent: bool,
 }
 
 struct UnderWay {
-    request: u64,
-    is_parcel: bool,
-    awaited_regions: usize,
-    refusal: Option<Refusal>,
+    asked: Asked,
+    awaited_keepers: usize,
+    /// A keeper has found its copy too old.
+    needs_fresh_copy: bool,
 }
 
+/// A request that has ended, and its refusal if it has one.
+type Ended = (u64, Option<Refusal>);
+
 impl Rulings {
-    /// Returns what to ask, and of which regions. `clock` is raised to the ruling's stamp.
-    pub fn begin(
-        &mut self,
-        (request, attempt): (u64, u64),
-        ruling: Ruling,
-        clock: &mut Stamp,
-        land: &Land,
-    ) -> (Operation, Vec<RegionId>) {
-        let stamp = self.last_stamp.max(*clock).next();
-        (self.last_stamp, *clock) = (stamp, stamp);
-        let is_parcel = matches!(ruling, Ruling::Parcel(_));
-        let announces = is_parcel && self.announcement.is_none() && !self.are_all_informed(land);
-        self.announcement = self.announcement.or(announces.then_some(stamp));
-        let is_asked = |it: &RegionId| {
-            ruling.is_kept_by(*it, land) || (announces && !self.informed.contains(it))
-        };
-        let regions = Vec::from_iter(land.regions().filter(is_asked));
-        let awaited_regions = regions.len();
-        self.under_way
-            .insert(stamp, UnderWay { request, is_parcel, awaited_regions, refusal: None });
-        (Operation::Rule(Box::new(RulingCopy { ruling, stamp, request, attempt })), regions)
+    pub fn begin(&mut self, asked: Asked, land: &Land) {
+        if matches!(asked.ruling, Ruling::Ban(_)) || self.are_all_informed(land) {
+            self.last_number += 1;
+            let step = RulingStep::Decide(asked.request, asked.ruling.clone());
+            self.ask(asked.ruling.arbiter(land), step, self.last_number, asked.is_resent);
+            let under_way = UnderWay { asked, awaited_keepers: 0, needs_fresh_copy: false };
+            self.under_way.insert(self.last_number, under_way);
+            return;
+        }
+        self.unannounced.push(asked);
+        if self.awaited_announcements == 0 {
+            for region in Vec::from_iter(land.regions().filter(|it| !self.informed.contains(it))) {
+                self.ask(region, RulingStep::Announce, region.0.into(), false);
+                self.awaited_announcements += 1;
+            }
+        }
     }
 
-    /// Takes one region's answer to the ruling with this `stamp`. Returns the requests that have ended, each with
-    /// its refusal if it has one.
+    pub fn has_questions(&self) -> bool {
+        !self.questions.is_empty()
+    }
+
+    /// What to ask next, and of which regions.
+    pub fn take_questions(&mut self) -> Vec<(RegionId, Pending)> {
+        mem::take(&mut self.questions)
+    }
+
+    /// Takes the answer to a question, which is `None` if its region has stopped and surely never had it.
     pub fn handle_answer(
         &mut self,
-        stamp: Stamp,
-        region: RegionId,
+        (number, question): (u64, Operation),
         answer: Option<Answer>,
         land: &Land,
-    ) -> Vec<(u64, Option<Refusal>)> {
-        let ruling = self.under_way.get_mut(&stamp).expect("each region answers once");
-        ruling.awaited_regions -= 1;
-        if let Some(Answer::Ruled(is_taken)) = answer {
-            ruling.refusal = ruling.refusal.or((!is_taken).then_some(Refusal::WrongVersion));
-            self.informed.extend(ruling.is_parcel.then_some(region));
-        } else {
-            ruling.refusal = Some(Refusal::Unavailable);
+    ) -> Vec<Ended> {
+        match question {
+            Operation::Rule(copy) => {
+                Vec::from_iter(self.hear_keeper(number, copy.stamp, answer, land))
+            }
+            Operation::StepRuling(step) => match *step {
+                RulingStep::Announce => {
+                    self.hear_informed(answer.map(|_| RegionId(number as u32)), land)
+                }
+                RulingStep::Decide(..) => Vec::from_iter(self.hear_arbiter(number, answer, land)),
+                RulingStep::Settle(..) => Vec::new(),
+            },
+            _ => unreachable!("it asks nothing else"),
         }
-        if ruling.awaited_regions > 0 {
-            return Vec::new();
+    }
+
+    fn hear_informed(&mut self, region: Option<RegionId>, land: &Land) -> Vec<Ended> {
+        self.informed.extend(region);
+        self.awaited_announcements -= 1;
+        let mut refused = Vec::new();
+        if self.awaited_announcements == 0 {
+            for asked in mem::take(&mut self.unannounced) {
+                if asked.is_resent || self.are_all_informed(land) {
+                    self.begin(asked, land);
+                } else {
+                    refused.push((asked.request, Some(Refusal::Unavailable)));
+                }
+            }
         }
-        self.announcement.take_if(|it| *it == stamp);
-        let (is_announcing, is_known) = (self.announcement.is_some(), self.are_all_informed(land));
-        let has_ended = |_: &Stamp, it: &mut UnderWay| {
-            it.awaited_regions == 0 && !(it.is_parcel && is_announcing)
+        refused
+    }
+
+    fn hear_arbiter(&mut self, number: u64, answer: Option<Answer>, land: &Land) -> Option<Ended> {
+        let refusal = match answer {
+            Some(Answer::Decided(Decision::Spread(copy))) => {
+                let under_way = self.under_way.get_mut(&number)?;
+                for keeper in copy.ruling.other_keepers(land) {
+                    let pending = Pending::new(Operation::Rule(copy.clone()), number, true);
+                    self.questions.push((keeper, pending));
+                    under_way.awaited_keepers += 1;
+                }
+                return None;
+            }
+            Some(Answer::Decided(Decision::Settled)) => None,
+            Some(_) => Some(Refusal::Forgotten),
+            None => Some(Refusal::Unavailable),
         };
-        let outcome = |(_, it): (Stamp, UnderWay)| {
-            (it.request, (it.is_parcel && !is_known).then_some(Refusal::Unavailable).or(it.refusal))
-        };
-        self.under_way.extract_if(.., has_ended).map(outcome).collect()
+        Some((self.under_way.remove(&number)?.asked.request, refusal))
+    }
+
+    fn hear_keeper(
+        &mut self,
+        number: u64,
+        stamp: Stamp,
+        answer: Option<Answer>,
+        land: &Land,
+    ) -> Option<Ended> {
+        let under_way = self.under_way.get_mut(&number)?;
+        under_way.needs_fresh_copy |= !matches!(answer, Some(Answer::Ruled(_)));
+        under_way.awaited_keepers -= 1;
+        if under_way.awaited_keepers > 0 {
+            return None;
+        }
+        let UnderWay { asked, needs_fresh_copy, .. } = self.under_way.remove(&number)?;
+        if needs_fresh_copy {
+            self.begin(Asked { is_resent: true, ..asked }, land);
+            return None;
+        }
+        let step = RulingStep::Settle((&asked.ruling).into(), stamp);
+        self.ask(asked.ruling.arbiter(land), step, number, false);
+        Some((asked.request, None))
+    }
+
+    fn ask(&mut self, region: RegionId, step: RulingStep, number: u64, is_in_doubt: bool) {
+        let pending = Pending::new(Operation::StepRuling(step.into()), number, is_in_doubt);
+        self.questions.push((region, pending));
     }
 
     fn are_all_informed(&self, land: &Land) -> bool {
@@ -94,26 +172,34 @@ mod tests {
     use super::*;
 
     const LAND: Land = Land { columns: 2, rows: 1, region_side_mm: 1_000_000 };
-    const NEAR: RegionId = RegionId(0);
-    const FAR: RegionId = RegionId(1);
 
-    fn begin(rulings: &mut Rulings, request: u64) -> Vec<RegionId> {
+    fn begin(rulings: &mut Rulings, request: u64, is_resent: bool) {
         let parcel = Parcel { area: Area { min: [0, 0], max: [9, 9] }, accounts: Some(Vec::new()) };
-        rulings.begin((request, 1), Ruling::Parcel(parcel), &mut Stamp(0), &LAND).1
+        rulings.begin(Asked { request, ruling: Ruling::Parcel(parcel), is_resent }, &LAND);
+    }
+
+    /// Answers all questions while so many regions run. Returns the regions that were asked, and what has ended.
+    fn answer(rulings: &mut Rulings, running: u32) -> (Vec<u32>, Vec<Ended>) {
+        let (mut asked, mut ended) = (Vec::new(), Vec::new());
+        for (RegionId(region), it) in rulings.take_questions() {
+            let decided = it.operation.ruling().map(|_| Answer::Decided(Decision::Settled));
+            let answer = (region < running).then(|| decided.unwrap_or(Answer::Ruled(true)));
+            asked.push(region);
+            ended.extend(rulings.handle_answer((it.number, it.operation), answer, &LAND));
+        }
+        (asked, ended)
     }
 
     #[test]
     fn no_parcel_is_acknowledged_while_a_distant_region_would_ignore_it() {
-        let (mut rulings, taken) = (Rulings::default(), || Some(Answer::Ruled(true)));
-        assert_eq!([begin(&mut rulings, 1), begin(&mut rulings, 2)], [vec![NEAR, FAR], vec![NEAR]]);
-        assert_eq!(rulings.handle_answer(Stamp(1), NEAR, taken(), &LAND), []);
-        assert_eq!(rulings.handle_answer(Stamp(2), NEAR, taken(), &LAND), []);
-        let stopped = [1, 2].map(|request| (request, Some(Refusal::Unavailable)));
-        assert_eq!(rulings.handle_answer(Stamp(1), FAR, None, &LAND), stopped);
-
-        assert_eq!(begin(&mut rulings, 3), [NEAR, FAR]);
-        assert_eq!(rulings.handle_answer(Stamp(3), FAR, taken(), &LAND), []);
-        assert_eq!(rulings.handle_answer(Stamp(3), NEAR, taken(), &LAND), [(3, None)]);
-        assert_eq!(begin(&mut rulings, 4), [NEAR]);
+        let rulings = &mut Rulings::default();
+        begin(rulings, 1, true);
+        begin(rulings, 2, false);
+        assert_eq!(answer(rulings, 1), (vec![0, 1], vec![(2, Some(Refusal::Unavailable))]));
+        assert_eq!(answer(rulings, 1), (vec![1], vec![]));
+        assert_eq!(answer(rulings, 2), (vec![1], vec![]));
+        assert_eq!(answer(rulings, 2), (vec![0], vec![(1, None)]));
+        begin(rulings, 3, false);
+        assert_eq!(answer(rulings, 1), (vec![0], vec![(3, None)]));
     }
 }

@@ -26,7 +26,7 @@ pub struct Sessions<O> {
     /// Viewers that may have no view or no avatar. Their sets are growing old, so they are attended
     /// to in every step.
     unplaced: BTreeSet<ConnectionId>,
-    /// Connections with a large scan under way.
+    /// Connections with a large scan or a ruling under way.
     scanning: BTreeSet<ConnectionId>,
     closed: Vec<O>,
     /// How many times the usual silence clients are to put up with.
@@ -138,7 +138,7 @@ impl<O: Outlet> Sessions<O> {
         reply: (Pending, Option<Answer>),
     ) -> u64 {
         if let Operation::ReadBans(_) = reply.0.operation {
-            self.shared.bans.handle_answer(reply.1);
+            self.shared.bans.handle_answer(reply.0.number, reply.1);
             return 0;
         }
         // An answer that nobody was sent is never read.

@@ -111,7 +111,7 @@ impl Authority {
         let name = format!("Meridian authority for {purpose}");
         let seed = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, secret), name.as_bytes());
         let key = KeyPair::try_from([ED25519, seed.as_ref()].concat())?;
-        let mut params = CertificateParams::default();
+        let mut params = timeless(Vec::new())?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.distinguished_name.push(DnType::CommonName, name);
         Ok(Self(CertifiedIssuer::self_signed(params, key)?))
@@ -155,9 +155,17 @@ impl Authority {
         hosts: Vec<String>,
     ) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), TlsError> {
         let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
-        let certificate = CertificateParams::new(hosts)?.signed_by(&key, &self.0)?;
+        let certificate = timeless(hosts)?.signed_by(&key, &self.0)?;
         Ok((vec![certificate.into()], PrivatePkcs8KeyDer::from(key.serialize_der()).into()))
     }
+}
+
+/// A certificate that is valid by any clock, even one that a dead battery has put back to 1970.
+fn timeless(hosts: Vec<String>) -> Result<CertificateParams, rcgen::Error> {
+    let mut params = CertificateParams::new(hosts)?;
+    params.not_before = rcgen::date_time_ymd(1970, 1, 1);
+    params.not_after = rcgen::date_time_ymd(9999, 12, 31);
+    Ok(params)
 }
 
 /// Leaves out the P-384 key exchange. It costs many times what the others do, and anybody can make
@@ -178,4 +186,27 @@ fn server_config() -> Result<ConfigBuilder<ServerConfig, WantsVerifier>, rustls:
 
 fn client_config() -> Result<ConfigBuilder<ClientConfig, WantsVerifier>, rustls::Error> {
     ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use rustls::pki_types::UnixTime;
+
+    use super::*;
+
+    #[test]
+    fn a_derived_certificate_is_good_whatever_the_clock_says() {
+        let (authority, mut roots) =
+            (Authority::derive(&[1; 32], "links").unwrap(), RootCertStore::empty());
+        roots.add(authority.0.der().clone()).unwrap();
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.into(), provider()).build().unwrap();
+        let (chain, _) = authority.issue(vec![Authority::MEMBER.to_owned()]).unwrap();
+        for years in [0, 57, 5000] {
+            let now = UnixTime::since_unix_epoch(Duration::from_secs(years * 365 * 24 * 3600));
+            verifier.verify_client_cert(&chain[0], &[], now).unwrap();
+        }
+    }
 }

@@ -156,10 +156,12 @@ impl View {
         Some((from, is_seen))
     }
 
-    /// The private layers that an avatar sees, and the layer that it is seen on.
+    /// The private layers that an avatar sees, and the layer that it is seen on. A subscriber has no such list, since it
+    /// sees them all.
     pub fn layers_of(&self, avatar: ObjectId, viewer: Option<&Viewer>) -> Option<(&Layers, Layer)> {
         let key = self.objects.find(avatar, viewer.and_then(|it| it.avatar_key))?;
-        Some((&self.objects.entry(key).object.data.extras().settings.layers, self.index.layer(key)))
+        let extras = self.objects.entry(key).object.data.extras();
+        extras.area.is_none().then(|| (&extras.settings.layers, self.index.layer(key)))
     }
 
     /// Whether the object is visible, or anything that hangs from it so many levels down.

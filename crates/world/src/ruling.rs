@@ -3,13 +3,16 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Area, Land, MAX_GROUP_RADIUS_MM, ObjectId, Refusal, RegionId, SavedAvatar, TimeOfDay,
+    Account, Area, Land, MAX_GROUP_RADIUS_MM, ObjectId, Place, Refusal, RegionId, SavedAvatar,
+    TimeOfDay,
 };
 
 /// The most accounts for which one parcel may be reserved.
 pub const MAX_PARCEL_ACCOUNTS: usize = 128;
 /// The longest reason for a ban.
 pub const MAX_REASON_BYTES: usize = 1024;
+/// About what any rule takes, besides its texts and data.
+const FIXED_BYTES: usize = 32;
 
 /// An area that only some players may build on. The area is its name.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -95,6 +98,31 @@ impl Ruling {
         }
     }
 
+    /// The keeper that decides whether and when it is made, and whose scans list it.
+    pub fn arbiter(&self, land: &Land) -> RegionId {
+        match self {
+            Self::Parcel(it) => land.region_at(Place::new(it.area.min[0], it.area.min[1], 0)),
+            Self::Ban(_) => Ban::FIRST_KEEPER,
+        }
+    }
+
+    /// Its other keepers, in order.
+    pub fn other_keepers(&self, land: &Land) -> impl Iterator<Item = RegionId> {
+        let arbiter = self.arbiter(land);
+        land.regions().filter(move |&it| it != arbiter && self.is_kept_by(it, land))
+    }
+
+    /// About what it takes on the wire.
+    pub fn size_bytes(&self) -> usize {
+        FIXED_BYTES
+            + match self {
+                Self::Parcel(it) => {
+                    it.accounts.iter().flatten().map(|account| 2 + account.as_str().len()).sum()
+                }
+                Self::Ban(it) => it.account.as_str().len() + it.reason.len(),
+            }
+    }
+
     /// Whether `region` keeps a copy of it.
     pub fn is_kept_by(&self, region: RegionId, land: &Land) -> bool {
         match self {
@@ -116,14 +144,16 @@ pub enum SavedRule {
 }
 
 impl SavedRule {
+    /// Whether it is in force at this time of day.
+    pub fn holds_at(&self, now: TimeOfDay) -> bool {
+        !matches!(self, Self::Ruling(Ruling::Ban(ban)) if !ban.holds_at(now))
+    }
+
     /// About what it takes on the wire.
     pub fn size_bytes(&self) -> usize {
-        32 + match self {
-            Self::Ruling(Ruling::Parcel(it)) => {
-                it.accounts.iter().flatten().map(|account| 2 + account.as_str().len()).sum()
-            }
-            Self::Ruling(Ruling::Ban(it)) => it.account.as_str().len() + it.reason.len(),
-            Self::Avatar(_, it) => it.data.len() + it.properties.bytes() + it.outfit.size_bytes(),
+        match self {
+            Self::Ruling(it) => it.size_bytes(),
+            Self::Avatar(_, it) => FIXED_BYTES + it.carried_bytes(),
         }
     }
 }

@@ -3,21 +3,24 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, Data, Extras, ExtrasPatch, Movement, Outfit, Patch, Place, Pose, Properties, Refusal,
+    Attachment, Blob, Data, Extras, ExtrasPatch, Movement, Outfit, Patch, Place, Pose, Properties,
     Reserved, RulesPatch,
 };
 
-/// An avatar's rules, and each of its fields that they keep its player from setting.
+/// An avatar's rules, and the values that take the place of whatever its player's next login names. Those are the
+/// ones that the rules protect, and any that a service has set since the logout.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each field is as in a live avatar")]
 pub struct SavedAvatar {
     pub reserved: Reserved,
     pub movement: Movement,
-    /// Where it was in the world, if it may not teleport and has been anywhere.
+    /// Where in the world it logs in.
     pub place: Option<Place>,
     pub size_mm: Option<u32>,
-    pub data: Blob,
+    pub data: Option<Blob>,
+    /// As in an update, an empty value clears one.
     pub properties: Properties,
+    /// As in an update, a garment may stand for taking one off.
     pub outfit: Outfit,
 }
 
@@ -30,75 +33,88 @@ impl SavedAvatar {
             movement: rules.movement,
             place: Some(pose.place),
             size_mm: Some(pose.size_mm),
-            data: data.bytes().clone(),
+            data: Some(data.bytes().clone()),
             properties: properties.clone(),
             outfit: outfit.clone(),
         };
-        (*is_avatar && !rules.is_empty()).then(whole)?.trimmed()
+        (*is_avatar && !rules.is_empty()).then(whole)?.protected()
     }
 
-    /// What is saved once a service has made this update, which must [suit](Self::takes) it.
-    pub fn after(mut self, patch: &Patch) -> Result<Option<Self>, Refusal> {
+    /// The same with the rules and the values that `patch` names.
+    pub fn after(mut self, patch: &Patch) -> Self {
         (self.place, self.size_mm) = (patch.place.or(self.place), patch.size_mm.or(self.size_mm));
-        self.data = patch.data.clone().unwrap_or(self.data);
+        self.data = patch.data.clone().or(self.data);
         if let Some(extras) = &patch.extras {
             self.reserved = extras.rules.reserved.unwrap_or(self.reserved);
             self.movement = extras.rules.movement.unwrap_or(self.movement);
-            self.properties.apply(&extras.properties);
-            self.outfit.apply(&extras.outfit);
+            self.properties = self.properties.iter().chain(extras.properties.iter()).collect();
+            let garments = self.outfit.iter().chain(extras.outfit.iter());
+            self.outfit = garments.map(|(slot, garment)| (slot, garment.clone())).collect();
         }
-        self.properties.validate().and(self.outfit.validate())?;
-        Ok(self.trimmed())
+        self
     }
 
     /// Whether an update is meant for an avatar that may be logged out, and needs no live one.
     pub fn takes(patch: &Patch) -> bool {
         patch.extras.as_deref().is_some_and(|extras| {
+            let detachment = extras.attachment.parent.filter(Option::is_none);
             let savable = || ExtrasPatch {
+                attachment: Attachment { parent: detachment, offset: None },
                 properties: extras.properties.clone(),
                 outfit: extras.outfit.clone(),
                 rules: RulesPatch { owner: None, ..extras.rules },
                 ..ExtrasPatch::default()
             };
-            extras.rules.is_for_avatar && *extras == savable()
+            extras.rules.is_for_avatar && patch.rotation.is_none() && *extras == savable()
         })
     }
 
     /// The update that gives all this to an avatar that has no rules.
     pub fn to_patch(&self) -> Patch {
         let Self { reserved, movement, place, size_mm, data, properties, outfit } = self.clone();
-        let data = reserved.data.then_some(data);
+        let data = data.or(reserved.data.then(Blob::default));
         let (reserved, movement) = (Some(reserved), Some(movement));
         let rules = RulesPatch { owner: None, reserved, movement, is_for_avatar: true };
         let extras = ExtrasPatch { properties, outfit, rules, ..ExtrasPatch::default() };
         Patch { place, size_mm, data, ..extras.into() }
     }
 
-    /// Puts the reserved fields in place of whatever a player's login names for them.
+    /// Puts its values in place of whatever a login names for them. A reserved field that has none is emptied.
     pub fn impose_on(&self, size_mm: &mut u32, data: &mut Data) {
         *size_mm = self.size_mm.unwrap_or(*size_mm);
-        if self.reserved.data {
-            data.set_bytes(self.data.clone());
+        if self.reserved.data || self.data.is_some() {
+            data.set_bytes(self.data.clone().unwrap_or_default());
         }
         data.edit_extras(|extras| {
             let own = extras.properties.iter().filter(|it| !self.reserved.has_property(it.0));
-            extras.properties = own.chain(self.properties.iter()).collect();
+            let own = own.filter(|it| self.properties.iter().all(|saved| saved.0 != it.0));
+            let saved = self.properties.iter().filter(|(_, value)| !value.is_empty());
+            extras.properties = own.chain(saved).collect();
             if self.reserved.outfit {
-                extras.outfit.clone_from(&self.outfit);
+                extras.outfit = Outfit::NONE;
             }
+            extras.outfit.apply(&self.outfit);
         });
     }
 
-    fn trimmed(self) -> Option<Self> {
+    /// Its rules with only the values that they protect, unless it has none.
+    pub fn protected(self) -> Option<Self> {
         let Self { reserved, movement, .. } = self;
         ((reserved, movement) != (Reserved::NONE, Movement::NONE)).then(|| Self {
             place: self.place.filter(|_| !movement.may_teleport()),
             size_mm: self.size_mm.filter(|_| reserved.size),
-            data: if reserved.data { self.data } else { Blob::default() },
+            data: self.data.filter(|it| reserved.data && !it.is_empty()),
             properties: self.properties.iter().filter(|it| reserved.has_property(it.0)).collect(),
             outfit: if reserved.outfit { self.outfit } else { Outfit::NONE },
             reserved,
             movement,
         })
+    }
+
+    /// The size of all that can make it large: its data, properties and outfit.
+    pub fn carried_bytes(&self) -> usize {
+        self.data.as_ref().map_or(0, |it| it.len())
+            + self.properties.bytes()
+            + self.outfit.size_bytes()
     }
 }

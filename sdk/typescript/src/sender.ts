@@ -62,8 +62,8 @@ export class Sender {
     if (this.reports.isDue || this.answersRead - this.#answersReported >= REPORT_EVERY_ANSWERS) {
       this.#submit({ changes: [], timestamp: this.#namedTimestamp, isResent: false });
     }
-    for (const { encoded } of this.#queries.take(QUERY_WINDOW)) {
-      this.#connection.send(requests.withAttempt(encoded, this.#queries.attempts));
+    for (const { encoded, isResent } of this.#queries.take(QUERY_WINDOW)) {
+      this.#connection.send(requests.withAttempt(encoded, isResent ? this.#queries.attempts : 0));
     }
   }
 

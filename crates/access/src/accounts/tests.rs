@@ -6,7 +6,7 @@ use crate::{Grant, Role};
 const START: Moment = Moment(100_000_000);
 
 fn client(name: &str, role: Role) -> Identity {
-    Identity::new(Grant::new(name, role), START, Duration::from_secs(9999))
+    Identity::new(Grant::new(name, role), Default::default(), u64::MAX)
 }
 
 /// How many times ada can do something at once before she is pushed back.

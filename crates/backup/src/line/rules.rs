@@ -52,8 +52,8 @@ pub(crate) struct AvatarFields {
     place: Option<[Whole<u32>; 3]>,
     #[serde(skip_serializing_if = "Option::is_none")]
     size_mm: Option<Whole<u32>>,
-    #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
-    data: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    data: Option<String>,
     #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
     properties: BTreeMap<u8, String>,
     #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
@@ -76,7 +76,7 @@ impl From<&SavedRule> for RuleLine {
                 movement: saved.movement.into(),
                 place: saved.place.map(|Place { x, y, z }| [x, y, z].map(Whole)),
                 size_mm: saved.size_mm.map(Whole),
-                data: BASE64_STANDARD.encode(&*saved.data),
+                data: saved.data.map(|it| BASE64_STANDARD.encode(&*it)),
                 properties: encode_properties(&saved.properties),
                 outfit: (&saved.outfit).into(),
             }),
@@ -100,7 +100,7 @@ impl RuleLine {
                     movement: it.movement.into(),
                     place: it.place.map(|[x, y, z]| Place::new(x.0, y.0, z.0)),
                     size_mm: it.size_mm.map(|size_mm| size_mm.0),
-                    data: decode_data(&it.data)?,
+                    data: it.data.as_deref().map(decode_data).transpose()?,
                     properties: decode_properties(it.properties)?,
                     outfit: it.outfit.try_into()?,
                 };

@@ -417,3 +417,44 @@ fn also_if_a_missing_server_calls_for_a_recovery_before_the_regions_can_compare(
     force_recovery(&mut stage);
     assert_eq!(owners(&stage), [late]);
 }
+
+/// The first of three servers has object 2 from after a restart, and the other folders are from before that.
+fn with_a_restart_that_only_the_first_server_has() -> Stage {
+    let mut stage = Stage::new(3);
+    create(&stage, 1);
+    back_up(&mut stage);
+    ["server-1", "server-2"].into_iter().for_each(|folder| copy(&stage, folder));
+    start(&mut stage, &[0, 1, 2]);
+    stage.settle();
+    create(&stage, 2);
+    stage.settle();
+    cut_power(&mut stage);
+    [DIRECTORY, "server-1", "server-2"].into_iter().for_each(|folder| swap(&stage, folder));
+    start(&mut stage, &[0, 1, 2]);
+    await_halt(&mut stage, 0, "a restart that servers 1 and 2 don't remember");
+    stage
+}
+
+#[test]
+fn a_folder_from_a_test_in_place_halts_and_the_world_runs_again_on_the_true_one() {
+    let mut stage = with_a_restart_that_only_the_first_server_has();
+    stage.run("recover --if-safe").unwrap_err();
+    stage.cluster.kill(0);
+    swap(&stage, FIRST_SERVER);
+    stage.cluster.restart(0).unwrap();
+    stage.settle();
+    assert_eq!(objects(&stage), [1]);
+}
+
+#[test]
+fn if_that_folder_is_the_true_one_the_world_can_be_recovered_from_it() {
+    let mut stage = with_a_restart_that_only_the_first_server_has();
+    cut_power(&mut stage);
+    for folder in ["server-1", "server-2"] {
+        fs::remove_dir_all(path(&stage, folder)).unwrap();
+    }
+    start(&mut stage, &[0, 1, 2]);
+    force_recovery(&mut stage);
+    stage.settle();
+    assert_eq!(objects(&stage), [1, 2]);
+}

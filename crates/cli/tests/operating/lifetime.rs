@@ -182,3 +182,23 @@ fn recovery_from_one_survivor_is_forced_only_once_the_loss_is_accepted() {
     assert!(restored.version.0 >= 1 << 32);
     assert_says(&stage.run("object 1").unwrap(), &format!("version   {}\n", restored.version));
 }
+
+#[test]
+fn a_start_that_fails_leaves_the_servers_votes_for_the_next() {
+    let mut stage = Stage::new(3);
+    let version = Traffic::start(&stage).stop(&stage);
+    stage.settle();
+    stage.stop(1);
+    stage.cluster.kill(0);
+    let log = std::fs::File::open(stage.folder.path().join("server-1/log")).unwrap();
+    log.lock().unwrap();
+    stage.cluster.restart(1).unwrap();
+    eventually("its start to fail", || stage.cluster.check().is_err());
+    log.unlock().unwrap();
+    stage.cluster.restart(1).unwrap();
+    let client = stage.connect();
+    for id in Traffic::IDS.map(ObjectId) {
+        let read = || stage.runtime.block_on(client.read(id));
+        eventually("its region to run", || read().is_ok_and(|it| it.version == version));
+    }
+}

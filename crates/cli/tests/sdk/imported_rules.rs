@@ -20,9 +20,14 @@ async fn an_import_completes_a_parcel_that_only_some_of_its_regions_have() {
     };
     let stopped = land.regions().find(|&it| others(it).len() >= 2).unwrap();
     let victims = [0, 1].map(|nth| others(stopped)[nth] as usize);
+    let urls = game.cluster.urls();
+    let servers = vec![urls[map.servers_of(first)[0].0 as usize].clone()];
+    let config = meridian_client::Config { servers, ..game.config("service game") };
+    let service = soon(meridian_client::Client::connect(config)).await.unwrap();
+    // A connection's first parcel needs every region.
+    soon(service.rule(Ruling::Parcel(Parcel { area: land.area(), accounts: None }))).await.unwrap();
     victims.iter().for_each(|&it| game.cluster.kill(it));
 
-    let service = game.service().await;
     // From now on no former owner takes anything into its log.
     soon(service.scan(stopped)).await.unwrap_err();
     drop(service.rule(Ruling::Parcel(Parcel { area: land.area(), accounts: Some(Vec::new()) })));

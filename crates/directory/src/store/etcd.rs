@@ -51,7 +51,7 @@ impl Etcd {
             .tls_config(tls.map(EtcdTls::load).transpose()?.unwrap_or_default());
         Ok(Self {
             agent: config.build().into(),
-            urls: members.split(',').map(|member| format!("{scheme}://{member}/v3")).collect(),
+            urls: members.split(',').map(|member| format!("{scheme}://{member}")).collect(),
             turn: AtomicUsize::new(rand::random::<u16>().into()),
             namespace: format!("/meridian/{name}/"),
         })
@@ -70,7 +70,7 @@ impl Etcd {
         let (mut problem, mut advice) = (String::new(), IS_IT_RUNNING);
         for _ in &self.urls {
             let turn = self.turn.load(Relaxed);
-            let post = self.agent.post(format!("{}/{path}", self.urls[turn % self.urls.len()]));
+            let post = self.agent.post(format!("{}/v3/{path}", self.urls[turn % self.urls.len()]));
             match post.config().timeout_global(Some(timeout)).build().send_json(request) {
                 Ok(response) => return Ok(response.into_body()),
                 // A member that turns us away says more than one that is down.
@@ -93,6 +93,15 @@ impl Etcd {
         answer.limit(MAX_ANSWER_BYTES).read_json().map_err(|error| self.unreachable(error))
     }
 
+    /// A member's id, and when its process started. Only its metrics say that.
+    fn process_at(&self, url: &str) -> Option<String> {
+        let get = self.agent.get(format!("{url}/metrics"));
+        let answer = get.config().timeout_global(Some(PATIENCE)).build().call().ok()?;
+        let metrics = answer.into_body().read_to_string().ok()?;
+        let value = |name| metrics.lines().find_map(|line| line.strip_prefix(name));
+        Some([value("etcd_server_id")?, value("process_start_time_seconds")?].concat())
+    }
+
     fn unreachable(&self, problem: impl ToString) -> Error {
         let (address, problem) = (self.urls.join(", "), problem.to_string());
         Error::Unreachable { address, problem, advice: IS_IT_RUNNING }
@@ -106,7 +115,9 @@ impl Store for Etcd {
         let entry = |pair: &Value| {
             let key = text(&pair["key"])?.strip_prefix(&self.namespace)?.to_owned();
             let revision = Revision(number(&pair["mod_revision"])?);
-            Some(Entry { key, value: text(&pair["value"])?, revision })
+            // The gateway leaves an empty value out.
+            let value = pair.get("value").map_or(Some(String::new()), text)?;
+            Some(Entry { key, value, revision })
         };
         let pairs = answer["kvs"].as_array().into_iter().flatten();
         pairs.map(|pair| entry(pair).ok_or_else(|| self.unreachable("a garbled answer"))).collect()
@@ -134,6 +145,17 @@ impl Store for Etcd {
         let lines = BufReader::new(stream).lines().map_while(Result::ok);
         let mut messages = lines.filter_map(|line| serde_json::from_str::<Value>(&line).ok());
         Ok(messages.any(|message| message["result"]["events"].is_array()))
+    }
+
+    /// A member that is put back can undo a write only through an election, which changes the term.
+    /// A restore begins the terms again, but needs new processes.
+    fn runs(&self) -> Option<Box<dyn Iterator<Item = String> + '_>> {
+        let answer = self.ask("kv/range", &json!({"key": self.key("")})).ok();
+        let term = answer.and_then(|answer| number(&answer["header"]["raft_term"]));
+        // From the member that has just answered.
+        let urls = self.urls.iter().cycle().skip(self.turn.load(Relaxed) % self.urls.len());
+        let run = move |url: &String| Some(format!("{} {}", term?, self.process_at(url)?));
+        Some(Box::new(urls.take(self.urls.len()).filter_map(run)))
     }
 
     fn compact(&self, before: Revision) -> Result<(), Error> {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use meridian_protocol::wire::close::Reason;
 use meridian_world::{Data, Edit, Outcome, Place, Refusal};
 
 use super::script::{grant_of, move_to};
@@ -73,5 +74,22 @@ fn moves_that_a_stall_has_held_up_are_no_teleports() {
         }
         town.run(200);
         assert_eq!(town.answers(ada).pop().unwrap().map(drop), last, "{stall_s} s");
+    }
+}
+
+#[test]
+fn a_session_ends_once_clocks_that_were_behind_show_that_its_token_had_expired() {
+    let town = &mut town();
+    log_in(town);
+    town.run(200);
+    town.farewells.clear();
+    town.clocks_ahead = [Duration::from_secs(3 * 3600); 2];
+    let has_expired = |town: &Town| {
+        let mut closes = town.farewells.iter().filter_map(|it| it.last_notice()?.close);
+        closes.any(|it| it.reason() == Reason::TokenExpired)
+    };
+    for is_over in [false, true] {
+        town.run(400);
+        assert_eq!(has_expired(town), is_over);
     }
 }

@@ -1,9 +1,10 @@
 //! Players who try to see a layer by an avatar that is out of date, or that another login has left.
 
-use meridian_access::Grant;
+use meridian_access::{Grant, Role};
 use meridian_protocol::wire::close::Reason;
 use meridian_world::{
-    Access, Data, Edit, ExtrasPatch, Layer, ObjectId, Patch, Refusal, RegionId, ServerId, timing,
+    Access, Area, Data, Edit, ExtrasPatch, Layer, ObjectId, Patch, Refusal, RegionId, ServerId,
+    timing,
 };
 
 use super::script::{SERVICE, create_on, grant_of, on_layer};
@@ -78,6 +79,22 @@ fn a_token_without_a_camera_does_not_watch_from_one() {
     let spy = town.invite(grant_of(EVE));
     town.run(50);
     assert!(!sees(&town, spy, EVE));
+}
+
+#[test]
+fn nor_does_a_token_with_a_camera_watch_from_a_services_subscriber() {
+    let mut town = Town::quiet();
+    town.submit(SERVICE, SECRET, Edit::Create(pose(90, 90, 500), on_layer(ROOM)));
+    let map = town.invite(Grant { avatar: Some(EVE), ..Grant::new("map", Role::Service) });
+    let mut camera = on_layer(Layer::CAMERA);
+    camera.edit_extras(|it| it.area = Some(Area { min: [0; 2], max: [99_999; 2] }));
+    town.submit(map, EVE, Edit::Login(pose(50, 50, 1), camera));
+    town.run(30);
+    assert!(sees(&town, map, SECRET));
+    leave(&mut town, map);
+    let spy = town.invite(Grant { camera: true, ..grant_of(EVE) });
+    town.run(50);
+    assert!(!sees(&town, spy, SECRET));
 }
 
 #[test]

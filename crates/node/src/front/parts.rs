@@ -90,7 +90,7 @@ impl<O: Outlet> Parts<O> {
             clock: &mut self.clock,
             running_stamp: self.time.stamps.at(self.timeouts.real_now()),
             wall_clock: self.time.wall_clock(self.timeouts.real_now()),
-            is_wall_clock_checked: self.time.agreed.is_some() || self.map.members.len() == 1,
+            knows_the_time: self.time.is_known(),
             held_up: self.time.held_up(self.timeouts.real_now()),
             map: &self.map,
             balancer: &mut self.balancer,
@@ -224,7 +224,10 @@ pub(super) struct Recipients<'a, O> {
 }
 
 impl<O: Outlet> Clients for Recipients<'_, O> {
-    fn reply(&mut self, to: ConnectionId, pending: Pending, answer: Option<Answer>) -> u64 {
+    fn reply(&mut self, to: ConnectionId, pending: Pending, mut answer: Option<Answer>) -> u64 {
+        if let Some(answer) = &mut answer {
+            answer.drop_expired_bans(self.wall_clock);
+        }
         let (ConnectionId::SERVER, &Operation::Read(id)) = (to, &pending.operation) else {
             return self.sessions.handle_answer((self.now, self.world), to, (pending, answer));
         };

@@ -1,4 +1,4 @@
-//! The time by which a front judges tokens, and holds players to their caps.
+//! The time by which a front judges tokens and bans, and holds players to their caps.
 
 use std::time::Duration;
 
@@ -16,6 +16,8 @@ pub(super) struct Timekeeper {
     pub agreed: Option<DayClock>,
     /// What the host's stamps go by.
     pub stamps: StampClock,
+    /// Whether it has ever had half of the cluster in reach. Until then its stamps may be far behind.
+    pub has_been_in_touch: bool,
     stepped_at: Moment,
     /// When the last stall ended, and how long it was.
     stall: (Moment, Duration),
@@ -27,9 +29,15 @@ impl Timekeeper {
             own: TimeOfDay(0),
             agreed: None,
             stamps: StampClock::default(),
+            has_been_in_touch: false,
             stepped_at: now,
             stall: (now, Duration::ZERO),
         }
+    }
+
+    /// Whether it has learned both the time of day and how far stamps have come.
+    pub fn is_known(&self) -> bool {
+        self.agreed.is_some() && self.has_been_in_touch
     }
 
     pub fn wall_clock(&self, now: Moment) -> TimeOfDay {

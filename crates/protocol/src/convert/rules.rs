@@ -164,7 +164,7 @@ impl From<&SavedRule> for wire::Rule {
                 movement: Some(saved.movement.into()),
                 place: saved.place.map(Into::into),
                 size_mm: saved.size_mm,
-                data: saved.data.to_vec(),
+                data: saved.data.as_ref().map(|it| it.to_vec()),
                 properties: list(&saved.properties),
                 outfit: garments(&saved.outfit),
             }),
@@ -193,7 +193,7 @@ impl TryFrom<wire::Rule> for SavedRule {
                     movement: it.movement.unwrap_or_default().into(),
                     place: it.place.map(Into::into),
                     size_mm: it.size_mm,
-                    data: it.data[..].into(),
+                    data: it.data.map(|it| it[..].into()),
                     properties: gather(&it.properties),
                     outfit: outfit(&it.outfit),
                 };

@@ -6,26 +6,51 @@ use meridian_world::{Account, Ban, Stamp, TimeOfDay};
 use serde::{Deserialize, Serialize};
 
 use super::Rank;
+use crate::{
+    COLLECTION_INTERVAL,
+    format::{Rules, since_12},
+};
 
 /// Under 1.5 MB, however long their names and reasons.
 const PAGE_BANS: usize = 1024;
+/// A ban is forgotten only once it has been over at every reading of a week, so clocks that are wrong
+/// for less than that lose none.
+const READINGS_A_PERIOD: u64 = 7 * 24 * 3600 / COLLECTION_INTERVAL.as_secs();
 
 /// By the stamp of the commit, which is raised where one entry has several.
 type Rulings = BTreeMap<Stamp, (Rank, Ban)>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Rulings")]
+#[serde(from = "Stored")]
 pub(super) struct Bans {
     rulings: Rulings,
+    #[serde(with = "since_12")]
+    period: Option<Period>,
     #[serde(skip)]
     positions: BTreeMap<Account, Stamp>,
+}
+
+#[derive(Deserialize)]
+struct Stored {
+    rulings: Rulings,
+    #[serde(with = "since_12")]
+    period: Option<Period>,
+}
+
+/// A run of readings of the time of day.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Period {
+    /// The position of the newest ban when it began.
+    newest: Stamp,
+    readings: u64,
+    earliest: TimeOfDay,
 }
 
 /// Some bans that have been set or lifted, oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BanPage {
-    /// Each takes the place of any earlier one for its account.
-    pub bans: Vec<Ban>,
+    /// Each takes the place of any for its account that has a lower stamp.
+    pub bans: Vec<(Stamp, Ban)>,
     /// Where the next page begins.
     pub cursor: Stamp,
     /// Whether there is no more news for now.
@@ -50,33 +75,55 @@ impl Bans {
         let page = Vec::from_iter(news.by_ref().take(PAGE_BANS));
         BanPage {
             cursor: page.last().map_or(cursor, |(position, _)| **position),
-            bans: page.into_iter().map(|(_, (_, ban))| ban.clone()).collect(),
+            bans: page.into_iter().map(|(_, (rank, ban))| (rank.0, ban.clone())).collect(),
             is_last: news.next().is_none(),
         }
     }
 
-    pub fn in_force(&self, now: Stamp) -> impl Iterator<Item = Ban> {
-        self.rulings
-            .values()
-            .map(|(_, ban)| ban)
-            .filter(move |ban| ban.holds_at(TimeOfDay(now.0)))
-            .cloned()
+    pub fn is_empty(&self) -> bool {
+        self.rulings.is_empty()
     }
 
-    /// Forgets those that were both committed and over before `horizon`, and returns how many.
-    pub fn collect(&mut self, horizon: Stamp) -> usize {
-        let is_over = |_: &Stamp, (rank, ban): &mut (Rank, Ban)| {
-            rank.0 < horizon && !ban.holds_at(TimeOfDay(horizon.0))
+    pub fn unlifted(&self) -> impl Iterator<Item = Ban> {
+        self.rulings.values().map(|(_, ban)| ban).filter(|ban| ban.until_s > 0).cloned()
+    }
+
+    /// Forgets those that were lifted before `horizon`, and returns how many.
+    pub fn collect(&mut self, horizon: Stamp, rules: Rules) -> usize {
+        // Earlier formats took the stamp for the time of day.
+        self.forget(horizon, TimeOfDay(if rules.are_since_12() { 0 } else { horizon.0 }))
+    }
+
+    /// Counts one reading of the time of day. Returns a stamp above all that this has had it forget.
+    pub fn age(&mut self, now: TimeOfDay) -> Stamp {
+        let newest = self.newest();
+        let period = self.period.get_or_insert(Period { newest, readings: 0, earliest: now });
+        (period.readings, period.earliest) = (period.readings + 1, period.earliest.min(now));
+        let Some(ended) = self.period.take_if(|it| it.readings > READINGS_A_PERIOD) else {
+            return Stamp(0);
         };
-        let over = self.rulings.extract_if(..horizon, is_over);
+        self.forget(ended.newest.next(), ended.earliest);
+        ended.newest.next()
+    }
+
+    /// The highest position.
+    pub fn newest(&self) -> Stamp {
+        self.rulings.last_key_value().map_or(Stamp(0), |(position, _)| *position)
+    }
+
+    /// Forgets those that were committed `before` that stamp and are over at that `time`, and returns how many.
+    fn forget(&mut self, before: Stamp, time: TimeOfDay) -> usize {
+        let is_over =
+            |_: &Stamp, (rank, ban): &mut (Rank, Ban)| rank.0 < before && !ban.holds_at(time);
+        let over = self.rulings.extract_if(..before, is_over);
         over.filter_map(|(_, (_, ban))| self.positions.remove(&ban.account)).count()
     }
 }
 
-impl From<Rulings> for Bans {
-    fn from(rulings: Rulings) -> Self {
+impl From<Stored> for Bans {
+    fn from(Stored { rulings, period }: Stored) -> Self {
         let positions = rulings.iter().map(|(&at, (_, ban))| (ban.account.clone(), at)).collect();
-        Self { rulings, positions }
+        Self { rulings, period, positions }
     }
 }
 
@@ -98,7 +145,18 @@ mod tests {
         set(&mut bans, 7, u64::MAX);
         let mut bans: Bans = postcard::from_bytes(&postcard::to_stdvec(&bans).unwrap()).unwrap();
         let lifted = set(&mut bans, 7, 0);
-        assert_eq!(bans.after(Stamp(0)).bans, [lifted]);
+        assert_eq!(bans.after(Stamp(0)).bans, [(Stamp(1), lifted)]);
+    }
+
+    #[test]
+    fn a_ban_is_forgotten_only_once_it_has_been_over_for_a_whole_week() {
+        let (mut bans, second) = (Bans::default(), |s: u64| TimeOfDay(s * 1_000_000));
+        let both = [set(&mut bans, 1, 100), set(&mut bans, 2, 300)];
+        for (first_reading, kept) in [(50, &both[..]), (200, &both[1..])] {
+            bans.age(second(first_reading));
+            (0..READINGS_A_PERIOD).for_each(|_| _ = bans.age(second(1 << 30)));
+            assert_eq!(Vec::from_iter(bans.unlifted()), kept);
+        }
     }
 
     #[test]
@@ -108,6 +166,6 @@ mod tests {
         let first = bans.after(Stamp(0));
         let second = bans.after(first.cursor);
         assert_eq!((first.is_last, second.is_last), (false, true));
-        assert_eq!([first.bans, second.bans].concat(), all);
+        assert!([first.bans, second.bans].concat().into_iter().map(|(_, ban)| ban).eq(all));
     }
 }

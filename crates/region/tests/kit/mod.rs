@@ -3,6 +3,7 @@
 #![allow(dead_code, reason = "each test file uses its own part")]
 
 pub mod stage;
+pub mod town;
 
 use meridian_region::{
     Admission, Answer, Attendance, Batch, COLLECTION_INTERVAL, Command, Contents, Effects, Emitted,

@@ -5,6 +5,7 @@
 
 mod confirmation;
 mod congestion;
+mod doubt;
 mod election;
 mod fork;
 mod leader;
@@ -31,23 +32,24 @@ use raft::{
 use smallvec::SmallVec;
 
 pub use self::confirmation::Probe;
+pub use self::{doubt::ForgottenRestart, fork::Fork, seat::Seat};
 use self::{
     election::ElectionTimer,
     leader::LeaderState,
     lone::Witnesses,
     progress::{Compaction, Unsaved},
     recovery::Search,
-    seat::HeldSeat,
+    seat::{HeldSeat, Succession},
     slow_voters::Progress,
 };
-pub use self::{fork::Fork, seat::Seat};
-pub(crate) use self::{progress::AfterSave, slow_voters::SlowTogether};
+pub(crate) use self::{progress::AfterSave, seat::Claim, slow_voters::SlowTogether};
 use crate::{
     Bug, Event, Message, Role, Status,
     context::Context,
-    entry::{Leap, Position, Snapshot},
+    entry::{Position, Snapshot},
     log::Log,
     message::Body,
+    past::Past,
     record::{Base, Header},
     voters::{ReplicaId, Voters, voter_on},
 };
@@ -75,11 +77,12 @@ pub(crate) struct Replica {
     /// The last term for which a leader told it to stand.
     summoned_for: u64,
     progress: Progress,
-    /// Those of the last snapshot that it was sent, until the library has taken the snapshot.
-    offered_leaps: Vec<Leap>,
+    /// That of the last snapshot that it was sent, until the library has taken the snapshot.
+    offered_past: Past,
     search: Search,
     witnesses: Witnesses,
     held_seat: Option<HeldSeat>,
+    succession: Succession,
     /// Present while the library takes this replica for the leader.
     leader_state: Option<LeaderState>,
 }
@@ -105,10 +108,11 @@ impl Replica {
             summoned_for: 0,
             progress: Progress::default(),
             early_votes: BTreeMap::new(),
-            offered_leaps: Vec::new(),
+            offered_past: Past::default(),
             search: Search::default(),
             witnesses: Witnesses::default(),
             held_seat: None,
+            succession: Succession::default(),
             leader_state: None,
         };
         replica.restore_state(cx);
@@ -172,7 +176,7 @@ impl Replica {
             Body::Fence(fence) => self.handle_fence(cx, from, to, fence),
             _ if to != self.id() => {}
             Body::Raft(mut raft) => {
-                self.offered_leaps = mem::take(&mut raft.leaps);
+                self.offered_past = raft.past.take().map(|past| *past).unwrap_or_default();
                 if let Some(message) = raft.unpack(from, to) {
                     self.handle_raft(cx, message);
                 }
@@ -180,8 +184,8 @@ impl Replica {
             Body::Promise(_) => self.handle_promise(cx, from),
             Body::SnapshotPart(_) | Body::PartReceipt(_) => {}
             Body::SignOfLife { term, probe } => self.handle_sign_of_life(cx, from, term, probe),
-            Body::SeatClaim(seat) => self.handle_seat_claim(cx, from, seat),
-            Body::SeatKept(seat) => self.handle_seat_kept(cx, seat),
+            Body::SeatClaim(claim) => self.handle_seat_claim(cx, from, claim),
+            Body::SeatKept(claim) => self.handle_seat_kept(cx, from, claim),
             Body::Refusal => self.handle_refusal(cx),
             Body::Dismissal(position) => self.handle_dismissal(cx, position),
         }
@@ -189,6 +193,7 @@ impl Replica {
     }
 
     pub fn handle_timeout(&mut self, cx: &mut Context) {
+        self.tell_of_seat_when_due(cx);
         if self.is_provisional() && self.leader_state.is_some() {
             self.suspend_if_growth_was_missed(cx);
         }

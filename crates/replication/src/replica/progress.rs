@@ -134,8 +134,7 @@ impl Replica {
 
     pub(super) fn save_log(&mut self, cx: &mut Context) {
         if let Some(snapshot) = self.raft.snap() {
-            let snapshot =
-                Snapshot { leaps: mem::take(&mut self.offered_leaps), ..snapshot.into() };
+            let snapshot = Snapshot { past: mem::take(&mut self.offered_past), ..snapshot.into() };
             *self.raft.mut_store() = Log::starting_at(Some(snapshot.clone()));
             self.raft.raft_log.stable_snap(snapshot.position.index);
             self.save(cx, Base::Snapshot(snapshot), Vec::new());
@@ -223,7 +222,7 @@ impl Replica {
             let is_in_parts = message.get_snapshot().data.len() > cx.config.part_bytes;
             let mut message = RaftMessage::from(message);
             if kind == MessageType::MsgSnapshot {
-                message.leaps = self.log().leaps().to_vec();
+                message.past = self.log().latest_snapshot().map(|it| it.past.clone().into());
             }
             let body = Body::Raft(message);
             match kind {

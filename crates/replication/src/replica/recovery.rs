@@ -42,6 +42,8 @@ pub(super) struct Search {
     bid: Option<Bid>,
     /// The replica whose fence this life began with.
     promised_to: Option<ReplicaId>,
+    /// Whether this life began in order to check a doubt (see `doubt.rs`).
+    pub is_second_look: bool,
 }
 
 struct Heard {
@@ -338,7 +340,11 @@ impl Replica {
         let survey = self.survey(cx);
         let since = self.search.unobstructed_since.unwrap_or(cx.now);
         let is_too_soon = cx.now - Moment(0) < cx.config.first_restart_after;
-        if self.search.bid.is_some()
+        if self.search.bid.is_none()
+            && let Some(doubt) = self.find_forgotten_restart(&survey)
+        {
+            self.confirm_doubt(cx, doubt);
+        } else if self.search.bid.is_some()
             || is_too_soon
             || survey.has_leader()
             || survey.obstacle().is_some()

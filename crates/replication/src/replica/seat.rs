@@ -7,8 +7,10 @@
 //!
 //! Two conditions keep that safe.
 //!
-//! - **A seat is given to one process at most**, which the shell sees to. A second would not know
-//!   what the first had acknowledged.
+//! - **A seat is taken by one process at most.** A second would not know what the first had
+//!   acknowledged. No disk can see to that, since any may be put back. So it takes the word of two
+//!   processes that have run ever since the stop, and each gives that once. One is the directory,
+//!   which the shell asks. The other is a partner, and the successor tells every partner that it came.
 //! - **It is taken only on the word of a living voter, given to this very process**, and only of one
 //!   without which the group could have done nothing meanwhile. A process that wasn't given the seat may
 //!   have had a vote since, which this disk knows nothing of, and such a voter would have helped with that.
@@ -22,8 +24,13 @@ use serde::{Deserialize, Serialize};
 
 use super::{Replica, new_raft};
 use crate::{
-    Message, context::Context, entry::Position, message::Body, record::Header,
-    survey::could_go_on_alone, voters::ReplicaId,
+    Message,
+    context::Context,
+    entry::Position,
+    message::Body,
+    record::Header,
+    survey::could_go_on_alone,
+    voters::{ReplicaId, Voters},
 };
 
 /// For so long a replica that a leader has enrolled goes on waiting for an answer to its claim.
@@ -40,6 +47,31 @@ pub struct Seat {
     saved: Position,
     /// Its voters are those at this index.
     applied: u64,
+    /// Rises each time that the id is passed on.
+    number: u32,
+    /// The claims to its partners' seats that it had heard of.
+    claims: Vec<Claim>,
+}
+
+/// One process's claim to one seat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    id: ReplicaId,
+    number: u32,
+    /// The tag of the random id that the claimant started with.
+    by: u32,
+}
+
+/// What a replica knows of the seats that have been claimed in its group.
+#[derive(Default)]
+pub(super) struct Succession {
+    /// For each partner, the first claim to its latest seat.
+    claims: Vec<Claim>,
+    /// The claim by which this process took a seat.
+    own: Option<Claim>,
+    /// The partners that may not know of that.
+    untold: Voters,
+    next_telling: Moment,
 }
 
 impl Seat {
@@ -58,6 +90,12 @@ pub(super) struct HeldSeat {
     next_claim: Moment,
 }
 
+impl HeldSeat {
+    fn claim(&self) -> Claim {
+        Claim { id: self.seat.id, number: self.seat.number, by: self.started_as.0.tag() }
+    }
+}
+
 impl Replica {
     /// Ends this replica's life. Returns its seat, if it was one of several voters.
     pub fn vacate(&mut self, cx: &mut Context) -> Option<Seat> {
@@ -70,6 +108,8 @@ impl Replica {
             term: self.raft.term,
             saved: saved.filter(|_| has_seat)?,
             applied: self.applied(),
+            number: self.succession.own.map_or(0, |claim| claim.number + 1),
+            claims: self.succession.claims.clone(),
         };
         self.retire(cx, self.raft.term);
         Some(seat)
@@ -88,27 +128,62 @@ impl Replica {
             return;
         };
         held.next_claim = cx.now + cx.config.heartbeat;
-        let Seat { id, applied, .. } = held.seat;
+        let (claim, applied) = (held.claim(), held.seat.applied);
         let applied = applied.max(self.applied());
         for &partner in self.log().voters_at(applied) {
-            if self.needs_one_of([id, partner], applied) {
-                self.send(cx, partner, Body::SeatClaim(id));
+            if self.needs_one_of([claim.id, partner], applied) {
+                self.send(cx, partner, Body::SeatClaim(claim));
             }
         }
     }
 
-    pub(super) fn handle_seat_claim(&self, cx: &mut Context, claimant: ReplicaId, seat: ReplicaId) {
-        if self.needs_one_of([seat, self.id()], self.applied()) {
-            self.send(cx, claimant, Body::SeatKept(seat));
+    /// Repeats the claim to a seat that it has taken, until every partner would refuse a second.
+    pub(super) fn tell_of_seat_when_due(&mut self, cx: &mut Context) {
+        let is_due = !self.succession.untold.is_empty() && cx.now >= self.succession.next_telling;
+        let Some(claim) = self.succession.own.filter(|_| is_due) else { return };
+        let mut untold = mem::take(&mut self.succession.untold);
+        untold.retain(|partner| claim.id == self.id() && self.voters().contains(partner));
+        for &partner in &untold {
+            self.send(cx, partner, Body::SeatClaim(claim));
+        }
+        self.succession.untold = untold;
+        self.succession.next_telling = cx.now + cx.config.heartbeat;
+    }
+
+    pub(super) fn handle_seat_claim(&mut self, cx: &mut Context, from: ReplicaId, claim: Claim) {
+        let mut claims = mem::take(&mut self.succession.claims);
+        claims.retain(|it| {
+            if it.id == claim.id {
+                it.number >= claim.number
+            } else {
+                self.voters().contains(&it.id)
+            }
+        });
+        if claims.iter().all(|it| it.id != claim.id) {
+            claims.push(claim);
+        }
+        let is_first = claims.contains(&claim);
+        self.succession.claims = claims;
+        if from == claim.id
+            || (is_first && self.needs_one_of([claim.id, self.id()], self.applied()))
+        {
+            self.send(cx, from, Body::SeatKept(claim));
         }
     }
 
-    /// The answer has come to this replica's own random id, so it is no older than this process.
-    pub(super) fn handle_seat_kept(&mut self, cx: &mut Context, seat: ReplicaId) {
-        if self.fillable_seat(cx).is_some_and(|held| held.seat.id == seat)
+    /// The answer names this very process's claim, so it is no older than this process.
+    pub(super) fn handle_seat_kept(&mut self, cx: &mut Context, from: ReplicaId, claim: Claim) {
+        if self.fillable_seat(cx).is_some_and(|held| held.claim() == claim)
             && let Some(held) = self.held_seat.take()
         {
             self.take_seat(cx, &held.seat);
+            let untold = self.voters().iter().copied().filter(|id| *id != claim.id).collect();
+            let next_telling = cx.now + cx.config.heartbeat;
+            self.succession =
+                Succession { claims: held.seat.claims, own: Some(claim), untold, next_telling };
+        }
+        if self.succession.own == Some(claim) {
+            self.succession.untold.retain(|partner| *partner != from);
         }
     }
 

@@ -491,6 +491,8 @@ impl Cluster {
         }
         let is_true = self.tree.is_some() || process.replicas.fork().is_none();
         assert!(is_true, "a committed entry was lost or forked, or so a server says");
+        let is_trusted = self.tree.is_some() || process.replicas.forgotten_restart().is_none();
+        assert!(is_trusted, "a true disk was taken for one from a test");
         while let Some((to, message)) = process.replicas.poll_message() {
             if let (Body::Dismissal(_), Some(dismissed)) =
                 (&message.body, &mut self.servers[to.0 as usize].process)

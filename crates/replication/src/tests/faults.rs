@@ -48,6 +48,11 @@ impl Trial {
             }
         }
         cluster.run(5);
+        Self::of(cluster)
+    }
+
+    pub fn of(cluster: Cluster) -> Self {
+        let (servers, copies) = (cluster.servers.len(), cluster.placement[0].len());
         Self { cluster, copies, backups: vec![vec![]; servers], is_redundant: false, liar: None }
     }
 

@@ -29,5 +29,6 @@ mod probes;
 mod seats;
 mod slow_servers;
 mod stories;
+mod tested_folders;
 mod tree;
 mod wider_faults;

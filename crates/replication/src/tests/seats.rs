@@ -175,11 +175,101 @@ fn after_a_stop_of_all_no_seat_is_taken() {
     assert_eq!((cluster.totals()["seats_taken"], cluster.totals()["recoveries_completed"]), (0, 1));
 }
 
-/// The usual random faults, among orderly stops. A stopped server's disk is often backed up.
-fn play(seed: u64, gives_seats_twice: bool) -> BTreeMap<&'static str, u64> {
+/// Servers 1 and 2 both follow, so only the seat gives them anything to say to each other.
+#[test]
+fn a_partner_that_has_heard_from_one_successor_vouches_for_no_other() {
+    for is_partner_restarted in [false, true] {
+        let mut cluster = three_servers();
+        stop_in_order(&mut cluster, 1);
+        let (seats, old) = (cluster.servers[1].seats.clone(), cluster.servers[1].disk.clone());
+        cluster.isolate(2);
+        cluster.start(1);
+        cluster.run(2_000);
+        cluster.network.cuts.clear();
+        cluster.run(2_000);
+        if is_partner_restarted {
+            stop_in_order(&mut cluster, 2);
+            cluster.start(2);
+            cluster.run(2_000);
+        }
+        cluster.isolate(2);
+        cluster.run(500);
+        cluster.kill(0);
+        cluster.network.cuts.clear();
+        cluster.servers[1].seats = seats;
+        cluster.restart_with(1, old);
+        assert!(!cluster.commits_within(5_000));
+        cluster.start(0);
+        cluster.converge(5_000);
+    }
+}
+
+/// A machine with the directory and one server is copied during a stop of that server, and put back later.
+///
+/// A directory that is put back has restarted, and gives out no seat. This one gives it out all the
+/// same, if the servers have had one calm spell in which to hear of the first successor, or if it `is_always_given`.
+fn put_back_with_the_directory(seed: u64, is_always_given: bool) -> BTreeMap<&'static str, u64> {
     let mut trial = Trial::new(seed, USUAL);
     let count = trial.cluster.servers.len();
-    let mut last_seats: Vec<Vec<Seat>> = vec![Vec::new(); count];
+    let harass = |trial: &mut Trial| {
+        for _ in 0..trial.cluster.rng.random_range(0..4) {
+            match trial.cluster.rng.random_range(0..2 * count) {
+                server if server < count => {
+                    stop_in_order(&mut trial.cluster, server);
+                    wait_at_random(&mut trial.cluster);
+                    trial.cluster.start(server);
+                }
+                _ => trial.inject(),
+            }
+            wait_at_random(&mut trial.cluster);
+            trial.review_disks();
+        }
+    };
+    for _ in 0..4 {
+        trial.heal();
+        trial.cluster.run_until(5_000, Cluster::is_settled);
+        trial.review_disks();
+        harass(&mut trial);
+        let cluster = &mut trial.cluster;
+        let [server, laggard, absent] = [(); 3].map(|()| cluster.rng.random_range(0..count));
+        stop_in_order(cluster, server);
+        let mut seats = cluster.servers[server].seats.clone();
+        let disk = cluster.servers[server].disk.clone();
+        if cluster.rng.random() {
+            cluster.isolate(laggard);
+        }
+        cluster.start(server);
+        wait_at_random(cluster);
+        if cluster.rng.random_bool(0.8) {
+            trial.heal();
+            trial.cluster.run(4_000);
+        } else if !is_always_given {
+            seats.clear();
+        }
+        harass(&mut trial);
+        trial.cluster.isolate(laggard);
+        trial.cluster.run(200);
+        trial.cluster.network.cuts.clear();
+        trial.cluster.isolate(absent);
+        trial.cluster.kill(server);
+        (trial.cluster.servers[server].seats, trial.backups[server]) = (seats, vec![disk]);
+        trial.lie(server);
+        trial.cluster.run(1_500);
+    }
+    trial.heal();
+    trial.cluster.converge(30_000);
+    trial.cluster.totals()
+}
+
+#[test]
+fn directories_and_folders_that_are_put_back_together_lose_nothing() {
+    check_seeds(&[], |seed| put_back_with_the_directory(seed, false));
+}
+
+/// The usual random faults, among orderly stops. A stopped server's disk is often backed up.
+fn play(seed: u64) -> BTreeMap<&'static str, u64> {
+    let mut trial = Trial::new(seed, USUAL);
+    let count = trial.cluster.servers.len();
     for _ in 0..80 {
         wait_at_random(&mut trial.cluster);
         trial.review_disks();
@@ -189,7 +279,6 @@ fn play(seed: u64, gives_seats_twice: bool) -> BTreeMap<&'static str, u64> {
         match step {
             0..3 => {
                 stop_in_order(cluster, server);
-                last_seats[server].clone_from(&cluster.servers[server].seats);
                 trial.backups[server] = vec![cluster.servers[server].disk.clone()];
             }
             3..6 => (0..count).for_each(|server| cluster.start(server)),
@@ -207,9 +296,6 @@ fn play(seed: u64, gives_seats_twice: bool) -> BTreeMap<&'static str, u64> {
                     cluster.kill((server + 2) % count);
                     cluster.network.cuts.clear();
                 }
-                if gives_seats_twice {
-                    cluster.servers[server].seats.clone_from(&last_seats[server]);
-                }
                 trial.lie(server);
             }
             _ => trial.inject(),
@@ -223,7 +309,7 @@ fn play(seed: u64, gives_seats_twice: bool) -> BTreeMap<&'static str, u64> {
 
 #[test]
 fn random_faults_among_orderly_stops_lose_nothing() {
-    check_seeds(&[], |seed| play(seed, false));
+    check_seeds(&[], play);
 }
 
 /// A voter leaves its seat at some moment of a move, which has four voters for a while, and is replaced.
@@ -268,9 +354,9 @@ fn old_seats_from_a_change_of_voters_lose_nothing() {
 }
 
 #[test]
-fn but_do_if_a_seat_is_given_twice() {
+fn but_do_if_a_seat_is_given_twice_behind_a_partners_back() {
     let shows_harm = |seed| {
-        let failure = panic::catch_unwind(|| play(seed, true)).err();
+        let failure = panic::catch_unwind(|| put_back_with_the_directory(seed, true)).err();
         let text = failure.as_ref().and_then(|it| it.downcast_ref::<String>());
         text.is_some_and(|text| text.contains("lost or forked"))
     };

@@ -541,6 +541,7 @@ impl Chain<'_> {
             let asked = guesses.iter().filter(|it| !it.is_unasked);
             track.authors.extend(asked.filter_map(|it| Some((version, it.author?))));
         }
+        track.saved.extend(guesses.iter().any(Guess::is_saved).then_some(version));
         if guesses.iter().any(|it| !it.revoked().is_empty()) {
             track.revoked.insert(version, distinct(guesses.iter().map(Guess::revoked)));
         }

@@ -6,7 +6,7 @@
 mod hanging;
 mod inheritance;
 
-use meridian_world::{MAX_DATA_BYTES, MAX_HEIGHT_MM, MAX_SIZE_MM, ObjectId, Pose, Refusal};
+use meridian_world::{MAX_DATA_BYTES, MAX_HEIGHT_MM, MAX_SIZE_MM, ObjectId, Place, Pose, Refusal};
 
 use self::inheritance::Inheritance;
 use super::{
@@ -38,6 +38,8 @@ pub(super) struct Guess {
     rules: Rules,
     /// If it is an avatar that is logged out.
     saved: Option<Box<Inheritance>>,
+    /// Where it was then. That is `Some(None)` if only a report can tell.
+    logged_out_at: Option<Option<Place>>,
     /// The session that logged it in, if it is an avatar.
     pub player: Option<Writer>,
     /// Whether that session has a player's token.
@@ -62,7 +64,7 @@ impl Guess {
     /// Whether a region could accept `change` as the version after `version`.
     pub fn allows(&self, change: &Submission, version: u64) -> bool {
         let fits = match change.verb {
-            Verb::Create => self.body.is_none(),
+            Verb::Create => self.body.is_none() && self.saved.is_none(),
             Verb::Login => self.body.is_none() || self.player.is_some(),
             Verb::Update | Verb::Delete | Verb::Emit => {
                 self.body.is_some() && !self.overflows(change) || change.needs_no_login()
@@ -138,7 +140,8 @@ impl Guess {
         let hanging = if is_pinned { Default::default() } else { change.more().hanging };
         let is_update = change.verb == Verb::Update;
         self.parent = hanging.parent.unwrap_or(if is_update { self.parent } else { 0 });
-        if hanging.parent.is_some() || !is_update || change.asked().rules.owner.is_some() {
+        let is_sold = change.asked().rules.owner.is_some() && self.rights.tenure.holder.is_none();
+        if hanging.parent.is_some() || !is_update || is_sold {
             self.hung_by = change.player.as_ref().filter(|_| self.parent != 0).map(|it| it.avatar);
         }
         self.loss = if hanging.with_children {
@@ -196,6 +199,7 @@ impl Guess {
             body: None,
             player: None,
             saved: self.inheritance(),
+            logged_out_at: self.last_place(),
             parent,
             hung_by,
             unreported,
@@ -239,6 +243,11 @@ impl Guess {
             rules,
             outfit_bytes,
         }
+    }
+
+    /// Whether it is a logged-out avatar of which something is saved.
+    pub fn is_saved(&self) -> bool {
+        self.body.is_none() && self.saved.is_some()
     }
 
     pub fn is_present(&self) -> bool {

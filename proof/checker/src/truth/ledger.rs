@@ -144,7 +144,9 @@ impl Submission {
             && self.more.is_none()
             && self.rights.as_ref().is_some_and(|it| it.is_only_access())
             || self.rights.as_ref().is_some_and(|it| it.is_only_for_avatar())
-                && self.more().hanging == Hanging::default()
+                && self.rotation.is_none()
+                && self.more().hanging.named().is_none()
+                && Hanging { parent: None, ..self.more().hanging } == Hanging::default()
     }
 
     /// Whether it is a player's, and may be allowed only for what that player's view shows.

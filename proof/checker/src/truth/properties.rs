@@ -8,9 +8,15 @@ pub(super) struct Properties(pub Vec<[u32; 3]>);
 
 impl Properties {
     pub fn apply(&mut self, changes: &Self) {
-        for &change @ [number, length, _] in &changes.0 {
+        self.merge(changes);
+        self.0.retain(|&[_, length, _]| length > 0);
+    }
+
+    /// Makes one change of two, in which an empty value still clears.
+    pub fn merge(&mut self, later: &Self) {
+        for &change @ [number, ..] in &later.0 {
             self.0.retain(|[other, ..]| *other != number);
-            self.0.extend((length > 0).then_some(change));
+            self.0.push(change);
         }
         self.0.sort_unstable();
     }

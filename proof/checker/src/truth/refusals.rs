@@ -300,6 +300,9 @@ impl Request<'_> {
                 };
                 let is_camera = updated.map_or(asked.is_camera(), |it| it.layer == CAMERA);
                 is_avatar.is_some_and(|it| !asked.suits(it))
+                    || change.verb == Verb::Create
+                        && state.is_none()
+                        && track.saved.contains(&version)
                     || is_camera && change.more().hanging.named().is_some()
             }
             Refusal::WrongParent => updated.is_some_and(|it| !change.suits_parent(it.parent)),

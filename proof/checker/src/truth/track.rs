@@ -178,6 +178,8 @@ pub(crate) struct Track {
     ties: Vec<Ties>,
     /// By version, the layers that may be revoked for it. Versions that have none are left out.
     pub revoked: BTreeMap<u64, Vec<BTreeSet<u32>>>,
+    /// The versions at which it may be a logged-out avatar of which something is saved.
+    pub saved: BTreeSet<u64>,
     /// The last version that it is known to have reached. Unanswered changes may have made more.
     pub last_known: u64,
     /// Nothing is known from this version on.
@@ -240,6 +242,7 @@ impl Track {
             settings: SettingsTable::default(),
             ties: Vec::new(),
             revoked: BTreeMap::new(),
+            saved: BTreeSet::new(),
             last_known: 0,
             untraced_from: u64::MAX,
             end: End::Unknown,

@@ -363,11 +363,13 @@ fn is_left_behind(before: &mut Instant, id: ObjectId) -> bool {
 }
 
 /// Whether `id` is a rider that a rule may have held to a speed, and an ancestor is detached while it is off the land.
-/// That is put at the land's edge, and doesn't take such a rider along.
+/// That is put at the land's edge, and doesn't take such a rider along. Nor does one that is put back from a parcel.
 fn is_let_off(before: &mut Instant, id: ObjectId) -> bool {
-    before.truth.has_rules(id)
-        && before.is_avatar(id)
-        && before.ties(id).rules.movement.is_set()
+    before.is_avatar(id)
+        && [id]
+            .into_iter()
+            .chain(before.below(id))
+            .any(|it| before.truth.has_rules(it) && before.ties(it).rules.movement.is_set())
         && before.upward(id).split_off(1).into_iter().any(|above| {
             let next = before.ask(above, |version, _| version + 1);
             let after = before.truth.track(above).map_or(&[][..], |it| it.possible(next));
@@ -378,11 +380,15 @@ fn is_let_off(before: &mut Instant, id: ObjectId) -> bool {
                     || y == most_y
                     || z == meridian_world::MAX_HEIGHT_MM
             };
-            before.parent(above).is_some()
-                && after.iter().any(|it| {
-                    it.parent == 0
-                        && (is_at_an_edge(it.place) || may_be_astray(before, above, -NEVER..NEVER))
-                })
+            let steps = before.truth.track(above).and_then(|it| it.steps.get(&next));
+            steps.is_some_and(|it| it.contains(&Some(Step::PutBack)))
+                && may_be_astray(before, above, -NEVER..NEVER)
+                || before.parent(above).is_some()
+                    && after.iter().any(|it| {
+                        it.parent == 0
+                            && (is_at_an_edge(it.place)
+                                || may_be_astray(before, above, -NEVER..NEVER))
+                    })
         })
 }
 

@@ -7,48 +7,91 @@ use crate::truth::{
     Parts,
     ledger::{Submission, Verb},
     properties::Properties,
+    rights::CAMERA,
     rules::{Movement, Reserved},
 };
 
-/// An avatar's rules, and the fields that they keep its player from setting.
+/// An avatar's rules, and the values that its player's next login gets.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Inheritance {
     reserved: Reserved,
     movement: Movement,
+    protected: Values,
+    /// What services have set since the player logged out.
+    pending: Values,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Values {
     /// Where it must log in. That is `Some(None)` if it rode, so that only a report can tell.
     place: Option<Option<Place>>,
     size_mm: Option<u32>,
-    data_crc: u32,
+    data_crc: Option<u32>,
+    /// These two may have empty values, which clear.
     properties: Properties,
     outfit: Properties,
 }
 
-impl Inheritance {
-    pub fn pins(&self, login: &Submission) -> bool {
-        login.player.is_some() && self.place.is_some()
+impl Values {
+    fn named_by(change: &Submission) -> Self {
+        Self {
+            place: change.place.map(Some),
+            size_mm: change.size_mm,
+            data_crc: change.data.map(|[_, crc]| crc),
+            properties: change.more().properties.clone(),
+            outfit: change.asked().rules.outfit.clone(),
+        }
     }
 
-    /// What it is once a service has updated the avatar while that is logged out.
-    pub fn after(mut self, update: &Submission) -> Option<Box<Self>> {
-        let asked = &update.asked().rules;
+    /// Its own, wherever there is no `newer` one.
+    fn under(mut self, newer: &Self) -> Self {
+        self.place = newer.place.or(self.place);
+        self.size_mm = newer.size_mm.or(self.size_mm);
+        self.data_crc = newer.data_crc.or(self.data_crc);
+        self.properties.merge(&newer.properties);
+        self.outfit.merge(&newer.outfit);
+        self
+    }
+
+    /// Keeps either the bytes, properties and garments that are `reserved`, or the others.
+    fn keep(&mut self, reserved: Reserved, is_reserved: bool) {
+        self.data_crc.take_if(|_| reserved.data != is_reserved);
+        self.properties.0.retain(|&[number, ..]| reserved.has_property(number) == is_reserved);
+        self.outfit.0.retain(|_| reserved.outfit == is_reserved);
+    }
+}
+
+impl Inheritance {
+    pub fn pins(&self, login: &Submission) -> bool {
+        login.player.is_some() && self.values().place.is_some()
+    }
+
+    fn values(&self) -> Values {
+        let mut unprotected = self.pending.clone();
+        unprotected.keep(self.reserved, false);
+        unprotected.under(&self.protected)
+    }
+
+    /// What it is once a service has updated the avatar, which was logged out at `last_place`.
+    fn after(
+        mut self,
+        update: &Submission,
+        last_place: Option<Option<Place>>,
+    ) -> Option<Box<Self>> {
+        let (asked, named) = (&update.asked().rules, Values::named_by(update));
+        self.protected = self.values().under(&named);
+        self.protected.place = self.protected.place.or(last_place);
+        self.pending = self.pending.under(&named);
         self.reserved = asked.reserved.unwrap_or(self.reserved);
         self.movement = asked.movement.unwrap_or(self.movement);
-        self.place = update.place.map(Some).or(self.place);
-        self.size_mm = update.size_mm.or(self.size_mm);
-        self.data_crc = update.data.map_or(self.data_crc, |[_, crc]| crc);
-        self.properties.apply(&update.more().properties);
-        self.outfit.apply(&asked.outfit);
         self.trimmed()
     }
 
     fn trimmed(mut self) -> Option<Box<Self>> {
-        let Self { reserved, movement, .. } = self;
-        self.place.take_if(|_| movement.may_teleport());
-        self.size_mm.take_if(|_| !reserved.size);
-        self.data_crc *= u32::from(reserved.data);
-        self.properties.0.retain(|&[number, ..]| reserved.has_property(number));
-        self.outfit.0.retain(|_| reserved.outfit);
-        ((reserved, movement) != Default::default()).then(|| Box::new(self))
+        self.protected.place.take_if(|_| self.movement.may_teleport());
+        self.protected.size_mm.take_if(|_| !self.reserved.size);
+        self.protected.keep(self.reserved, true);
+        (self != Self::default()).then(|| Box::new(self))
     }
 }
 
@@ -57,16 +100,25 @@ impl Guess {
     pub(super) fn inheritance(&self) -> Option<Box<Inheritance>> {
         let Some((pose, data_crc)) = self.body else { return self.saved.clone() };
         self.player?;
-        Inheritance {
-            reserved: self.rules.reserved,
-            movement: self.rules.movement,
-            place: Some((self.parent == 0 && !self.unreported.place).then_some(pose.place)),
-            size_mm: Some(pose.size_mm),
-            data_crc,
+        let protected = Values {
+            place: self.last_place(),
+            size_mm: Some(pose.size_mm).filter(|&it| (it, self.rights.layer) != (1, CAMERA)),
+            data_crc: Some(data_crc),
             properties: self.properties.clone(),
             outfit: self.outfit.clone(),
-        }
-        .trimmed()
+        };
+        let (reserved, movement) = (self.rules.reserved, self.rules.movement);
+        Inheritance { reserved, movement, protected, pending: self.pending() }.trimmed()
+    }
+
+    fn pending(&self) -> Values {
+        self.saved.as_ref().map(|it| it.pending.clone()).unwrap_or_default()
+    }
+
+    /// Where it is or last was, if that is as an avatar.
+    pub(super) fn last_place(&self) -> Option<Option<Place>> {
+        let Some((pose, _)) = self.body else { return self.logged_out_at };
+        self.player.map(|_| (self.parent == 0 && !self.unreported.place).then_some(pose.place))
     }
 
     /// Has `change` make the outfit and the rules of `version`. Returns what it inherits, if it is a login.
@@ -77,17 +129,27 @@ impl Guess {
         is_present: bool,
     ) -> Option<Box<Inheritance>> {
         let inherited = if change.verb == Verb::Login { self.inheritance() } else { None };
+        let only = |pending| Inheritance { pending, ..Inheritance::default() }.trimmed();
         self.saved = match change.verb {
-            _ if is_present => None,
-            Verb::Update => self.saved.take().unwrap_or_default().after(change),
+            _ if is_present && self.saved.is_none() => None,
+            Verb::Login if change.player.is_some() => None,
+            Verb::Update if is_present && change.asked().rules.is_for_avatar => {
+                only(self.pending().under(&Values::named_by(change)))
+            }
+            _ if is_present => only(self.pending()),
+            Verb::Update => self.saved.take().unwrap_or_default().after(change, self.logged_out_at),
             _ => self.inheritance(),
         };
+        self.logged_out_at = self.last_place().filter(|_| !is_present);
         if change.verb != Verb::Update {
             self.outfit.0.clear();
         }
         self.outfit.apply(&change.asked().rules.outfit);
         self.rules.apply(change);
-        if self.player.is_some_and(|it| it != change.writer) && change.is_a_move() {
+        let was_moved = inherited.as_ref().is_some_and(|it| it.pending.place.is_some());
+        if self.player.is_some_and(|it| it != change.writer) && change.is_a_move()
+            || was_moved && change.player.is_some()
+        {
             self.rules.displace(version);
         }
         inherited
@@ -95,23 +157,27 @@ impl Guess {
 
     /// Corrects what a `login` has just made of it.
     pub(super) fn inherit(&mut self, earlier: Inheritance, login: &Submission) {
-        let Inheritance { reserved, movement, .. } = earlier;
-        if (self.rules.reserved, self.rules.movement) == Default::default() {
-            (self.rules.reserved, self.rules.movement) = (reserved, movement);
+        let (reserved, mut values) = (earlier.reserved, earlier.values());
+        if self.rules.reserved == Reserved::default() {
+            self.rules.reserved = reserved;
         }
-        let Some((pose, data_crc)) = self.body.as_mut().filter(|_| login.player.is_some()) else {
-            return;
-        };
-        pose.place = earlier.place.flatten().unwrap_or(pose.place);
-        pose.size_mm = earlier.size_mm.unwrap_or(pose.size_mm);
-        if reserved.data {
-            *data_crc = earlier.data_crc;
+        if !self.rules.movement.is_set() {
+            self.rules.movement = earlier.movement;
         }
-        if reserved.outfit {
-            self.outfit = earlier.outfit;
+        if login.player.is_none() {
+            let mut named = Values::named_by(login);
+            named.size_mm.take_if(|it| *it == 1 && login.asked().is_camera());
+            named.data_crc.take_if(|_| login.data.is_some_and(|[length, _]| length == 0));
+            values = Values { place: None, ..values.under(&named) };
         }
+        let Some((pose, data_crc)) = self.body.as_mut() else { return };
+        pose.place = values.place.flatten().unwrap_or(pose.place);
+        pose.size_mm = values.size_mm.unwrap_or(pose.size_mm);
+        *data_crc = values.data_crc.unwrap_or(if reserved.data { 0 } else { *data_crc });
+        self.outfit.0.retain(|_| !reserved.outfit);
+        self.outfit.apply(&values.outfit);
         self.properties.0.retain(|&[number, ..]| !reserved.has_property(number));
-        self.properties.apply(&earlier.properties);
-        self.forget(Parts { place: earlier.place == Some(None), ..Parts::default() });
+        self.properties.apply(&values.properties);
+        self.forget(Parts { place: values.place == Some(None), ..Parts::default() });
     }
 }

@@ -115,7 +115,22 @@ impl Case<'_> {
         }
         is_closed(place)
             && (self.was_refused
-                || at.place(moved) != Some(place) && !self.is_taken_along(at, player.avatar))
+                || at.place(moved) != Some(place)
+                    && !self.is_taken_along(at, player.avatar)
+                    && !self.is_spared_a_shift(at, moved))
+    }
+
+    /// Whether the object comes off beyond the land's side, and the child that `moved` is or hangs from is detached first.
+    fn is_spared_a_shift(&self, at: &mut Instant, moved: ObjectId) -> bool {
+        let child = at.upward(moved).into_iter().take_while(|&it| it != self.id).last();
+        self.change.place.is_none()
+            && at.stance(self.id).is_some_and(|it| it.composed.is_beyond_a_side(at.land()))
+            && child.is_some_and(|child| {
+                let next = at.ask(child, |version, _| version + 1);
+                at.truth
+                    .track(child)
+                    .is_some_and(|it| it.possible(next).iter().any(|it| it.parent == 0))
+            })
     }
 
     /// Whether the object ends up in a hand, or is a vehicle with this `avatar` aboard.

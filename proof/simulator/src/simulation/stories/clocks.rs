@@ -71,6 +71,20 @@ fn so_does_a_server_that_starts_with_a_wrong_clock() {
 }
 
 #[test]
+fn and_one_that_starts_cut_off_while_a_client_waits_for_it() {
+    let (mut scenario, mut writer) = (glitches(&[]), Role { entrance: Some(1), ..Role::default() });
+    let span = after_opening(2500)..after_opening(6500);
+    scenario.strike(Blow::Kill, &[1], after_opening(2000), Duration::from_secs(1));
+    scenario.strike(Blow::Cut, &[1], span.start, span.end - span.start);
+    scenario.faults.push((span.clone(), Fault::ClockJump { server: 1, by_us: YEAR_US }));
+    scenario.faults.push((span, Fault::CutFromClients { servers: vec![0, 2] }));
+    scenario.faults.sort_by_key(|(span, _)| span.start);
+    writer.create(after_opening(3500), ObjectId(2), spot(RegionId(1), 0), 1000);
+    scenario.roles.push(writer);
+    assert!(leap_us(&scenario).abs() < 50_000);
+}
+
+#[test]
 fn stamps_that_most_clocks_have_put_ahead_keep_their_pace_even_after_a_restart_of_all() {
     let mut scenario = glitches(&[(0, 3000), (1, 3000), (2, 3000)]);
     assert!(leap_us(&scenario) > YEAR_US / 2);

@@ -38,6 +38,20 @@ fn a_server_that_restarts_issues_no_timestamp_from_below_the_stamps_in_its_log()
     assert_none_forgotten(&scenario);
 }
 
+#[test]
+fn nor_does_one_that_starts_cut_off_issue_any_from_long_ago() {
+    let (mut scenario, back) = (forgetful(3), |ms| after_opening(PAST_THE_LIMIT_MS + ms));
+    scenario.strike(Blow::Kill, &[2], after_opening(0), back(0) - after_opening(0));
+    let span = after_opening(100)..back(3000);
+    scenario.strike(Blow::Cut, &[2], span.start, span.end - span.start);
+    scenario.faults.push((span.clone(), Fault::ClockJump { server: 2, by_us: -3_600_000_000 }));
+    scenario.faults.push((span, Fault::CutFromClients { servers: vec![0, 1] }));
+    let mut writer = Role { entrance: Some(2), ..Role::default() };
+    writer.create(back(500), ObjectId(1), spot(RegionId(0), 0), 100);
+    (scenario.quiet, scenario.roles) = (back(8000), vec![writer]);
+    assert_none_forgotten(&scenario);
+}
+
 /// The first attachment waits in its own region. The second is resent, and waits for its parent's creation.
 #[test]
 fn attachments_that_have_waited_for_a_stopped_region_are_not_forgotten() {

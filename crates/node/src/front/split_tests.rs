@@ -1,0 +1,64 @@
+//! A session that can't hear its avatar's region may have been superseded.
+
+use meridian_protocol::wire::close::Reason;
+use meridian_world::{Data, Edit, Land, ObjectId, Refusal, ServerId};
+
+use super::script::grant_of;
+use crate::town::{ADA, Town, pose};
+
+const LAND: Land = Land { columns: 2, rows: 2, region_side_mm: 100_000 };
+
+/// Ada's avatar is in a region of the other server's, and her chest in one of her own server's.
+fn far_from_her_avatar(town: &mut Town, layers: &[u32]) -> (usize, ObjectId) {
+    let mut grant = grant_of(ADA);
+    grant.layers = layers.iter().map(|&it| meridian_world::Layer(it)).collect();
+    let ada = town.invite(grant);
+    town.guests[ada].stays_on = Some(0);
+    let region_of = |server| town.fronts[0].owners().find(|it| it.1.0 == server).unwrap().0;
+    let [near, far] = [0, 1].map(region_of);
+    let within = |region| {
+        let [x, y] = LAND.area_of(region).min.map(|mm| u64::from(mm) / 1000 + 50);
+        pose(x, y, 1000)
+    };
+    let chest = (101..110).map(ObjectId).find(|&it| LAND.home_of(it) == near).unwrap();
+    town.submit(ada, ADA, Edit::Login(within(far), Data::default()));
+    town.submit(ada, chest, Edit::Create(within(near), Data::default()));
+    town.run(20);
+    assert!(matches!(town.answers(ada)[..], [Ok(_), Ok(_)]));
+    (ada, chest)
+}
+
+#[test]
+fn on_the_small_side_it_changes_nothing_else_until_it_hears_the_region_again() {
+    let town = &mut Town::quiet();
+    let mut map = (*town.fronts[0].parts.map).clone();
+    map.members.insert(ServerId(2), map.members[&ServerId(1)].clone());
+    town.fronts[0].handle_map(town.now, map.into());
+    check_fence(town, "it has deleted the chest");
+}
+
+#[test]
+#[should_panic(expected = "known issue S15")]
+fn nor_does_it_on_a_server_that_has_half_of_the_cluster_in_reach() {
+    check_fence(&mut Town::quiet(), "known issue S15");
+}
+
+fn check_fence(town: &mut Town, complaint: &str) {
+    let (ada, chest) = far_from_her_avatar(town, &[]);
+    town.step_apart(105);
+    town.submit(ada, chest, Edit::Delete);
+    town.step_apart(400);
+    assert_eq!(town.answers(ada), [Err(Refusal::Unavailable)], "{complaint}");
+    town.submit(ada, chest, Edit::Delete);
+    town.run(200);
+    assert!(matches!(town.answers(ada)[..], [Ok(_)]));
+}
+
+#[test]
+fn it_is_sent_away_if_a_layer_that_it_sees_may_have_been_revoked() {
+    let town = &mut Town::quiet();
+    far_from_her_avatar(town, &[7]);
+    town.step_apart(470);
+    let mut closes = town.farewells.iter().filter_map(|it| it.last_notice()?.close);
+    assert!(closes.any(|it| it.reason() == Reason::Unavailable));
+}

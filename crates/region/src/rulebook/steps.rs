@@ -1,0 +1,56 @@
+//! What a commit does at each step of a ruling's way.
+
+use std::sync::Arc;
+
+use meridian_world::{RegionId, Ruling};
+
+use super::{RulingCopy, RulingStep};
+use crate::{Answer, Command, Effects, WriterId, commit::Commit};
+
+pub fn take(commit: &mut Commit<impl Effects>, writer: WriterId, step: &RulingStep) -> Answer {
+    let Commit { rulebook, land, stamp: now, .. } = commit;
+    match step {
+        RulingStep::Announce => rulebook.expect_parcels(),
+        RulingStep::Decide(request, ruling) => {
+            return Answer::Decided(rulebook.decide((writer, *request), ruling, land, *now));
+        }
+        RulingStep::Settle(subject, stamp) => rulebook.settle(subject, *stamp),
+    }
+    Answer::Ruled(true)
+}
+
+pub fn keep(commit: &mut Commit<impl Effects>, writer: WriterId, copy: &RulingCopy) -> Answer {
+    let Commit { rulebook, here, land, stamp: now, rules, .. } = commit;
+    if let Ruling::Parcel(_) = copy.ruling {
+        rulebook.expect_parcels();
+    }
+    if !copy.ruling.is_kept_by(*here, land) {
+        Answer::Ruled(true)
+    } else if rules.are_since_12() {
+        rulebook.keep(copy, *now).map_or(Answer::Unavailable, Answer::Ruled)
+    } else {
+        Answer::Ruled(rulebook.take_before_12(writer, copy, *now))
+    }
+}
+
+/// Starts the arbiter's unsettled rulings on a round of their keepers.
+pub fn begin_rounds(commit: &mut Commit<impl Effects>) {
+    for copy in commit.rulebook.reissue_unsettled(commit.stamp) {
+        pass_on(commit, copy, None);
+    }
+}
+
+/// A copy has come here on its round, which ends at its arbiter.
+pub fn continue_round(commit: &mut Commit<impl Effects>, copy: Arc<RulingCopy>) {
+    if copy.ruling.arbiter(&commit.land) == commit.here {
+        commit.rulebook.settle(&(&copy.ruling).into(), copy.stamp);
+    } else if commit.rulebook.keep(&copy, commit.stamp).is_some() {
+        pass_on(commit, copy, Some(commit.here));
+    }
+}
+
+fn pass_on(commit: &mut Commit<impl Effects>, copy: Arc<RulingCopy>, after: Option<RegionId>) {
+    let next = copy.ruling.other_keepers(&commit.land).find(|&it| Some(it) > after);
+    let next = next.unwrap_or(copy.ruling.arbiter(&commit.land));
+    commit.effects.passed_on(next, Command::PassRuling(copy));
+}

@@ -1,0 +1,206 @@
+//! Movement rules and parcels bind all that a commit moves, whatever has caused that.
+
+mod kit;
+
+use kit::{stage::*, town::*, *};
+use meridian_region::Lead;
+use meridian_world::{
+    ControlChange, Data, Edit, Movement, ObjectId, Patch, Pose, Refusal, Rotation, Tenure,
+};
+
+const CART: u64 = ADA + 1;
+const POLE: u64 = ADA + 2;
+
+fn turn(yaw: u16) -> Edit {
+    Edit::Update(Patch { rotation: Some(Rotation { yaw, ..NORTH }), ..Patch::default() })
+}
+
+fn step_off() -> Edit {
+    Edit::Update(Patch::detach())
+}
+
+/// Ada has a cart and a pole, and these players sit in the cart.
+fn town_with_riders(riders: &[u64]) -> Town {
+    let mut town = Town::new();
+    [CART, POLE].into_iter().for_each(|id| town.by(ADA, id, create(100)).unwrap());
+    riders.iter().for_each(|&it| town.by(it, it, hang(CART, 0)).unwrap());
+    town
+}
+
+#[test]
+fn a_passengers_own_rule_binds_though_the_driver_is_aboard() {
+    for (rule, has_caps) in [(HALTED, true), (HALTED, false), (WALKING, true), (WALKING, false)] {
+        let town = &mut Town { has_caps, ..town_with_riders(&[ADA, BOB]) };
+        town.service(BOB, limit(rule));
+        town.by(ADA, CART, go(120)).unwrap();
+        assert_eq!(town.x_m(BOB), 100);
+        town.service(BOB, hang(CART, 0));
+        assert_eq!(town.by(ADA, CART, go(140)), Err(Refusal::TooFast));
+    }
+}
+
+#[test]
+fn a_vehicles_speed_still_takes_the_place_of_a_passengers() {
+    let town = &mut town_with_riders(&[ADA, BOB]);
+    town.service(BOB, limit(WALKING));
+    town.service(
+        CART,
+        limit(Movement { top_speed_mm_per_s: Some(20_000), forbids_teleports: false }),
+    );
+    town.by(ADA, CART, go(200)).unwrap();
+    town.by(ADA, CART, go(900)).unwrap();
+    assert_eq!(town.x_m(BOB), 200);
+}
+
+#[test]
+fn a_vehicle_gets_no_second_allowance_when_its_driver_boards() {
+    let town = &mut town_with_riders(&[]);
+    town.service(CART, limit(WALKING));
+    town.by(ADA, ADA, go(105)).unwrap();
+    town.second += 10;
+    town.by(ADA, CART, go(105)).and(town.by(ADA, ADA, hang(CART, 0))).unwrap();
+    assert_eq!(town.by(ADA, CART, go(109)), Err(Refusal::TooFast));
+}
+
+#[test]
+fn a_login_swings_nobody_for_free() {
+    let town = &mut town_with_riders(&[BOB]);
+    town.by(ADA, ADA, go(500)).and(town.by(ADA, CART, hang(ADA, -400))).unwrap();
+    [ADA, BOB].into_iter().for_each(|it| town.service(it, limit(WALKING)));
+    town.by(ADA, ADA, Edit::Login(Pose { rotation: NORTH, ..pose(7) }, Data::default())).unwrap();
+    assert_eq!([ADA, BOB].map(|id| town.x_m(id)), [500, 100]);
+}
+
+#[test]
+fn nor_does_a_turn_swing_what_a_guest_holds_past_its_rule() {
+    let town = &mut Town { has_caps: false, ..town_with_riders(&[]) };
+    town.by(BOB, BOB, hang(CART, 300)).unwrap();
+    [limit(WALKING), hang(BOB, 0)].into_iter().for_each(|it| town.service(GEM, it));
+    town.by(ADA, CART, turn(16_384)).unwrap();
+    assert_eq!(town.x_m(BOB), 400);
+}
+
+#[test]
+fn a_stowaway_that_has_spent_its_allowance_holds_nobody_up() {
+    let town = &mut town_with_riders(&[]);
+    town.by(BOB, BOB, hang(CART, 50)).unwrap();
+    town.by(ADA, CART, turn(10_000)).and(town.by(ADA, CART, go(110))).unwrap();
+    assert_eq!(town.x_m(BOB), 128);
+}
+
+#[test]
+fn a_vehicle_that_is_put_back_takes_along_no_passenger_who_is_held_to_a_speed() {
+    for bound in [Some(300), Some(GEM), None] {
+        let (town, eve) =
+            (&mut Town { has_caps: bound.is_none(), ..town_with_riders(&[ADA]) }, 300);
+        town.give_bob(103);
+        town.by(eve, eve, login(100)).and(town.by(eve, eve, hang(CART, 0))).unwrap();
+        town.service(GEM, hang(eve, -9));
+        let rule = Movement { top_speed_mm_per_s: None, ..WALKING };
+        bound.into_iter().for_each(|it| town.service(it, limit(rule)));
+        town.by(ADA, CART, go(104)).and(town.by(ADA, ADA, Edit::Delete)).unwrap();
+        assert_eq!([CART, eve].map(|id| town.x_m(id)), [100, 104]);
+    }
+}
+
+#[test]
+fn nor_does_a_thing_take_a_slow_part_back_to_where_that_never_was() {
+    for has_parcel_first in [true, false] {
+        let town = &mut town_with_riders(&[]);
+        if has_parcel_first {
+            town.give_bob(501);
+        }
+        [go(500), limit(WALKING), lend_to(ADA)].into_iter().for_each(|it| town.service(GEM, it));
+        town.by(ADA, POLE, hang(ADA, 0)).and(town.by(ADA, ADA, go(500))).unwrap();
+        town.as_holder(GEM, Patch::attach(ObjectId(POLE))).unwrap();
+        town.give_bob(501);
+        town.by(ADA, ADA, go(502)).and(town.by(ADA, ADA, Edit::Delete)).unwrap();
+        assert_eq!(town.x_m(POLE), 500);
+    }
+}
+
+#[test]
+fn a_turn_just_after_a_long_drive_parks_nothing_on_a_parcel() {
+    let town = &mut town_with_riders(&[ADA]);
+    town.give_bob(2500);
+    let [(writer, drive), (_, swerve)] = [go(2510), turn(100)].map(|edit| {
+        town.stage.sequence += 1;
+        town.stage.player = Some(town.player(ADA));
+        town.stage.request(CART, edit, Lead::Unknown)
+    });
+    commit(&mut town.stage.regions[0], &batch(writer, [drive, swerve.clone()]));
+    settle(&mut town.stage.regions);
+    serve(&mut town.stage.regions, writer, swerve);
+    assert_eq!((town.x_m(CART), town.read(CART).pose.rotation.yaw), (2510, 100));
+    town.by(ADA, ADA, step_off()).unwrap();
+    assert_eq!(town.x_m(CART), 100);
+}
+
+#[test]
+fn a_thing_that_a_service_turns_as_it_changes_hands_goes_back_and_keeps_that_turn() {
+    let town = &mut Town::new();
+    town.give_bob(110);
+    town.service(GEM, hang(ADA, 0));
+    town.by(ADA, ADA, go(120)).unwrap();
+    let Edit::Update(loan) = lend_to(BOB) else { unreachable!() };
+    town.service(GEM, Edit::Update(Patch { rotation: Some(NORTH), ..loan }));
+    assert_eq!((town.x_m(GEM), town.read(GEM).pose.rotation), (100, NORTH));
+}
+
+#[test]
+fn a_holder_may_turn_a_door_that_stands_on_a_parcel() {
+    let town = &mut Town::new();
+    town.give_bob(90);
+    town.service(GEM, lend_to(ADA));
+    town.as_holder(GEM, Patch { rotation: Some(NORTH), ..Patch::default() }).unwrap();
+    assert_eq!(town.as_holder(GEM, to(101)), Err(Refusal::OnParcel));
+}
+
+#[test]
+fn a_passenger_puts_a_laden_thing_down_over_a_border() {
+    let town = &mut town_with_riders(&[]);
+    town.give_bob(1010);
+    town.by(ADA, ADA, hang(GEM, 0)).and(town.by(ADA, CART, hang(ADA, 0))).unwrap();
+    town.by(ADA, POLE, hang(CART, 2)).unwrap();
+    town.service(GEM, go(999));
+    let put_down = |x_m| Edit::Update(Patch { place: to(x_m).place, ..Patch::detach() });
+    assert_eq!(town.by(ADA, CART, put_down(1009)), Err(Refusal::OnParcel));
+    town.by(ADA, CART, put_down(1001)).unwrap();
+}
+
+#[test]
+fn a_player_lets_go_of_a_thing_beyond_the_edge_whose_part_would_be_shifted_onto_a_parcel() {
+    let town = &mut town_with_riders(&[]);
+    town.give_bob(5);
+    town.by(ADA, ADA, go(1)).unwrap();
+    [go(1), lend_to(ADA)].into_iter().for_each(|it| town.service(GEM, it));
+    let Edit::Update(fly) = hang(ADA, -9) else { unreachable!() };
+    town.as_holder(GEM, fly).unwrap();
+    town.service(POLE, hang(GEM, 10));
+    let tenure = Tenure { avatar: ObjectId(ADA), term: town.read(GEM).data.extras().control.term };
+    town.by(ADA, GEM, extras(|it| it.control = Some(ControlChange::Release(tenure)))).unwrap();
+    assert_eq!([GEM, POLE].map(|id| town.x_m(id)), [0, 2]);
+}
+
+#[test]
+fn a_sale_glues_nothing_to_its_holders_hand() {
+    let town = &mut Town::new();
+    town.service(GEM, lend_to(ADA));
+    town.as_holder(GEM, Patch::attach(ObjectId(ADA))).unwrap();
+    town.service(GEM, sell_to(Some("bob")));
+    let take_back = ControlChange::Set { holder: None, is_claimable: false };
+    town.service(GEM, extras(|it| it.control = Some(take_back)));
+    assert_eq!(town.x_m(GEM), 100);
+}
+
+#[test]
+fn a_vehicle_that_is_sold_on_its_buyers_parcel_stays_there() {
+    for (buyer, x_m) in [("bob", 115), ("eve", 100)] {
+        let town = &mut town_with_riders(&[ADA]);
+        town.give_bob(110);
+        town.by(ADA, CART, go(115)).unwrap();
+        town.service(CART, sell_to(Some(buyer)));
+        town.by(ADA, ADA, step_off()).unwrap();
+        assert_eq!(town.x_m(CART), x_m);
+    }
+}

@@ -1,0 +1,205 @@
+//! What is saved of an avatar that is logged out.
+
+mod kit;
+
+use kit::{stage::*, town::*, *};
+use meridian_region::Player;
+use meridian_world::{
+    Data, Edit, Extras, ExtrasPatch, Garment, Layer, Movement, ObjectId, ObjectRules, Outfit,
+    Patch, Pose, Refusal, Reserved, SavedRule,
+};
+
+const GOLD: u8 = 3;
+const ALL: Reserved = Reserved { data: true, size: true, outfit: true, properties: 1 << GOLD };
+
+fn for_avatar(edit: Edit) -> Edit {
+    let Edit::Update(mut patch) = edit else { unreachable!() };
+    patch.extras.get_or_insert_default().rules.is_for_avatar = true;
+    Edit::Update(patch)
+}
+
+fn reserve(reserved: Reserved) -> Edit {
+    extras(|it| it.rules.reserved = Some(reserved))
+}
+
+fn gifts() -> Edit {
+    let properties = [(GOLD, b"500")].into_iter().collect();
+    let extras = ExtrasPatch { properties, outfit: outfit([1], 4), ..ExtrasPatch::default() };
+    Edit::Update(Patch { size_mm: Some(77), data: Some(b"knight"[..].into()), ..extras.into() })
+}
+
+#[track_caller]
+fn assert_has_gifts(town: &Town) {
+    let ada = town.read(ADA);
+    assert_eq!((ada.pose.size_mm, &ada.data.bytes()[..]), (77, &b"knight"[..]));
+    assert_eq!(ada.data.extras().properties.get(GOLD), b"500");
+    assert_eq!(ada.data.extras().outfit, outfit([1], 4));
+}
+
+fn without_ada() -> Town {
+    let mut town = Town::new();
+    town.by(ADA, ADA, Edit::Delete).unwrap();
+    town
+}
+
+#[test]
+fn an_update_that_no_rule_protects_reaches_the_next_login_and_no_later_one() {
+    let town = &mut without_ada();
+    [gifts(), go(2500)].into_iter().for_each(|it| town.service(ADA, for_avatar(it)));
+    town.by(ADA, ADA, login(100)).unwrap();
+    assert_has_gifts(town);
+    assert_eq!(town.x_m(ADA), 2500);
+    town.by(ADA, ADA, Edit::Delete).unwrap();
+    assert_eq!(town.rules(), []);
+}
+
+#[test]
+fn it_does_so_whatever_rules_come_and_go_meanwhile() {
+    let (set, lifted) =
+        ([reserve(ALL), limit(HALTED)], [reserve(Reserved::NONE), limit(Movement::NONE)]);
+    for [before, after] in [[lifted.clone(), set.clone()], [set, lifted]] {
+        let town = &mut without_ada();
+        for edit in [before, [gifts(), go(900)], after].concat() {
+            town.service(ADA, for_avatar(edit));
+        }
+        town.by(ADA, ADA, login(100)).unwrap();
+        assert_has_gifts(town);
+        assert_eq!(town.x_m(ADA), 900);
+    }
+}
+
+#[test]
+fn what_it_clears_stays_cleared_also_in_a_world_that_is_made_from_a_scan() {
+    let (town, copy) = (&mut without_ada(), &mut without_ada());
+    let take_off = extras(|it| it.outfit = Outfit::from_iter([(0, Garment::default())]));
+    let wipe = Edit::Update(Patch { data: Some(Default::default()), ..Patch::default() });
+    for edit in [take_off, wipe, property(GOLD, b"")] {
+        town.service(ADA, for_avatar(edit));
+    }
+    let mut later = town.stage.regions.clone();
+    later.iter_mut().for_each(|it| wait(it, 60));
+    let rules = Vec::from_iter(later.iter().flat_map(|it| scan(it).rules));
+    let [SavedRule::Avatar(_, saved)] = &rules[..] else { panic!("{rules:?}") };
+    copy.service(ADA, Edit::Update(saved.to_patch()));
+    for town in [town, copy] {
+        let properties = [(GOLD, b"9"), (4, b"9")].into_iter().collect();
+        let mut data = Data::default().with_extras(Extras {
+            properties,
+            outfit: outfit(0..2, 4),
+            ..Extras::NONE
+        });
+        data.set_bytes(b"thief"[..].into());
+        town.by(ADA, ADA, Edit::Login(pose(100), data)).unwrap();
+        let data = town.read(ADA).data;
+        assert_eq!(Vec::from_iter(data.extras().properties.iter()), [(4, &b"9"[..])]);
+        assert_eq!((data.len(), &data.extras().outfit), (0, &outfit([1], 4)));
+    }
+}
+
+#[test]
+fn a_retry_of_it_undoes_no_later_update() {
+    let town = &mut without_ada();
+    [b"1", b"2"].into_iter().for_each(|it| town.service(ADA, for_avatar(property(GOLD, it))));
+    town.stage.sequence -= 2;
+    town.service(ADA, for_avatar(property(GOLD, b"1")));
+    town.by(ADA, ADA, login(100)).unwrap();
+    assert_eq!(town.read(ADA).data.extras().properties.get(GOLD), b"2");
+}
+
+#[test]
+fn what_cannot_be_saved_is_refused() {
+    let town = &mut without_ada();
+    let turn = Edit::Update(Patch { rotation: Some(NORTH), ..Patch::default() });
+    assert_eq!(town.edit(ADA, for_avatar(turn)), Err(Refusal::UnknownId));
+    town.service(ADA, for_avatar(property(0, &[0; 4000])));
+    assert_eq!(town.edit(ADA, for_avatar(property(1, &[0; 97]))), Err(Refusal::PropertiesTooLong));
+}
+
+#[test]
+fn a_client_must_acknowledge_a_move_that_was_made_while_it_was_away() {
+    let town = &mut without_ada();
+    town.service(ADA, for_avatar(go(900)));
+    town.by(ADA, ADA, login_with(Extras { acknowledges_moves: true, ..Extras::NONE })).unwrap();
+    assert_eq!(town.by(ADA, ADA, go(101)), Err(Refusal::Moved));
+    let acknowledgement = extras(|it| it.acknowledged_move = Some(town.read(ADA).version));
+    town.by(ADA, ADA, acknowledgement).and(town.by(ADA, ADA, go(901))).unwrap();
+}
+
+#[test]
+fn one_change_jails_a_player_who_sits_or_stands_or_is_away() {
+    let jail = Patch { place: to(900).place, ..Patch::detach() };
+    for last in [hang(GEM, 0), go(101), Edit::Delete] {
+        let town = &mut Town::new();
+        town.by(ADA, ADA, last).unwrap();
+        town.service(ADA, for_avatar(limit(HALTED)));
+        town.service(ADA, for_avatar(Edit::Update(jail.clone())));
+        town.by(ADA, ADA, login(100)).unwrap();
+        assert_eq!(town.x_m(ADA), 900);
+    }
+}
+
+#[test]
+fn a_player_who_is_frozen_while_away_logs_in_where_it_last_was() {
+    for has_caps in [true, false] {
+        let (town, eve) = (&mut Town { has_caps, ..Town::new() }, 300);
+        town.by(eve, eve, login(130)).and(town.by(eve, eve, Edit::Delete)).unwrap();
+        town.service(eve, for_avatar(limit(HALTED)));
+        town.by(eve, eve, login(100)).unwrap();
+        assert_eq!(town.x_m(eve), 130);
+    }
+}
+
+#[test]
+fn a_services_login_erases_nothing_that_it_does_not_name() {
+    for (reserved, is_away) in [(ALL, true), (ALL, false), (Reserved::NONE, true)] {
+        let town = &mut if is_away { without_ada() } else { Town::new() };
+        [reserve(reserved), gifts()].into_iter().for_each(|it| town.service(ADA, for_avatar(it)));
+        let rules = ObjectRules { movement: WALKING, ..ObjectRules::NONE }.into();
+        town.service(ADA, camera(Extras { rules, ..Extras::NONE }));
+        town.service(ADA, Edit::Delete);
+        town.by(ADA, ADA, login(100)).unwrap();
+        assert_has_gifts(town);
+        assert_eq!(town.read(ADA).data.extras().rules.reserved, reserved);
+    }
+}
+
+#[test]
+fn nor_does_it_bring_back_a_value_that_has_been_replaced() {
+    for reserved in [ALL, Reserved::NONE] {
+        let town = &mut without_ada();
+        [reserve(reserved), gifts()].into_iter().for_each(|it| town.service(ADA, for_avatar(it)));
+        for edit in [login(100), for_avatar(property(GOLD, b"7")), Edit::Delete] {
+            town.service(ADA, edit);
+        }
+        town.by(ADA, ADA, login(100)).unwrap();
+        assert_eq!(town.read(ADA).data.extras().properties.get(GOLD), b"7");
+    }
+}
+
+fn camera(extras: Extras) -> Edit {
+    let data = Data::default().with_extras(Extras { layer: Layer::CAMERA, ..extras });
+    Edit::Login(Pose { size_mm: 1, ..pose(100) }, data)
+}
+
+#[test]
+fn a_camera_leaves_no_size_to_be_reserved() {
+    let town = &mut without_ada();
+    town.service(ADA, for_avatar(reserve(ALL)));
+    for edit in [camera(Extras::NONE), Edit::Delete, login(100)] {
+        town.by(ADA, ADA, edit).unwrap();
+    }
+    assert_eq!(town.read(ADA).pose.size_mm, 100);
+}
+
+#[test]
+fn no_object_takes_the_id_of_a_saved_avatar() {
+    let town = &mut without_ada();
+    [reserve(ALL), gifts()].into_iter().for_each(|it| town.service(ADA, for_avatar(it)));
+    let tool = Player { objects: Some((ObjectId(ADA), ObjectId(ADA))), ..Player::default() };
+    for player in [Some(tool), None] {
+        town.stage.player = player;
+        assert_eq!(town.edit(ADA, create(100)), Err(Refusal::WrongKind));
+    }
+    town.by(ADA, ADA, login(100)).unwrap();
+    assert_has_gifts(town);
+}
