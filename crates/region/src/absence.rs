@@ -129,7 +129,7 @@ fn catch_up(record: &mut Record, mut stand_in: Record, rules: Rules) {
     }
     let (links, theirs) = (record.links_mut(), std::mem::take(stand_in.links_mut()));
     (links.children, links.absences) = (theirs.children, theirs.absences);
-    links.passage = theirs.passage;
+    (links.passage, links.fell_from) = (theirs.passage, theirs.fell_from);
     (record.version, record.gait) = (version, stand_in.gait);
 }
 

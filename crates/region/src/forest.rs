@@ -416,6 +416,7 @@ impl Forest {
         if let Some(passage) = self.passage_of(id, ground) {
             self[id].links_mut().passage = Some(passage);
         }
+        rights::note_fall(id, self, ground.rules());
         let (parent, layer) = (self[id].parent(), self.layer_once_detached(id, None, None));
         self[id].put_down(at.place(ground.land), at.rotation(), layer);
         self.relink(id, parent, None);

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Command, Effects, absence,
     commit::{Before, Commit},
-    hold,
+    hold, passage,
     record::Record,
     stranding,
 };
@@ -35,6 +35,8 @@ pub struct HolderCheck {
 impl HolderCheck {
     /// Starts a check on each holder of one of this region's objects, or of one that has just left.
     pub(crate) fn start_all(commit: &mut Commit<impl Effects>) {
+        let (forest, site) = commit.site();
+        passage::begin_missing(forest, site);
         let mut by_holder = BTreeMap::<_, Vec<_>>::new();
         let here = commit.forest.iter().filter_map(|(id, record)| Some((id, record.tenure()?)));
         for (id, Tenure { avatar, term }) in here.chain(std::mem::take(commit.passers).into_held())

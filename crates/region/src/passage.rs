@@ -107,6 +107,22 @@ pub(crate) fn settle(root: ObjectId, forest: &mut Forest, site: Site) -> Option<
     Some(parts)
 }
 
+/// Gives a passage to each thing in a player's hand that has none, as if it had been picked up now. It may have been
+/// there since a release that kept none, or since a service was logged in as the avatar.
+pub(crate) fn begin_missing(forest: &mut Forest, site: Site) {
+    if !site.rules.are_since_12() || !site.parcels.are_in_use() {
+        return;
+    }
+    let hands = forest.iter().filter(|(_, it)| it.login().is_some_and(|it| it.is_player));
+    let held = hands.flat_map(|(hand, it)| it.children().iter().map(move |&id| (hand, id)));
+    let lacking = held.filter(|&(_, id)| !forest[id].is_avatar() && forest[id].passage().is_none());
+    for (hand, id) in Vec::from_iter(lacking) {
+        let account = forest[hand].saved.account().or(forest[id].rules().owner.as_ref());
+        let origin = forest.last_clear_spot(id, site.ground());
+        forest.set_passage(id, origin.map(|it| Passage::new(account, Some(hand), it)));
+    }
+}
+
 impl Forest {
     /// That of the object, or else its share in that of its nearest ancestor that has one. What a rider holds has its own or none.
     pub fn passage_of(&self, id: ObjectId, ground: Ground) -> Option<Box<Passage>> {

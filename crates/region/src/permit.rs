@@ -160,6 +160,13 @@ impl<'a> Permit<'a> {
         }
         if let Plan::Put(state) = &plan {
             state.left_behind.iter().for_each(|&rider| forest.let_off(rider, site.ground()));
+            let (id, edit) = (attempt.id(), attempt.edit());
+            let names_owner = edit.extras_patch().is_some_and(|it| it.rules.owner.is_some());
+            if edit.is_a_move() || names_owner || forest[id].body.is_none() {
+                forest[id].links.iter_mut().for_each(|links| links.fell_from = None);
+            } else if state.parent.is_none() && forest[id].parent().is_some() {
+                rights::note_fall(id, forest, site.rules);
+            }
         }
         let (id, record) = (attempt.id(), &mut forest[attempt.id()]);
         record.is_unused = false;

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use meridian_world::{
-    Attachment, Bounds, Control, ControlChange, Data, Edit, Land, Layer, Object, ObjectId, Offset,
-    Place, Pose, Refusal, RegionId, Rotation, SavedRule, SharedRules, Stamp, Tenure, Version,
+    Account, Attachment, Bounds, Control, ControlChange, Data, Edit, Land, Layer, Object, ObjectId,
+    Offset, Place, Pose, Refusal, RegionId, Rotation, SavedRule, SharedRules, Stamp, Tenure,
+    Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +15,7 @@ use crate::{
     anchor::Anchor,
     cargo::Cargo,
     expiry::{Silence, Uptime},
-    format::{Rules, since_4, since_5, since_6, since_7, since_8, since_10, since_11},
+    format::{Rules, since_4, since_5, since_6, since_7, since_8, since_10, since_11, since_12},
     format2,
     format3::Rounds,
     format4::RetiredNews,
@@ -126,6 +127,9 @@ pub(crate) struct Links {
     /// The player that last named its parent, if that both held it and owned it.
     #[serde(with = "since_11")]
     pub hung_by_owner: Option<Box<Player>>,
+    /// The owner of the hidden thing that it has fallen off, until a change moves it or names its owner.
+    #[serde(with = "since_12")]
+    pub fell_from: Option<Account>,
     #[serde(skip)]
     pub cargo: Cargo,
 }

@@ -15,10 +15,10 @@
 
 use std::borrow::Cow;
 
-use meridian_world::{ControlChange, Edit, Layer, Layers, ObjectId, Refusal, Viewpoint};
+use meridian_world::{Account, ControlChange, Edit, Layer, Layers, ObjectId, Refusal, Viewpoint};
 
 use crate::{
-    Player,
+    Found, Player,
     forest::{Forest, Member},
     format::Rules,
     permit::Site,
@@ -51,11 +51,40 @@ fn is_part_of_anothers(player: &Player, id: ObjectId, forest: &Forest, rules: Ru
     };
     // A service that lends out a turret has chosen to, whoever owns the ship.
     let is_lent = || forest[id].tenure().is_some();
-    rules.are_since_11()
-        && things().zip(things().skip(1)).any(|(child, parent)| {
-            !player.owns(parent.id, parent.record)
-                && (has_hung(child) || parent.record.rules().owner.is_some() && !is_lent())
-        })
+    let has_fallen = fell_from(id, forest).is_some_and(|it| Some(it) != player.account.as_ref());
+    has_fallen && !is_lent()
+        || rules.are_since_11()
+            && things().zip(things().skip(1)).any(|(child, parent)| {
+                !player.owns(parent.id, parent.record)
+                    && (has_hung(child) || parent.record.rules().owner.is_some() && !is_lent())
+            })
+}
+
+/// A part is about to fall off its parent. If that is an account's hidden thing, the part would show where. So it
+/// stays out of its own player's reach, as it was while it hung there.
+pub(crate) fn note_fall(id: ObjectId, forest: &mut Forest, rules: Rules) {
+    if !rules.are_since_12() || !forest.group_layer(id).is_private() {
+        return;
+    }
+    let above = forest.upward(id).take_while(|it| !it.record.is_avatar()).skip(1);
+    let owner = above.filter_map(|it| it.record.rules().owner.as_ref()).last();
+    forest[id].links_mut().fell_from = fell_from(id, forest).or(owner).cloned();
+}
+
+/// The owner of the hidden thing that the object or its root has fallen off, while that root is still hidden.
+fn fell_from(id: ObjectId, forest: &Forest) -> Option<&Account> {
+    let whole = &forest[forest.whole_of(id)];
+    whole.links.as_ref()?.fell_from.as_ref().filter(|_| whole.layer().is_private())
+}
+
+/// Has a player's read of such a part judged as if that had been sold with the thing.
+pub(crate) fn conceal_if_fallen(found: &mut Found, forest: &Forest) {
+    let Some(account) = fell_from(found.object.id, forest) else { return };
+    let shown = match &found.object.data.extras().rules.owner {
+        Some(owner) if owner != account => Account::someone_else(),
+        _ => account.clone(),
+    };
+    found.object.data.edit_extras(|it| it.rules.edit(|rules| rules.owner = Some(shown)));
 }
 
 /// Who made a change, if that is a player who both holds and owns the object with this `record`.

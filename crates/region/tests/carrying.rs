@@ -3,9 +3,9 @@
 mod kit;
 
 use kit::{stage::*, town::*, *};
-use meridian_region::Lead;
+use meridian_region::{Answer, Lead, Operation};
 use meridian_world::{
-    ControlChange, Data, Edit, Movement, ObjectId, Patch, Pose, Refusal, Rotation, Tenure,
+    ControlChange, Data, Edit, Layer, Movement, ObjectId, Patch, Pose, Refusal, Rotation, Tenure,
 };
 
 const CART: u64 = ADA + 1;
@@ -202,5 +202,48 @@ fn a_vehicle_that_is_sold_on_its_buyers_parcel_stays_there() {
         town.service(CART, sell_to(Some(buyer)));
         town.by(ADA, ADA, step_off()).unwrap();
         assert_eq!(town.x_m(CART), x_m);
+    }
+}
+
+#[test]
+fn what_a_player_holds_without_having_picked_it_up_is_not_left_on_the_first_parcel() {
+    let town = &mut Town::new();
+    town.service(ADA, login(100));
+    town.service(GEM, hang(ADA, 0));
+    town.by(ADA, ADA, login(100)).unwrap();
+    town.give_bob(110);
+    town.by(ADA, ADA, go(120)).and(town.by(ADA, ADA, Edit::Delete)).unwrap();
+    assert_eq!(town.x_m(GEM), 100);
+}
+
+#[test]
+fn a_part_that_falls_off_a_hidden_thing_stays_out_of_its_sellers_reach() {
+    let take_back = ControlChange::Set { holder: None, is_claimable: false };
+    for is_lent in [false, true] {
+        let (town, bell) = (&mut town_with_riders(&[]), ADA + 3);
+        town.by(ADA, bell, create(100)).and(town.by(ADA, bell, hang(POLE, 0))).unwrap();
+        town.by(ADA, POLE, hang(CART, 0)).unwrap();
+        for edit in [sell_to(Some("bob")), extras(|it| it.layer = Some(Layer(7))), go(2500)] {
+            town.service(CART, edit);
+        }
+        if is_lent {
+            town.service(POLE, lend_to(BOB));
+            town.service(POLE, extras(|it| it.control = Some(take_back)));
+        } else {
+            town.by(BOB, CART, Edit::Delete).unwrap();
+        }
+        // Her session gives her another's object only if she sees it.
+        let owner_for = |town: &mut Town, writer, id| {
+            let answer = serve(&mut town.stage.regions, writer, Operation::Read(ObjectId(id)));
+            let Answer::Read(Some(found)) = answer else { panic!("{answer:?}") };
+            found.object.data.extras().rules.owner.clone()
+        };
+        for id in [POLE, bell] {
+            assert_eq!([1, 2].map(|it| owner_for(town, it, id)), [Some("bob".into()), None]);
+            assert_eq!(town.by(ADA, id, hang(ADA, 0)), Err(Refusal::NotOwner));
+        }
+        town.service(POLE, go(100));
+        assert_eq!(owner_for(town, 1, POLE), None);
+        town.by(ADA, POLE, Edit::DeleteWithChildren).unwrap();
     }
 }

@@ -373,6 +373,7 @@ fn a_vehicle_has_no_teleports_of_its_own() {
 #[test]
 fn a_rider_gains_no_distance_by_being_passed_from_vehicle_to_vehicle() {
     let stage = &mut town();
+    let (region, _, [x, y]) = stage.at(BOB).unwrap();
     by(stage, ADA, |it| it.edit(ADA + 1, create_in(B))).unwrap();
     by(stage, BOB, |it| it.update(BOB, attach(ADA + 1))).unwrap();
     capped(stage);
@@ -381,7 +382,8 @@ fn a_rider_gains_no_distance_by_being_passed_from_vehicle_to_vehicle() {
         stage.edit(ADA + n, create_in(B)).and(stage.update(ADA + 1, attach(ADA + n))).unwrap();
         stage.update(ADA + n, Patch { place: Some(Place::new(1004, 0, 0)), ..Patch::default() })
     });
-    assert_eq!(moves, [Ok(()), Err(Refusal::OverLimit)]);
+    assert_eq!(moves, [Ok(()); 2]);
+    assert_eq!(stage.at(BOB), Some((region, 0, [x + 4, y])), "the second has left him behind");
 }
 
 #[test]

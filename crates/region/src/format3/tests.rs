@@ -45,6 +45,13 @@ fn and_each_of_format_7() {
     replay(include_bytes!("recorded_in_format_7.bin"));
 }
 
+/// These are from release 0.2.0: the last entries of each story in `tests/rules.rs`, `carrying.rs`, `receipts.rs` and
+/// `saved_avatars.rs`. It got all those of the last three files wrong.
+#[test]
+fn and_each_of_format_11() {
+    replay(include_bytes!("recorded_in_format_11.bin"));
+}
+
 fn replay(recorded: &[u8]) {
     let recorded: Vec<[Vec<u8>; 3]> = postcard::from_bytes(recorded).unwrap();
     for (number, [before, entry, after]) in recorded.iter().enumerate() {
