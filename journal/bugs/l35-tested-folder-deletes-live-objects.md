@@ -22,9 +22,12 @@ All three copies stay as they are, and `recover --if-safe` refuses.
 Two more were dropped on paper. Leaps won't do in place of restarts, since an election can leap with only a majority.
 The present voters won't do either: stopping a test's servers one by one leaves just two.
 
+The first message told an operator with a true folder to empty the other two. In a site of six that was put back to two moments, that would have destroyed a region that only the old folders had.
+So a file named `true-folder` settles the doubt instead. A flag would have stayed in the unit file, so the server deletes the file as it starts.
+
 **What no rule can see.** Two folders from a test beside one true one look exactly like one old disk, which must catch up. So does one of two, in a world of two servers.
 A restart that 0.2.0 has already replaced by a snapshot is not remembered.
 
-**The tests** are in `replication/src/tests/tested_folders.rs`. All four failed before the fix, and 567 of 1,000 seeds of the random one did. The last two in `cli/tests/operating/histories.rs` follow the message's steps on real processes.
+**The tests** are in `replication/src/tests/tested_folders.rs`. All four failed before the fix, and 567 of 1,000 seeds of the random one did. The last three in `cli/tests/operating/histories.rs` follow the message's steps on real processes.
 
 **The cost.** Two old folders beside a true one used to catch up. If there has been a restart since they were copied, they now need an operator. A snapshot has about six more bytes for each recent voter, on the disk and on the wire.

@@ -445,3 +445,28 @@ fn a_region_that_had_stopped_is_given_its_time_again_only_after_a_long_absence()
         assert_eq!(stage.front.replies.len(), replies, "after {absence_s} s");
     }
 }
+
+#[test]
+fn a_players_change_says_whether_the_region_of_its_place_could_judge_it() {
+    let place = meridian_world::Place::new(2500, 2500, 0);
+    let stopped = LAND.region_at(place);
+    let mut ids = (2..).map(ObjectId).filter(|&it| LAND.home_of(it) != stopped);
+    let mut stage = Stage::new(None);
+    let [creation] = stage.flush();
+    stage.answer(&creation, vec![Answer::Changed(Ok(Version(1)), RegionId(0))]);
+    let refused = Lead::Refused(Refusal::Unavailable);
+    for (number, lead) in [(2, Lead::Ownerless), (3, refused), (4, Lead::Unknown)] {
+        stage.front.stopped = Some(stopped).filter(|_| lead != Lead::Unknown);
+        let edit = Edit::Create(Pose { place, ..Pose::default() }, Data::default());
+        let id = ids.find(|&it| LAND.home_of(it) == LAND.home_of(PARENT)).unwrap();
+        let mut submission = Submission::new(Change { id, edit, expected: None }, number);
+        submission.asker = meridian_region::Asker::Player(Player::default().into());
+        let pending = Pending::new(Operation::Change(submission), number, false);
+        stage.gateway.submit(stage.now, (stage.connection, Subject::Object(id)), pending, |_| None);
+        let [batch] = stage.flush();
+        let Operation::Change(sent) = &batch.requests[0].operation else { panic!() };
+        assert_eq!(sent.lead, lead);
+        stage.answer(&batch, vec![Answer::Changed(Ok(Version(1)), stopped)]);
+        stage.now = stage.now + timing::REGION_STOPPED_AFTER;
+    }
+}

@@ -92,6 +92,13 @@ impl Pending {
         }
     }
 
+    /// The place that a player's change names, which only the region there may be able to judge, and what is known of that region.
+    pub(crate) fn players_place(&mut self) -> Option<(Place, &mut Lead)> {
+        let Operation::Change(it) = &mut self.operation else { return None };
+        let may_trespass = it.is_players() && !it.as_avatar && it.change.edit.parent().is_none();
+        Some((it.change.edit.place().filter(|_| may_trespass)?, &mut it.lead))
+    }
+
     /// Has its region refuse it as unavailable, unless an earlier copy has been made.
     pub(crate) fn veto(&mut self) {
         if let Operation::Change(it) = &mut self.operation {
@@ -297,7 +304,15 @@ impl Track {
 
     /// Brings the leads of the first `count` operations up to date. Any may have waited for seconds.
     #[inline]
-    pub fn renew_leads(&mut self, count: usize, lead_to: impl Fn(RegionId) -> Lead) {
+    pub fn renew_leads(
+        &mut self,
+        count: usize,
+        lead_to: impl Fn(RegionId) -> Lead,
+        lead_to_place: impl Fn(Place) -> Lead,
+    ) {
+        for (place, lead) in self.queue[..count].iter_mut().filter_map(Pending::players_place) {
+            *lead = lead_to_place(place);
+        }
         for (_, lead) in self.queue[..count].iter_mut().filter_map(Pending::parent) {
             if let Lead::In(region) | Lead::InOrBeyond(region) = *lead {
                 *lead = lead_to(region);

@@ -10,6 +10,7 @@ pub(crate) mod search;
 mod tallies;
 
 use std::{
+    cmp::Ordering,
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
@@ -598,9 +599,12 @@ impl Host {
         let was_wrong = self.wall_clocks.error_s() != 0;
         let readings = self.mesh.reachable().map(|(server, _, said)| (server, said.wall_clock));
         let own_share = match self.map.members.len() {
-            1 => std::cmp::Ordering::Greater,
+            1 => Ordering::Greater,
             _ => self.map.compare_to_half(|id| id == self.settings.me),
         };
+        // After a forced recovery, one server may run regions with no other to ask.
+        let runs_alone = self.reachable.is_empty() && self.owned_regions().next().is_some();
+        let own_share = own_share.max(if runs_alone { Ordering::Equal } else { Ordering::Less });
         self.wall_clocks.compare(self.timeouts.real_now(), readings, own_share);
         if let ahead_s = self.wall_clocks.error_s()
             && ahead_s != 0

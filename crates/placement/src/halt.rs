@@ -32,7 +32,7 @@ pub enum Halt {
          remember. Either its data folder is from a test, or both of theirs are old or empty. If \
          it is from a test, start the server on its true folder, or {START_EMPTY}. If it is the true \
          one, stop every server, put their newest folders back, and start them all again. If those \
-         are lost, give the two empty folders instead, and then run `meridian recover`",
+         are lost, make an empty file named `true-folder` in this folder, and restart this server",
         .servers[0], .servers[1]
     )]
     ForgottenRestart { region: RegionId, servers: [ServerId; 2] },

@@ -31,13 +31,15 @@ pub(crate) fn serve(commit: &mut Commit<impl Effects>, attempt: Attempt) -> Answ
     }
     let (forest, site) = commit.site();
     let distant_judge = trespass::distant_judge(attempt, forest, site);
-    if let Some(target) = distant_judge
-        && attempt.player().is_some_and(|it| rights::may_send(it, id, commit.forest))
-    {
-        return set_out(commit, attempt, target);
-    }
     let permit = match (missing_parent(commit, attempt), attempt.submission.lead) {
-        _ if distant_judge.is_some() => Err(Refusal::Forbidden),
+        (_, lead) if let Some(target) = distant_judge => match lead {
+            _ if !attempt.player().is_some_and(|it| rights::may_send(it, id, commit.forest)) => {
+                Err(Refusal::Forbidden)
+            }
+            Lead::Ownerless => return Answer::Elsewhere(commit.here),
+            Lead::Refused(why) if commit.rules.are_since_12() => Err(why),
+            _ => return set_out(commit, attempt, target),
+        },
         (None, _) => match judge(commit, attempt) {
             Ok(permit) => permit,
             Err(absent) if commit.rules.are_since_6() => {
@@ -49,7 +51,9 @@ pub(crate) fn serve(commit: &mut Commit<impl Effects>, attempt: Attempt) -> Answ
             },
         },
         (Some(_), Lead::Refused(why)) => Err(why),
-        (Some(parent), Lead::Unknown | Lead::SoughtFor(_)) => return Answer::Seek(parent),
+        (Some(parent), Lead::Unknown | Lead::SoughtFor(_) | Lead::Ownerless) => {
+            return Answer::Seek(parent);
+        }
         (Some(parent), Lead::In(region) | Lead::InOrBeyond(region)) => {
             let target = Some(region).filter(|&it| it != commit.here);
             let Some(target) = target.or_else(|| follow(commit, attempt, parent)) else {
@@ -82,7 +86,8 @@ fn set_out(commit: &mut Commit<impl Effects>, attempt: Attempt, target: RegionId
     if !awaited.is_empty() {
         return stranding::put_off(commit, id, awaited);
     }
-    let is_in_the_way = |it: &mut Box<(ObjectId, _)>| Some(it.0) == attempt.edit().parent();
+    let purpose = purpose(commit, attempt);
+    let is_in_the_way = |it: &mut Box<(ObjectId, _)>| Some(it.0) == purpose;
     if let Some(links) = &mut commit.forest[id].links
         && let Some(obstacle) = links.obstacle.take_if(is_in_the_way)
     {
@@ -102,6 +107,11 @@ fn set_out(commit: &mut Commit<impl Effects>, attempt: Attempt, target: RegionId
     }
     commit.send_away(Before::of(commit.forest, id), id, target, Some(visit));
     Answer::Forwarded(target)
+}
+
+/// The object for whose sake a visit is made: the new parent, or the visitor itself if it only goes to be judged.
+fn purpose(commit: &Commit<impl Effects>, attempt: Attempt) -> Option<ObjectId> {
+    attempt.edit().parent().or(commit.rules.are_since_12().then(|| attempt.id()))
 }
 
 /// The absent children of the group of `member` that would bring the object `id` back with them.
@@ -151,8 +161,9 @@ fn judge_visitor<'a>(
         Err(absent) if stranding::absent_under(commit, id).is_empty() => {
             if commit.rules.are_since_7() {
                 let overdue = stranding::overdue(commit, absent).unwrap_or_default();
+                let purpose = purpose(commit, attempt);
                 let (mut overdue, links) = (overdue.into_iter(), commit.forest[id].links_mut());
-                links.obstacle = attempt.edit().parent().zip(overdue.next()).map(Box::new);
+                links.obstacle = purpose.zip(overdue.next()).map(Box::new);
                 links.other_obstacles = overdue.filter(|_| commit.rules.are_since_8()).collect();
                 return None;
             }

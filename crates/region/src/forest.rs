@@ -406,6 +406,7 @@ impl Forest {
         if let Some(transform) = self[id].parent().and_then(|_| self.transform(id)) {
             if !transform.is_on(ground.land) {
                 self.let_off_capped_riders(id, ground);
+                self.let_off_slow_parts(id, ground);
             }
             self.detach_at(id, &transform, ground);
         }
@@ -476,6 +477,15 @@ impl Forest {
             self.detach(rider, ground);
             self[rider].take_version();
         }
+    }
+
+    /// The same for any thing under it that has a movement rule.
+    fn let_off_slow_parts(&mut self, id: ObjectId, ground: Ground) {
+        let is_slow = |it: &Member| {
+            it.record.rules().movement != Movement::NONE && ground.rules().are_since_12()
+        };
+        let parts = Vec::from_iter(self.downward(id).skip(1).filter(is_slow).map(|it| it.id));
+        parts.into_iter().rev().for_each(|part| self.let_off(part, ground));
     }
 
     /// Detaches an object's children, which take a version each, and then the object.

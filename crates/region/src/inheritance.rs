@@ -94,12 +94,14 @@ impl Inheritance {
             outfit: if reserved.outfit { Outfit::NONE } else { pending.outfit },
             ..pending
         };
-        unprotected.after(&Patch { data: self.protected.data.clone(), ..self.protected.to_patch() })
+        let (data, place) = (self.protected.data.clone(), self.place());
+        unprotected.after(&Patch { data, place, ..self.protected.to_patch() })
     }
 
-    /// Where its player's login puts the avatar, whatever place or parent that names.
+    /// Where its player's login puts the avatar, whatever place or parent that names. A service's login must name a place, so
+    /// that doesn't outrank one which was saved for the player.
     pub fn place(&self) -> Option<Place> {
-        self.protected.place.or(self.pending.place)
+        self.pending.place.or(self.protected.place)
     }
 
     /// What is still to be saved while a service is logged in as the avatar.
@@ -128,6 +130,9 @@ impl Inheritance {
         }
         if login.player().is_some() {
             whole.impose_on(&mut pose.size_mm, data);
+            if rules.are_since_12() {
+                data.edit_extras(|extras| whole.make_room_in(extras));
+            }
             if let Some(place) = whole.place {
                 pose.place = place;
                 data.edit_extras(|extras| extras.parent = None);

@@ -62,6 +62,20 @@ impl Passage {
         self
     }
 
+    /// The same, but `id` goes back only to where it is now, if its player may leave it there.
+    pub fn begun_again(
+        mut self: Box<Self>,
+        id: ObjectId,
+        forest: &Forest,
+        site: Site,
+    ) -> Box<Self> {
+        let is_clear = |at: &Transform| !trespasses(id, at, self.account.as_ref(), forest, site);
+        if let Some(at) = forest.transform(id).filter(is_clear) {
+            self.origin = Spot::of(&at, site.ground());
+        }
+        self
+    }
+
     /// Whether one that has come from another server is safe to work with on `land`.
     pub fn fits(&self, land: &Land) -> bool {
         land.contains(self.origin.place)

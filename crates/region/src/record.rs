@@ -127,7 +127,7 @@ pub(crate) struct Links {
     /// The player that last named its parent, if that both held it and owned it.
     #[serde(with = "since_11")]
     pub hung_by_owner: Option<Box<Player>>,
-    /// The owner of the hidden thing that it has fallen off, until a change moves it or names its owner.
+    /// The owner of the hidden thing that it has fallen off, until a change names its parent, layer or owner.
     #[serde(with = "since_12")]
     pub fell_from: Option<Account>,
     #[serde(skip)]

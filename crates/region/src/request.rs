@@ -238,7 +238,8 @@ impl From<Option<Player>> for Asker {
     }
 }
 
-/// Where to find a parent that is not in its child's region.
+/// Where to find a parent that is not in its child's region. For a change that names a place instead, whether
+/// the region there could judge it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Lead {
     /// The gateway has yet to look.
@@ -252,6 +253,8 @@ pub enum Lead {
     Refused(Refusal),
     /// It was there a moment ago, and every region was running. So any object may follow it from there.
     InOrBeyond(RegionId),
+    /// The region of the change's place has no owner, but may soon have one.
+    Ownerless,
 }
 
 /// What a region needs to know of a player, to judge all that one of its changes would do.

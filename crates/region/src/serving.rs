@@ -7,7 +7,7 @@ use crate::{
     Request, Submission, WriterId, absence, attaching,
     batch_reader::{BatchReader, Heading},
     commit::{Commit, Unpublished},
-    hold,
+    hold, passage,
     record::Record,
     request::Attempt,
     rights,
@@ -125,7 +125,11 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             Operation::Change(submission) => self.change_with_replaced(request, submission),
             Operation::Touch(id) => self.touch(writer, *id),
             Operation::Read(id) | Operation::Locate(id) | Operation::Summon { id, .. } => {
-                Answer::Read(forest.read(*id, land).map(Box::new))
+                let mut found = forest.read(*id, land).map(Box::new);
+                if let Some(found) = found.as_mut().filter(|_| writer.is_player()) {
+                    rights::conceal_if_fallen(found, forest);
+                }
+                Answer::Read(found)
             }
             Operation::ReadWithRevocations(id) => {
                 let record = forest.get(*id);
@@ -143,11 +147,22 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
                 contents.rules.extend(rulebook.listed(*here, land));
                 Answer::Scanned(Box::new(contents))
             }
-            Operation::Rule(copy) => steps::keep(self.commit, writer, copy),
-            Operation::StepRuling(step) => steps::take(self.commit, writer, step),
+            Operation::Rule(copy) => self.rule(|commit| steps::keep(commit, writer, copy)),
+            Operation::StepRuling(step) => self.rule(|commit| steps::take(commit, writer, step)),
             Operation::ReadBans(_) if !E::HEARD => Answer::Unavailable,
             Operation::ReadBans(cursor) => Answer::Bans(Box::new(rulebook.bans_after(*cursor))),
         }
+    }
+
+    /// Takes a `step` of a ruling, which may bring word of the world's first parcel.
+    fn rule(&mut self, step: impl FnOnce(&mut Commit<'b, E>) -> Answer) -> Answer {
+        let had_parcels = self.commit.site().1.parcels.are_in_use();
+        let answer = step(self.commit);
+        if !had_parcels {
+            let (forest, site) = self.commit.site();
+            passage::begin_missing(forest, site);
+        }
+        answer
     }
 
     fn touch(&mut self, writer: WriterId, id: ObjectId) -> Answer {

@@ -108,6 +108,8 @@ impl Toll<'_> {
                 let limit = self.limit(rule).filter(|_| rule != Movement::NONE);
                 limit.map(|limit| limit.walk(gait(), distance_mm))
             };
+            // Even a driver that sits on a guest can't be left behind, since its fare stands for the vehicle's.
+            let guest = guest.filter(|_| Some(it.id) != driver || !self.site.rules.are_since_12());
             match (fare, guest) {
                 (Some(Err(_)), Some(guest))
                     if rule != Movement::NONE || self.site.rules.are_since_12() =>

@@ -7,8 +7,8 @@
 //! change to a part of it is judged at that place too.
 
 use meridian_world::{
-    Account, Area, Edit, Land, MAX_GROUP_RADIUS_MM, ObjectId, Parcel, Place, Pose, Refusal,
-    RegionId, Transform,
+    Account, Area, Edit, Land, MAX_GROUP_RADIUS_MM, Movement, ObjectId, Parcel, Place, Pose,
+    Refusal, RegionId, Transform,
 };
 
 use crate::{
@@ -239,6 +239,9 @@ pub(crate) fn follow_service(attempt: Attempt, state: &mut State, forest: &Fores
             state.passage.take().unwrap_or_else(|| record.passage().cloned().map(Box::new));
         state.passage = Some(passage.map(|it| it.after_sale(id, buyer, forest, site)));
     }
+    if let Some(passage) = passage_with_slow_part(attempt, state, forest, site) {
+        state.passage = Some(Some(passage));
+    }
     let Some(hand) = state.parent.filter(|&it| is_placed && forest[it].is_avatar()) else { return };
     let Pose { place, rotation, .. } = state.pose;
     let after = Placement { parent: Some(hand), place, rotation }.transform(forest);
@@ -258,6 +261,23 @@ pub(crate) fn follow_service(attempt: Attempt, state: &mut State, forest: &Fores
         let earlier = forest.last_clear_spot(id, site.ground()).filter(|_| !is_clear);
         state.passage = Some(Some(Passage::new(account, Some(hand), earlier.unwrap_or(here))));
     }
+}
+
+/// The new passage of a thing on which a service hangs a part that has a movement rule, or to a part of which it gives one.
+/// Going back to the old place would be no move that the rule has allowed.
+fn passage_with_slow_part(
+    attempt: Attempt,
+    state: &State,
+    forest: &Forest,
+    site: Site,
+) -> Option<Box<Passage>> {
+    let parent = state.parent.filter(|&it| !forest[it].is_avatar() && site.rules.are_since_12())?;
+    let (id, whole) = (attempt.id(), forest.whole_of(parent));
+    let (passage, old) = (forest[whole].passage()?, forest[id].rules().movement);
+    let rule = state.data.as_ref().map_or(old, |it| it.extras().rules.movement);
+    let is_new = rule != old || forest[id].parent() != state.parent;
+    (is_new && (rule != Movement::NONE || forest.has_movement_rule_under(id)))
+        .then(|| Box::new(passage.clone()).begun_again(whole, forest, site))
 }
 
 fn shifted_in_its_fall(id: ObjectId, forest: &Forest, site: Site) -> Vec<ObjectId> {

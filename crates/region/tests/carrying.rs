@@ -242,8 +242,37 @@ fn a_part_that_falls_off_a_hidden_thing_stays_out_of_its_sellers_reach() {
             assert_eq!([1, 2].map(|it| owner_for(town, it, id)), [Some("bob".into()), None]);
             assert_eq!(town.by(ADA, id, hang(ADA, 0)), Err(Refusal::NotOwner));
         }
-        town.service(POLE, go(100));
+        town.service(POLE, extras(|it| it.layer = Some(Layer::PUBLIC)));
         assert_eq!(owner_for(town, 1, POLE), None);
         town.by(ADA, POLE, Edit::DeleteWithChildren).unwrap();
     }
+}
+
+#[test]
+fn a_driver_that_sits_on_a_guest_moves_no_halted_vehicle() {
+    let town = &mut town_with_riders(&[BOB]);
+    town.service(ADA, hang(BOB, 0));
+    town.service(CART, limit(Movement { forbids_teleports: true, ..HALTED }));
+    assert_eq!(town.by(ADA, CART, go(150)), Err(Refusal::TooFast));
+}
+
+#[test]
+fn a_slow_part_goes_back_no_farther_than_where_a_service_hung_it_or_slowed_it() {
+    for edits in [[limit(WALKING), hang(POLE, 0)], [hang(POLE, 0), limit(WALKING)]] {
+        let town = &mut Town { has_caps: false, ..town_with_riders(&[]) };
+        town.give_bob(501);
+        town.by(ADA, POLE, hang(ADA, 0)).and(town.by(ADA, ADA, go(500))).unwrap();
+        edits.into_iter().for_each(|it| town.service(GEM, it));
+        town.by(ADA, ADA, go(502)).and(town.by(ADA, ADA, Edit::Delete)).unwrap();
+        assert_eq!(town.x_m(POLE), 500);
+    }
+}
+
+#[test]
+fn a_thing_that_is_put_at_the_edge_takes_no_slow_part_along() {
+    let town = &mut Town { has_caps: false, ..town_with_riders(&[]) };
+    town.by(ADA, POLE, hang(ADA, -110)).unwrap();
+    [hang(POLE, 110), limit(WALKING)].into_iter().for_each(|it| town.service(GEM, it));
+    town.by(ADA, ADA, Edit::Delete).unwrap();
+    assert_eq!([POLE, GEM].map(|it| town.x_m(it)), [0, 100]);
 }

@@ -203,3 +203,26 @@ fn no_object_takes_the_id_of_a_saved_avatar() {
     town.by(ADA, ADA, login(100)).unwrap();
     assert_has_gifts(town);
 }
+
+#[test]
+fn gifts_that_leave_no_room_for_all_of_a_login_lock_nobody_out() {
+    let town = &mut without_ada();
+    town.service(ADA, for_avatar(extras(|it| it.outfit = outfit(4..8, 256))));
+    town.service(ADA, for_avatar(property(9, &[1; 2000])));
+    let properties = [(1, [2; 2000]), (2, [3; 2000])].into_iter().collect();
+    let own = Extras { outfit: outfit([0, 1, 2, 3, 8], 256), properties, ..Extras::NONE };
+    town.by(ADA, ADA, login_with(own)).unwrap();
+    let data = town.read(ADA).data;
+    assert_eq!(data.extras().outfit, outfit(0..8, 256));
+    assert_eq!(Vec::from_iter(data.extras().properties.iter().map(|it| it.0)), [1, 9]);
+}
+
+#[test]
+fn a_services_login_lets_no_player_out_of_jail() {
+    let town = &mut without_ada();
+    for edit in [for_avatar(go(700)), for_avatar(limit(HALTED)), login(100), Edit::Delete] {
+        town.service(ADA, edit);
+    }
+    town.by(ADA, ADA, login(100)).unwrap();
+    assert_eq!(town.x_m(ADA), 700);
+}

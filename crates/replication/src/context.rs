@@ -44,6 +44,8 @@ pub(crate) struct Context {
     /// The first that was found.
     pub fork: Option<Fork>,
     pub forgotten_restart: Option<ForgottenRestart>,
+    /// Whether an operator has settled any such doubt.
+    pub is_vouched_for: bool,
 }
 
 impl Context {
@@ -69,6 +71,7 @@ impl Context {
             last_recoveries: BTreeMap::new(),
             fork: None,
             forgotten_restart: None,
+            is_vouched_for: false,
             config,
         }
     }

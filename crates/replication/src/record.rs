@@ -170,6 +170,8 @@ pub struct Stored {
     /// The parts of each snapshot whose last part has yet to come, and after a crash never will.
     pub(crate) parts: BTreeMap<RegionId, Vec<Bytes>>,
     pub(crate) seats: Vec<Seat>,
+    /// An operator has said that this disk is the world's own, even if others lack a restart that it has.
+    pub is_vouched_for: bool,
 }
 
 /// A record doesn't follow from those before it.

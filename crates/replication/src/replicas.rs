@@ -105,6 +105,7 @@ impl Replicas {
     pub fn new(config: Config, mut stored: Stored, now: Moment) -> Self {
         let mut context = Context::new(config);
         context.kept = KeptCopies::take_from(&mut stored);
+        context.is_vouched_for = stored.is_vouched_for;
         let restart =
             |(region, (header, log))| (region, Replica::new(&mut context, region, header, log));
         let mut replicas = BTreeMap::from_iter(stored.regions.into_iter().map(restart));

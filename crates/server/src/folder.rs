@@ -17,6 +17,7 @@ pub const FORMAT: u32 = 12;
 pub const OLDEST_FORMAT: u32 = 1;
 const FIRST_FORMAT_WITH_CHECKSUM: u32 = 8;
 const LABEL: &str = "identity.toml";
+const VOUCHER: &str = "true-folder";
 /// A damaged label is known by its likeness to the right one. Any other's checksum sets it far apart.
 const MAX_FLIPPED_BITS: u32 = 4;
 
@@ -42,6 +43,16 @@ pub fn format_of(path: &Path) -> Option<u32> {
 }
 
 impl Folder {
+    /// Whether an operator has marked this as the world's own folder. The mark is used up, so that no later copy has it.
+    pub fn take_voucher(&self) -> Result<bool> {
+        match fs::remove_file(self.path.join(VOUCHER)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
+            removed => removed?,
+        }
+        meridian_files::sync_folder(&self.path)?;
+        Ok(true)
+    }
+
     /// Takes the folder for `server` of `cluster`, and makes it if it is new. The release that wrote
     /// an older one refuses it from now on, so the cluster must have accepted this release.
     pub fn open(path: &Path, cluster: u64, server: ServerId, on_damage: OnDamage) -> Result<Self> {

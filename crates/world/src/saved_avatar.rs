@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attachment, Blob, Data, Extras, ExtrasPatch, Movement, Outfit, Patch, Place, Pose, Properties,
-    Reserved, RulesPatch,
+    Attachment, Blob, Data, Extras, ExtrasPatch, Garment, MAX_GARMENTS, MAX_PROPERTIES, Movement,
+    Outfit, Patch, Place, Pose, Properties, Reserved, RulesPatch,
 };
 
 /// An avatar's rules, and the values that take the place of whatever its player's next login names. Those are the
@@ -95,6 +95,22 @@ impl SavedAvatar {
             }
             extras.outfit.apply(&self.outfit);
         });
+    }
+
+    /// Once it has been imposed, leaves out the login's own properties and garments, the highest first, until all fit.
+    pub fn make_room_in(&self, Extras { properties, outfit, .. }: &mut Extras) {
+        for number in (0..MAX_PROPERTIES).rev().filter(|&it| self.properties.get(it).is_empty()) {
+            if properties.validate().is_ok() {
+                break;
+            }
+            *properties = properties.iter().filter(|it| it.0 != number).collect();
+        }
+        for slot in (0..MAX_GARMENTS).rev().filter(|&it| self.outfit.get(it).is_none()) {
+            if outfit.validate().is_ok() {
+                break;
+            }
+            outfit.apply(&Outfit::from_iter([(slot, Garment::default())]));
+        }
     }
 
     /// Its rules with only the values that they protect, unless it has none.

@@ -78,6 +78,17 @@ fn restore(stage: &mut Stage) {
     [DIRECTORY, FIRST_SERVER].into_iter().for_each(|folder| swap(stage, folder));
 }
 
+/// Exchanges some servers' `folders` with their copies, and says that the rest are from no test.
+fn put_back_only(stage: &Stage, folders: &[String]) {
+    for folder in (0..stage.cluster.len()).map(|server| format!("server-{server}")) {
+        if folders.contains(&folder) { swap(stage, &folder) } else { vouch_for(stage, &folder) }
+    }
+}
+
+fn vouch_for(stage: &Stage, folder: &str) {
+    fs::write(path(stage, folder).join("true-folder"), "").unwrap();
+}
+
 fn force_recovery(stage: &mut Stage) {
     preview(stage);
     stage.run("recover --accept-loss").unwrap();
@@ -337,7 +348,7 @@ fn servers_that_were_put_back_to_different_moments_stop_until_recovery_makes_the
     handed_off.iter().for_each(|&id| create(&stage, id));
     stage.run("export before.jsonl").unwrap();
     cut_power(&mut stage);
-    folders.iter().for_each(|folder| swap(&stage, folder));
+    put_back_only(&stage, &folders);
     start(&mut stage, &everyone);
 
     eventually("a world that has stopped, and says why", || {
@@ -394,7 +405,7 @@ fn also_if_a_missing_server_calls_for_a_recovery_before_the_regions_can_compare(
     [home, late].into_iter().for_each(|region| move_to(&stage, region));
     eventually("it to arrive", || owners(&stage) == [late]);
     cut_power(&mut stage);
-    folders.iter().for_each(|folder| swap(&stage, folder));
+    put_back_only(&stage, &folders);
     servers.remove(missing.0 as usize);
     start(&mut stage, &servers);
 
@@ -457,4 +468,15 @@ fn if_that_folder_is_the_true_one_the_world_can_be_recovered_from_it() {
     force_recovery(&mut stage);
     stage.settle();
     assert_eq!(objects(&stage), [1, 2]);
+}
+
+#[test]
+fn or_the_operator_says_so_once_and_the_others_catch_up() {
+    let mut stage = with_a_restart_that_only_the_first_server_has();
+    stage.cluster.kill(0);
+    vouch_for(&stage, FIRST_SERVER);
+    stage.cluster.restart(0).unwrap();
+    stage.settle();
+    assert_eq!(objects(&stage), [1, 2]);
+    assert!(!path(&stage, FIRST_SERVER).join("true-folder").exists());
 }

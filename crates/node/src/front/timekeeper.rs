@@ -16,7 +16,7 @@ pub(super) struct Timekeeper {
     pub agreed: Option<DayClock>,
     /// What the host's stamps go by.
     pub stamps: StampClock,
-    /// Whether it has ever had half of the cluster in reach. Until then its stamps may be far behind.
+    /// Whether it has ever had half of the cluster in reach, or a running region. Until then its stamps may be far behind.
     pub has_been_in_touch: bool,
     stepped_at: Moment,
     /// When the last stall ended, and how long it was.

@@ -6,7 +6,7 @@
 //! But a test begins with a restart of the group, and every server that votes from then on has saved
 //! its term. One that lacks it has an old or empty disk. Two are more than one lying disk can
 //! explain: either both are old, or this log is the stranger. Nothing here can tell which, so the
-//! group doesn't restart, and every copy stays as it is.
+//! group doesn't restart, and every copy stays as it is, until an operator says.
 
 use meridian_world::{RegionId, ServerId};
 

@@ -341,6 +341,7 @@ impl Replica {
         let since = self.search.unobstructed_since.unwrap_or(cx.now);
         let is_too_soon = cx.now - Moment(0) < cx.config.first_restart_after;
         if self.search.bid.is_none()
+            && !cx.is_vouched_for
             && let Some(doubt) = self.find_forgotten_restart(&survey)
         {
             self.confirm_doubt(cx, doubt);

@@ -80,6 +80,7 @@ pub(crate) struct Truth {
     /// The objects for which any change sets a rule.
     ruled: HashSet<ObjectId>,
     rulings: Rulings,
+    caps_speed: bool,
 }
 
 impl Truth {
@@ -95,6 +96,7 @@ impl Truth {
             players: HashMap::default(),
             ruled: HashSet::default(),
             rulings: Rulings::default(),
+            caps_speed: terms.run.caps.speed,
         }
     }
 

@@ -362,14 +362,17 @@ fn is_left_behind(before: &mut Instant, id: ObjectId) -> bool {
     })
 }
 
-/// Whether `id` is a rider that a rule may have held to a speed, and an ancestor is detached while it is off the land.
-/// That is put at the land's edge, and doesn't take such a rider along. Nor does one that is put back from a parcel.
+/// Whether `id` is held to a speed by a rule or a cap, and an ancestor is detached while it is off the land.
+/// That is put at the land's edge, and doesn't take `id` along. Nor does one that is put back from a parcel, if `id` is a rider.
 fn is_let_off(before: &mut Instant, id: ObjectId) -> bool {
-    before.is_avatar(id)
-        && [id]
+    let is_rider = before.is_avatar(id);
+    let load = if is_rider { before.below(id) } else { Vec::new() };
+    let is_capped = is_rider && before.truth.caps_speed && before.ties(id).is_players_avatar;
+    (is_capped
+        || [id]
             .into_iter()
-            .chain(before.below(id))
-            .any(|it| before.truth.has_rules(it) && before.ties(it).rules.movement.is_set())
+            .chain(load)
+            .any(|it| before.truth.has_rules(it) && before.ties(it).rules.movement.is_set()))
         && before.upward(id).split_off(1).into_iter().any(|above| {
             let next = before.ask(above, |version, _| version + 1);
             let after = before.truth.track(above).map_or(&[][..], |it| it.possible(next));
@@ -381,7 +384,8 @@ fn is_let_off(before: &mut Instant, id: ObjectId) -> bool {
                     || z == meridian_world::MAX_HEIGHT_MM
             };
             let steps = before.truth.track(above).and_then(|it| it.steps.get(&next));
-            steps.is_some_and(|it| it.contains(&Some(Step::PutBack)))
+            is_rider
+                && steps.is_some_and(|it| it.contains(&Some(Step::PutBack)))
                 && may_be_astray(before, above, -NEVER..NEVER)
                 || before.parent(above).is_some()
                     && after.iter().any(|it| {

@@ -1,6 +1,6 @@
 //! The part of a guess that one login of an avatar leaves to the next.
 
-use meridian_world::Place;
+use meridian_world::{MAX_OUTFIT_BYTES, Place};
 
 use super::Guess;
 use crate::truth::{
@@ -8,7 +8,7 @@ use crate::truth::{
     ledger::{Submission, Verb},
     properties::Properties,
     rights::CAMERA,
-    rules::{Movement, Reserved},
+    rules::{Movement, Reserved, garment_bytes},
 };
 
 /// An avatar's rules, and the values that its player's next login gets.
@@ -69,7 +69,8 @@ impl Inheritance {
     fn values(&self) -> Values {
         let mut unprotected = self.pending.clone();
         unprotected.keep(self.reserved, false);
-        unprotected.under(&self.protected)
+        let place = self.pending.place.or(self.protected.place);
+        Values { place, ..unprotected.under(&self.protected) }
     }
 
     /// What it is once a service has updated the avatar, which was logged out at `last_place`.
@@ -178,6 +179,18 @@ impl Guess {
         self.outfit.apply(&values.outfit);
         self.properties.0.retain(|&[number, ..]| !reserved.has_property(number));
         self.properties.apply(&values.properties);
+        if login.player.is_some() {
+            make_room(&mut self.properties, &values.properties, Properties::is_too_long);
+            make_room(&mut self.outfit, &values.outfit, |it| garment_bytes(it) > MAX_OUTFIT_BYTES);
+        }
         self.forget(Parts { place: values.place == Some(None), ..Parts::default() });
+    }
+}
+
+/// A login's own values give way to the `saved` ones, the highest first.
+fn make_room(all: &mut Properties, saved: &Properties, is_too_long: fn(&Properties) -> bool) {
+    let is_own = |value: &[u32; 3]| saved.0.iter().all(|it| it[0] != value[0]);
+    while let Some(last) = all.0.iter().rposition(is_own).filter(|_| is_too_long(all)) {
+        all.0.remove(last);
     }
 }
