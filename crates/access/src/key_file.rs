@@ -52,7 +52,7 @@ impl TokenKey {
         }
         let blocks = pem::parse_many(text).map_err(|_| KeyError::NotPublic)?;
         // The parser passes over a block that is cut short, and over whatever is between blocks.
-        if blocks.len() != text.matches(PEM_MARK).count() || text.contains(SECRET_MARK) {
+        if blocks.len() != text.matches(PEM_MARK).count() || has_made_secret(text) {
             return Err(KeyError::NotPublic);
         }
         blocks.iter().map(|block| public_key(block).ok_or(KeyError::NotPublic)).collect()
@@ -67,7 +67,7 @@ impl TokenKey {
         let after_mark = secret.strip_prefix(SECRET_MARK.as_bytes());
         if text.is_some_and(|text| text.contains(PEM_MARK)) {
             return Err(KeyError::CannotSign);
-        } else if after_mark.is_some_and(|rest| rest.iter().any(u8::is_ascii_whitespace)) {
+        } else if text.is_some_and(|it| has_made_secret(it) && it.contains(char::is_whitespace)) {
             return Err(KeyError::SeveralSecrets);
         }
         match (DecodingKey::from_secret(secret), EncodingKey::from_secret(secret)) {
@@ -81,12 +81,21 @@ impl TokenKey {
     }
 }
 
+/// Whether any word of `text` has a form that `meridian keys` has ever written.
+fn has_made_secret(text: &str) -> bool {
+    text.contains(SECRET_MARK) || text.split_whitespace().any(|word| from_hex(word).is_some())
+}
+
+fn from_hex(text: &str) -> Option<[u8; 32]> {
+    base16ct::lower::decode(text, &mut [0; 32]).ok()?.try_into().ok()
+}
+
 /// Up to 0.2.0 `meridian keys` wrote 32 bytes in hex, with no mark. Of the public keys, only one for
 /// Ed25519 has that length, and it is a point of prime order. Fifteen secrets in sixteen are not.
 fn is_unmarked_secret(text: &str) -> bool {
-    let mut bytes = [0; 32];
-    base16ct::lower::decode(text, &mut bytes).is_ok_and(|decoded| decoded.len() == 32)
-        && !VerifyingKey::from_bytes(&bytes).is_ok_and(|key| key.to_edwards().is_torsion_free())
+    from_hex(text).is_some_and(|bytes| {
+        !VerifyingKey::from_bytes(&bytes).is_ok_and(|key| key.to_edwards().is_torsion_free())
+    })
 }
 
 /// The key in `block`, if a token can be verified with it.

@@ -61,6 +61,11 @@ impl LogWriter {
         writer
     }
 
+    /// Writes why the process ends, which it must do even if the log hangs.
+    pub fn write_last(&self, line: &str) {
+        _ = Line { log: &self.0, patience: PATIENCE_FOR_ERRORS }.write(line.as_bytes());
+    }
+
     /// Gives the last lines their time, before the process ends.
     pub fn finish(&self) {
         self.0.await_written(self.0.backlog(), PATIENCE_FOR_ERRORS);
@@ -142,6 +147,7 @@ mod tests {
         for number in 0..2 * MAX_WAITING_LINES {
             log.make_writer().write_all((line(number) + "\n").as_bytes()).unwrap();
         }
+        log.write_last("the end");
         assert!(log.0.backlog().dropped > 0);
         let read = BufReader::new(reader).lines().map(Result::unwrap).take(MAX_WAITING_LINES);
         assert!(read.eq((0..MAX_WAITING_LINES).map(line)));

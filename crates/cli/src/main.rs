@@ -159,7 +159,7 @@ fn main() -> ExitCode {
             ExitCode::FAILURE
         }
         Err(error) => {
-            eprintln!("error: {error:#}");
+            log.write_last(&format!("error: {error:#}\n"));
             ExitCode::FAILURE
         }
     }

@@ -605,6 +605,11 @@ impl Host {
         // After a forced recovery, one server may run regions with no other to ask.
         let runs_alone = self.reachable.is_empty() && self.owned_regions().next().is_some();
         let own_share = own_share.max(if runs_alone { Ordering::Equal } else { Ordering::Less });
+        // While all regions wait for a missing server, so can a tie between clocks, which that server will break.
+        let lacks_some = (1..self.map.members.len() - 1).contains(&self.reachable.len());
+        if lacks_some && self.router.table().owners().next().is_none() {
+            self.wall_clocks.wait_on();
+        }
         self.wall_clocks.compare(self.timeouts.real_now(), readings, own_share);
         if let ahead_s = self.wall_clocks.error_s()
             && ahead_s != 0

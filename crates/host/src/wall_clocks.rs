@@ -130,6 +130,11 @@ impl WallClocks {
         }
     }
 
+    /// Begins the wait for more clocks again, since nothing is gained by a guess just now.
+    pub fn wait_on(&mut self) {
+        self.comparing_since = None;
+    }
+
     /// The cluster's time, once this server has had others' to compare its own with.
     pub fn agreed(&self) -> Option<DayClock> {
         self.agreed

@@ -271,8 +271,9 @@ fn passage_with_slow_part(
     forest: &Forest,
     site: Site,
 ) -> Option<Box<Passage>> {
-    let parent = state.parent.filter(|&it| !forest[it].is_avatar() && site.rules.are_since_12())?;
-    let (id, whole) = (attempt.id(), forest.whole_of(parent));
+    let (id, parent) = (attempt.id(), state.parent.filter(|_| site.rules.are_since_12())?);
+    let is_a_rider = forest[id].is_avatar() || matches!(attempt.edit(), Edit::Login(..));
+    let whole = (!is_a_rider && !forest[parent].is_avatar()).then(|| forest.whole_of(parent))?;
     let (passage, old) = (forest[whole].passage()?, forest[id].rules().movement);
     let rule = state.data.as_ref().map_or(old, |it| it.extras().rules.movement);
     let is_new = rule != old || forest[id].parent() != state.parent;

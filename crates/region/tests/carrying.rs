@@ -260,11 +260,12 @@ fn a_driver_that_sits_on_a_guest_moves_no_halted_vehicle() {
 fn a_slow_part_goes_back_no_farther_than_where_a_service_hung_it_or_slowed_it() {
     for edits in [[limit(WALKING), hang(POLE, 0)], [hang(POLE, 0), limit(WALKING)]] {
         let town = &mut Town { has_caps: false, ..town_with_riders(&[]) };
-        town.give_bob(501);
-        town.by(ADA, POLE, hang(ADA, 0)).and(town.by(ADA, ADA, go(500))).unwrap();
+        town.give_bob(401);
+        town.by(ADA, POLE, hang(ADA, 0)).and(town.by(ADA, ADA, go(400))).unwrap();
         edits.into_iter().for_each(|it| town.service(GEM, it));
-        town.by(ADA, ADA, go(502)).and(town.by(ADA, ADA, Edit::Delete)).unwrap();
-        assert_eq!(town.x_m(POLE), 500);
+        town.stage.regions.iter_mut().for_each(|it| wait(it, 1));
+        town.by(ADA, ADA, go(402)).and(town.by(ADA, ADA, Edit::Delete)).unwrap();
+        assert_eq!(town.x_m(POLE), 400);
     }
 }
 

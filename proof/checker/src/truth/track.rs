@@ -229,6 +229,11 @@ pub(crate) struct Track {
 }
 
 impl Track {
+    /// Whether `test` holds at any of its versions.
+    pub fn ever(&self, test: impl Fn(&Ties) -> bool) -> bool {
+        self.ties.iter().any(test)
+    }
+
     pub fn new(id: ObjectId, skips: Skips) -> Self {
         Self {
             id,

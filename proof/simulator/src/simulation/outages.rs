@@ -142,7 +142,7 @@ impl Simulation<'_> {
         own: &[Submitted],
         what: &str,
     ) -> Option<String> {
-        let (outages, needed) = (&self.clients.outages, self.regions_needed(refused, own));
+        let (outages, needed) = (&self.clients.outages, self.regions_needed(client, refused, own));
         let had_stopped = |&region: &RegionId| {
             outages.last_stopped.get(&(client, region)).is_some_and(|&at| at + GLANCE >= refused.at)
         };
@@ -157,7 +157,12 @@ impl Simulation<'_> {
 
     /// The regions of its object and of that one's home. It also waits for the `earlier` changes to
     /// its object, and so for all that those need: their destinations, and their parents.
-    fn regions_needed(&self, refused: &Submitted, earlier: &[Submitted]) -> BTreeSet<RegionId> {
+    fn regions_needed(
+        &self,
+        client: usize,
+        refused: &Submitted,
+        earlier: &[Submitted],
+    ) -> BTreeSet<RegionId> {
         let land = self.scenario.world.land;
         if let Some(forced) = &self.operator.forced
             && !self.commits.stock.censuses.have_settled_in(*forced.end()..refused.at)
@@ -175,16 +180,18 @@ impl Simulation<'_> {
             }
         }
         let stock = &self.commits.stock;
+        // A child's movement rule or its place on a parcel may settle a player's move.
+        let heeds_children = may_delete_or_hide(&refused.change)
+            || self.scenario.roles.get(client).is_some_and(|it| it.grant.is_some())
+                && refused.change.edit.place().is_some();
         for (parent, child) in stock.excursions.unheard_since(refused.at) {
             let above = successors(Some(parent), |&it| stock.object(it)?.data.parent());
-            if may_delete_or_hide(&refused.change)
-                && above.take(MAX_GROUP_DEPTH).any(|it| it == refused.change.id)
-            {
+            if heeds_children && above.take(MAX_GROUP_DEPTH).any(|it| it == refused.change.id) {
                 ids.insert(child);
             }
         }
         // What lacked the word may have come off its ancestors before the refusal was read.
-        if may_delete_or_hide(&refused.change) {
+        if heeds_children {
             ids.extend(stock.excursions.unheard_below(refused.change.id, refused.at));
         }
         let visited = |id: &ObjectId| self.commits.stock.visits.regions_since(*id, Moment(since));

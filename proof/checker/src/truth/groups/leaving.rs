@@ -239,7 +239,14 @@ impl Search<'_> {
         }
         self.truth.descendants_ever(id).any(|part| {
             let mut versions = part.versions_in(&(since..self.until), truth.clock_error);
-            versions.any(|it| author(part, it).is_some() && self.was_clear(id, (part, it), is_it))
+            // A service's change counts only for a part that may not be taken back so fast.
+            let may_be_slow = [part]
+                .into_iter()
+                .chain(truth.descendants_ever(part.id))
+                .any(|it| it.ever(|ties| ties.rules.movement.is_set()));
+            versions.any(|it| {
+                (may_be_slow || author(part, it).is_some()) && self.was_clear(id, (part, it), is_it)
+            })
         })
     }
 

@@ -51,7 +51,10 @@ impl Case<'_> {
     }
 
     fn is_part_of_anothers(&self, at: &mut Instant, id: ObjectId) -> bool {
-        self.player.as_ref().is_some_and(|(player, _)| player.is_part_of_anothers(at, id))
+        self.player.as_ref().is_some_and(|(player, _)| {
+            player.is_part_of_anothers(at, id)
+                || self.was_refused && player.may_have_fallen_off_anothers(at, id)
+        })
     }
 
     /// A history doesn't show how much walking was saved up. So any rule is a cause for a refusal, and only a
