@@ -128,3 +128,20 @@ fn rsa(der: &[u8]) -> Option<(Algorithm, DecodingKey)> {
     let is_usable = RSA_BYTES.contains(&modulus.as_bytes().len());
     is_usable.then(|| (Algorithm::RS256, DecodingKey::from_rsa_der(der)))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_beside_an_unmarked_secret_is_not_passed_over() {
+        let old = format!("02{}", "00".repeat(31));
+        for new in ["ab".repeat(32), format!("{SECRET_MARK}{old}")] {
+            let error = TokenKey::secret(format!("{old}\n{new}\n").as_bytes()).err();
+            assert_eq!(error, Some(KeyError::SeveralSecrets));
+        }
+        let public = "-----BEGIN PUBLIC KEY-----\nMCowBQYDK2VwAyEAGb9ECWmEzf6FQbrBZ9w7lshQhqowtrbLDFw4rXAxZuE=\n-----END PUBLIC KEY-----";
+        assert!(TokenKey::all_in(public.as_bytes()).is_ok());
+        assert!(TokenKey::all_in(format!("{old}\n{public}").as_bytes()).is_err());
+    }
+}

@@ -79,7 +79,10 @@ impl Inheritance {
     /// The same once an avatar that a service is logged in as has been updated. An older value must not undo that.
     pub fn following(self, patch: &Patch) -> Result<Self, Refusal> {
         let (reserved, movement) = (Reserved::NONE, Movement::NONE);
-        let pending = SavedAvatar { reserved, movement, ..self.pending.after(patch) };
+        let mut pending = SavedAvatar { reserved, movement, ..self.pending.clone().after(patch) };
+        if !patch.extras.as_ref().is_some_and(|it| it.rules.is_for_avatar) {
+            pending = pending.in_place_of(&self.pending);
+        }
         pending.properties.validate().and(pending.outfit.validate())?;
         Ok(Self { pending, ..self })
     }
@@ -107,6 +110,17 @@ impl Inheritance {
     /// What is still to be saved while a service is logged in as the avatar.
     pub fn for_its_player(self) -> Self {
         Self { pending: self.pending, ..Self::default() }
+    }
+
+    /// Whether it does more than clear values.
+    pub fn gives_anything(&self) -> bool {
+        let SavedAvatar { place, size_mm, data, properties, outfit, .. } = &self.pending;
+        self.protected != SavedAvatar::default()
+            || place.is_some()
+            || size_mm.is_some()
+            || data.as_ref().is_some_and(|it| !it.is_empty())
+            || properties.iter().any(|(_, value)| !value.is_empty())
+            || outfit.iter().any(|(_, garment)| !garment.is_nothing())
     }
 
     pub fn carried_bytes(&self) -> usize {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     absence,
     forest::Forest,
-    format::since_11,
+    format::{since_11, since_12},
     permit::Site,
     trespass::{Ground, trespasses},
 };
@@ -21,6 +21,8 @@ pub(crate) struct Passage {
     account: Option<Account>,
     avatar: Option<ObjectId>,
     origin: Spot,
+    #[serde(with = "since_12")]
+    was_sold: bool,
 }
 
 /// Where in the world a player found an object, or last had it clear of others' parcels.
@@ -35,7 +37,7 @@ pub(crate) struct Spot {
 
 impl Passage {
     pub fn new(account: Option<&Account>, avatar: Option<ObjectId>, origin: Spot) -> Box<Self> {
-        Box::new(Self { account: account.cloned(), avatar, origin })
+        Box::new(Self { account: account.cloned(), avatar, origin, was_sold: false })
     }
 
     /// The same, but the object will go back facing this way.
@@ -52,6 +54,7 @@ impl Passage {
         forest: &Forest,
         site: Site,
     ) -> Box<Self> {
+        self.was_sold = true;
         let is_delivered = |at: &Transform| {
             trespasses(id, at, self.account.as_ref(), forest, site)
                 && !trespasses(id, at, Some(buyer), forest, site)
@@ -98,7 +101,7 @@ impl Spot {
 /// that came off it.
 pub(crate) fn settle(root: ObjectId, forest: &mut Forest, site: Site) -> Option<Vec<ObjectId>> {
     forest[root].passage().filter(|it| !is_aboard(it.avatar, root, forest))?;
-    let Passage { account, origin, .. } = *forest[root].links_mut().passage.take()?;
+    let Passage { account, origin, was_sold, .. } = *forest[root].links_mut().passage.take()?;
     let with_absent = site.rules.are_since_11().then_some(root);
     let mut parts = Vec::from_iter(forest.downward(root).skip(1).map(|it| it.id));
     absence::with_stand_ins(forest, with_absent.as_slice(), |forest| {
@@ -106,8 +109,11 @@ pub(crate) fn settle(root: ObjectId, forest: &mut Forest, site: Site) -> Option<
             .transform(root)
             .filter(|it| trespasses(root, it, account.as_ref(), forest, site))?;
         if site.rules.are_since_12() {
-            // It was sold here, and has not been moved since.
-            if Spot::of(&at, site.ground()) == origin {
+            // It was sold since its last move, and its buyer could leave it here then, or can now.
+            let owner = forest[root].rules().owner.as_ref().filter(|_| was_sold);
+            if Spot::of(&at, site.ground()) == origin
+                || owner.is_some() && !trespasses(root, &at, owner, forest, site)
+            {
                 return None;
             }
             forest.let_off_capped_riders(root, site.ground());

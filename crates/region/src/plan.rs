@@ -77,10 +77,8 @@ impl Plan {
                 let mut data =
                     (edit.sets_data() || attempt.displaces(record)).then(|| body.data.clone());
                 data.iter_mut().try_for_each(|data| patch.apply_to_data(data))?;
-                if let Some(inheritance) = record.saved.inheritance()
-                    && edit.extras_patch().is_some_and(|it| it.rules.is_for_avatar)
-                {
-                    let inheritance = inheritance.clone().following(patch)?;
+                if body.login.is_some_and(|it| !it.is_player) && rules.are_since_12() {
+                    let inheritance = Inheritance::of(record, None, rules).following(patch)?;
                     saved =
                         Some(saved.as_ref().unwrap_or(&record.saved).with_inheritance(inheritance));
                 }
@@ -125,6 +123,7 @@ fn saved_after_birth(attempt: Attempt, record: &Record, rules: Rules) -> Saved {
     let is_login = matches!(attempt.edit(), Edit::Login(..));
     match attempt.player().filter(|_| is_login && rules.are_since_11()) {
         Some(player) => record.saved.with_account(player.account.clone()),
+        None if !is_login => record.saved.with_inheritance(Inheritance::default()),
         None => {
             record.saved.with_inheritance(Inheritance::of(record, None, rules).for_its_player())
         }
@@ -242,7 +241,8 @@ pub(crate) fn admits(record: &Record, attempt: Attempt, rules: Rules) -> Result<
         }
         // The id is still its avatar's.
         (Edit::Create(..), None)
-            if record.saved.inheritance().is_some() && rules.are_since_12() =>
+            if record.saved.inheritance().is_some_and(Inheritance::gives_anything)
+                && rules.are_since_12() =>
         {
             Err(Refusal::WrongKind)
         }

@@ -102,7 +102,9 @@ impl Toll<'_> {
                 let pays = (driver.is_none() || is_pinned || self.pays_beside_a_driver(own, it.id))
                     && !state.left_behind.contains(&it.id);
                 let pay = if it.record.is_avatar() { Limit::ride } else { Limit::walk };
-                let limit = self.limit(self.aboard(own, it.id)).filter(|_| pays);
+                // A vehicle with no top speed of its own has its driver's.
+                let paced_by = driver.filter(|_| it.id == id).unwrap_or(it.id);
+                let limit = self.limit(self.aboard(own, paced_by)).filter(|_| pays);
                 limit.map(|limit| pay(limit, gait(), distance_mm))
             } else {
                 let limit = self.limit(rule).filter(|_| rule != Movement::NONE);

@@ -277,3 +277,25 @@ fn a_thing_that_is_put_at_the_edge_takes_no_slow_part_along() {
     town.by(ADA, ADA, Edit::Delete).unwrap();
     assert_eq!([POLE, GEM].map(|it| town.x_m(it)), [0, 100]);
 }
+
+#[test]
+fn a_vehicle_that_only_forbids_teleports_goes_as_fast_as_its_driver() {
+    let town = &mut town_with_riders(&[ADA]);
+    town.service(CART, limit(Movement { top_speed_mm_per_s: None, forbids_teleports: true }));
+    town.service(ADA, limit(Movement { top_speed_mm_per_s: Some(30_000), ..Movement::NONE }));
+    for second in 1..30 {
+        town.second += 1;
+        assert_eq!(town.by(ADA, CART, go(100 + 20 * second)), Ok(()));
+    }
+}
+
+#[test]
+fn a_sold_vehicle_stays_on_a_parcel_that_its_buyer_is_given_afterwards() {
+    let town = &mut town_with_riders(&[ADA]);
+    assert!(town.rule(2, 1, parcel(500, Some(&[]))));
+    town.by(ADA, CART, go(510)).unwrap();
+    town.service(CART, sell_to(Some("bob")));
+    assert!(town.rule(2, 2, parcel(500, Some(&["bob"]))));
+    town.by(ADA, ADA, Edit::Delete).unwrap();
+    assert_eq!(town.x_m(CART), 510);
+}

@@ -226,3 +226,23 @@ fn a_services_login_lets_no_player_out_of_jail() {
     town.by(ADA, ADA, login(100)).unwrap();
     assert_eq!(town.x_m(ADA), 700);
 }
+
+#[test]
+fn an_update_while_a_service_is_logged_in_is_saved_if_it_asks_or_replaces_what_is() {
+    let payment = || property(GOLD, b"7");
+    for edits in
+        [vec![login(100), for_avatar(payment())], vec![for_avatar(gifts()), login(100), payment()]]
+    {
+        let town = &mut without_ada();
+        edits.into_iter().chain([Edit::Delete]).for_each(|it| town.service(ADA, it));
+        town.by(ADA, ADA, login(100)).unwrap();
+        assert_eq!(town.read(ADA).data.extras().properties.get(GOLD), b"7");
+    }
+}
+
+#[test]
+fn an_id_is_free_again_once_all_that_was_saved_is_cleared() {
+    let town = &mut without_ada();
+    [&b"7"[..], b""].into_iter().for_each(|it| town.service(ADA, for_avatar(property(GOLD, it))));
+    assert_eq!(town.edit(ADA, create(100)), Ok(()));
+}

@@ -54,6 +54,20 @@ impl SavedAvatar {
         self
     }
 
+    /// Only the fields that an `older` one has too, and that one's place.
+    pub fn in_place_of(self, older: &Self) -> Self {
+        let had = |number| older.properties.iter().any(|it| it.0 == number);
+        let outfit = self.outfit.iter().filter(|it| older.outfit.get(it.0).is_some());
+        Self {
+            place: older.place,
+            size_mm: older.size_mm.and(self.size_mm),
+            data: older.data.as_ref().and(self.data),
+            properties: self.properties.iter().filter(|it| had(it.0)).collect(),
+            outfit: outfit.map(|(slot, garment)| (slot, garment.clone())).collect(),
+            ..self
+        }
+    }
+
     /// Whether an update is meant for an avatar that may be logged out, and needs no live one.
     pub fn takes(patch: &Patch) -> bool {
         patch.extras.as_deref().is_some_and(|extras| {

@@ -40,6 +40,7 @@ pub(super) struct Guess {
     saved: Option<Box<Inheritance>>,
     /// Where it was then. That is `Some(None)` if only a report can tell.
     logged_out_at: Option<Option<Place>>,
+    is_a_services_avatar: bool,
     /// The session that logged it in, if it is an avatar.
     pub player: Option<Writer>,
     /// Whether that session has a player's token.

@@ -109,10 +109,24 @@ impl Simulation<'_> {
         self.note_outages();
         let outages = &self.clients.outages;
         let own = outages.submitted[&client].as_slice();
-        let own = &own[..own.partition_point(|it| it.sequence <= sequence)];
+        let (own, later) = own.split_at(own.partition_point(|it| it.sequence <= sequence));
         let Some(refused) = own.last() else { return };
         let is_player = self.scenario.roles[client].grant.is_some();
-        if is_player && may_wait_for_a_view(&refused.change)
+        // A player's move shares the fate of one that it is merged with, which only another region may be able to judge.
+        let next = later.iter().find(|it| it.change.id == refused.change.id);
+        let is_merged = |next: &Submitted| {
+            let stopped = |place| {
+                outages
+                    .last_stopped
+                    .contains_key(&(client, self.scenario.world.land.region_at(place)))
+            };
+            let moves = later
+                .iter()
+                .filter(|it| it.change.id == next.change.id)
+                .map_while(|it| it.change.plain_move());
+            refused.change.plain_move().is_some() && moves.filter_map(|it| it.place).any(stopped)
+        };
+        if is_player && (may_wait_for_a_view(&refused.change) || next.is_some_and(is_merged))
             || names_a_refused_creation(refused, own)
         {
             return;
@@ -142,7 +156,7 @@ impl Simulation<'_> {
         own: &[Submitted],
         what: &str,
     ) -> Option<String> {
-        let (outages, needed) = (&self.clients.outages, self.regions_needed(client, refused, own));
+        let (outages, needed) = (&self.clients.outages, self.regions_needed(refused, own));
         let had_stopped = |&region: &RegionId| {
             outages.last_stopped.get(&(client, region)).is_some_and(|&at| at + GLANCE >= refused.at)
         };
@@ -157,12 +171,7 @@ impl Simulation<'_> {
 
     /// The regions of its object and of that one's home. It also waits for the `earlier` changes to
     /// its object, and so for all that those need: their destinations, and their parents.
-    fn regions_needed(
-        &self,
-        client: usize,
-        refused: &Submitted,
-        earlier: &[Submitted],
-    ) -> BTreeSet<RegionId> {
+    fn regions_needed(&self, refused: &Submitted, earlier: &[Submitted]) -> BTreeSet<RegionId> {
         let land = self.scenario.world.land;
         if let Some(forced) = &self.operator.forced
             && !self.commits.stock.censuses.have_settled_in(*forced.end()..refused.at)
@@ -180,18 +189,16 @@ impl Simulation<'_> {
             }
         }
         let stock = &self.commits.stock;
-        // A child's movement rule or its place on a parcel may settle a player's move.
-        let heeds_children = may_delete_or_hide(&refused.change)
-            || self.scenario.roles.get(client).is_some_and(|it| it.grant.is_some())
-                && refused.change.edit.place().is_some();
         for (parent, child) in stock.excursions.unheard_since(refused.at) {
             let above = successors(Some(parent), |&it| stock.object(it)?.data.parent());
-            if heeds_children && above.take(MAX_GROUP_DEPTH).any(|it| it == refused.change.id) {
+            if may_delete_or_hide(&refused.change)
+                && above.take(MAX_GROUP_DEPTH).any(|it| it == refused.change.id)
+            {
                 ids.insert(child);
             }
         }
         // What lacked the word may have come off its ancestors before the refusal was read.
-        if heeds_children {
+        if may_delete_or_hide(&refused.change) {
             ids.extend(stock.excursions.unheard_below(refused.change.id, refused.at));
         }
         let visited = |id: &ObjectId| self.commits.stock.visits.regions_since(*id, Moment(since));

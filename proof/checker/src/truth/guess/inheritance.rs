@@ -53,6 +53,19 @@ impl Values {
         self
     }
 
+    /// The same, but it takes no place, and no field that it lacks.
+    fn renewed_by(self, mut newer: Self) -> Self {
+        newer.place = None;
+        newer.size_mm = self.size_mm.and(newer.size_mm);
+        newer.data_crc = self.data_crc.and(newer.data_crc);
+        for (own, theirs) in
+            [(&self.properties, &mut newer.properties), (&self.outfit, &mut newer.outfit)]
+        {
+            theirs.0.retain(|new| own.0.iter().any(|old| old[0] == new[0]));
+        }
+        self.under(&newer)
+    }
+
     /// Keeps either the bytes, properties and garments that are `reserved`, or the others.
     fn keep(&mut self, reserved: Reserved, is_reserved: bool) {
         self.data_crc.take_if(|_| reserved.data != is_reserved);
@@ -132,15 +145,20 @@ impl Guess {
         let inherited = if change.verb == Verb::Login { self.inheritance() } else { None };
         let only = |pending| Inheritance { pending, ..Inheritance::default() }.trimmed();
         self.saved = match change.verb {
-            _ if is_present && self.saved.is_none() => None,
+            Verb::Create => None,
             Verb::Login if change.player.is_some() => None,
+            Verb::Update if is_present && !self.is_a_services_avatar => None,
             Verb::Update if is_present && change.asked().rules.is_for_avatar => {
                 only(self.pending().under(&Values::named_by(change)))
             }
+            Verb::Update if is_present => only(self.pending().renewed_by(Values::named_by(change))),
             _ if is_present => only(self.pending()),
             Verb::Update => self.saved.take().unwrap_or_default().after(change, self.logged_out_at),
             _ => self.inheritance(),
         };
+        if change.verb != Verb::Update {
+            self.is_a_services_avatar = change.verb == Verb::Login && change.player.is_none();
+        }
         self.logged_out_at = self.last_place().filter(|_| !is_present);
         if change.verb != Verb::Update {
             self.outfit.0.clear();

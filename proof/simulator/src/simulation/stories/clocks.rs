@@ -85,6 +85,22 @@ fn and_one_that_starts_cut_off_while_a_client_waits_for_it() {
 }
 
 #[test]
+fn after_a_power_cut_a_tie_between_two_clocks_waits_for_the_third() {
+    let mut scenario = glitches(&[]);
+    scenario.strike(Blow::Kill, &[0, 2], after_opening(2000), Duration::from_secs(1));
+    scenario.strike(Blow::Kill, &[1], after_opening(2000), Duration::from_secs(8));
+    let span = after_opening(2500)..after_opening(15_000);
+    scenario.faults.push((span, Fault::ClockJump { server: 2, by_us: -3_600_000_000 }));
+    let mut simulation = Simulation::new(&scenario);
+    simulation.open();
+    for (ms, has_agreed) in [(9000, false), (14_000, true)] {
+        simulation.play_until(after_opening(ms));
+        let host = &simulation.servers[0].process.as_ref().unwrap().host;
+        assert_eq!((host.day_clock().is_some(), host.counters().clock_error_s), (has_agreed, 0));
+    }
+}
+
+#[test]
 fn stamps_that_most_clocks_have_put_ahead_keep_their_pace_even_after_a_restart_of_all() {
     let mut scenario = glitches(&[(0, 3000), (1, 3000), (2, 3000)]);
     assert!(leap_us(&scenario) > YEAR_US / 2);
