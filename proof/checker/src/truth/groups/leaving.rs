@@ -257,7 +257,8 @@ impl Search<'_> {
                 .chain(truth.descendants_ever(part.id))
                 .any(|it| it.ever(|ties| ties.rules.movement.is_set()));
             versions.any(|it| {
-                (may_be_slow || author(part, it).is_some()) && self.was_clear(id, (part, it), is_it)
+                (may_be_slow && it > 0 || author(part, it).is_some())
+                    && self.was_clear(id, (part, it), is_it)
             })
         })
     }
