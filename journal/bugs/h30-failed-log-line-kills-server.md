@@ -13,3 +13,5 @@ State: fixed. Found by a model tester of the operator's tools, on real processes
 **The tests** are in `cli/tests/operating/logs.rs`, and in `log_writer.rs` for a reader that hangs.
 
 **The cost.** A log that begins to hang holds a thread up once: for 10 ms, or for a second over an error. Beyond 4,096 waiting lines, lines are dropped.
+
+**What a tester broke.** The last error was printed outside the log's thread, so a server with a full disk and a hung log never ended. It now goes through that thread.

@@ -13,3 +13,5 @@ Two kinds of server still go by their own clock, since they have no other: one t
 **The tests** are the last of `node/src/front/clock_tests.rs`, and those in `admin/src/door.rs` and `host/src/wall_clocks.rs`.
 
 **The cost.** A server whose clock disagrees with its only peer waits 3 s at its start. Its admin port answers 503 until then.
+
+**What a tester broke.** After a power cut, two servers of three broke a tie between their clocks after 3 s, and took 1970. While no region runs, a tie now waits for the missing servers (`after_a_power_cut_a_tie_between_two_clocks_waits_for_the_third`, in the simulator).

@@ -13,3 +13,5 @@ State: fixed. Found by a model tester of the operator's tools, on real processes
 **The tests** are the last three in `access/tests/tokens.rs`, and `the_directory_serves_only_those_who_hold_the_secret` in `cli/tests/security.rs`.
 
 **The cost.** A token secret that was saved with a byte order mark is now the key without it.
+
+**What a tester broke.** A key that was appended to an unmarked secret of 0.2.0 was taken as a part of it, or the secret was passed over. Such a file is now refused (`a_key_beside_an_unmarked_secret_is_not_passed_over`).

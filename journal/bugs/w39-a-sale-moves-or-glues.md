@@ -1,0 +1,17 @@
+# W39. A sale glues a thing to a hand, or sends a car off its buyer's parcel
+
+**State:** fixed.
+
+**Found by** a model tester of a game's rules, on real processes.
+
+**How it showed.** A held thing that was sold stayed in its holder's hand for good. A car that was sold on its buyer's parcel went back when the seller logged out.
+
+**Cause.** The record of who hung a thing, and its passage, both outlived the sale.
+
+**Fix.** A sale brings both up to date. A thing that was sold since its last move stays wherever its owner may leave it.
+
+**What failed.** Deciding once, at the sale, missed a buyer who was given the parcel afterwards. Going by the owner alone let a player leave a lent thing on its owner's parcel, which a test forbids.
+
+**Test.** The tests of sales in `crates/region/tests/carrying.rs`.
+
+**Cost.** A part that is sold and left on the seller's own thing still goes back with that thing.
