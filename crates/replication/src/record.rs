@@ -170,8 +170,7 @@ pub struct Stored {
     /// The parts of each snapshot whose last part has yet to come, and after a crash never will.
     pub(crate) parts: BTreeMap<RegionId, Vec<Bytes>>,
     pub(crate) seats: Vec<Seat>,
-    /// An operator has said that this disk is the world's own, even if others lack a restart that it has.
-    pub is_vouched_for: bool,
+    pub(crate) is_vouched_for: bool,
 }
 
 /// A record doesn't follow from those before it.
@@ -183,6 +182,11 @@ impl Stored {
     /// Whether it knows of no region.
     pub fn is_empty(&self) -> bool {
         self.regions.is_empty()
+    }
+
+    /// Says whether an operator has marked this disk as the world's own, even if others lack a restart that it has.
+    pub fn vouched_for(self, is_vouched_for: bool) -> Self {
+        Self { is_vouched_for, ..self }
     }
 
     /// Adds the seats that this server's last process left. No other process may ever be given them.

@@ -95,7 +95,6 @@ fn a_session_ends_once_clocks_that_were_behind_show_that_its_token_had_expired()
 }
 
 #[test]
-#[should_panic(expected = "known issue W60")]
 fn a_walker_is_not_refused_when_all_clocks_step_back() {
     let town = &mut town();
     town.clocks_ahead = [Duration::from_secs(9); 2];
@@ -104,5 +103,5 @@ fn a_walker_is_not_refused_when_all_clocks_step_back() {
     go_to(town, ada, 11).unwrap();
     town.clocks_ahead = [Duration::ZERO; 2];
     let steps = Vec::from_iter((0..15).map(|step| go_to(town, ada, 10 + step % 2)));
-    assert!(steps.iter().all(Result::is_ok), "known issue W60: {steps:?}");
+    assert!(steps.iter().all(Result::is_ok), "{steps:?}");
 }
