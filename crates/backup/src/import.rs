@@ -60,9 +60,38 @@ pub async fn import(
     export: &Export,
     on_progress: impl Fn(u64),
 ) -> Result<Imported, ImportError> {
-    let world = Export::take(client, |_| ()).await.map_err(ImportError::Unreadable)?;
-    let Loaded { imported, taken } = load(client, export, world, on_progress).await?;
-    if taken.is_empty() { Ok(imported) } else { Err(ImportError::Overtaken(Vec::from_iter(taken))) }
+    Import::plan(client, export).await?.carry_out(client, on_progress).await
+}
+
+/// An [`import`] in its two steps.
+pub struct Import<'a> {
+    export: &'a Export,
+    world: Export,
+}
+
+impl<'a> Import<'a> {
+    /// Reads the world, and changes nothing.
+    pub async fn plan(client: &Client, export: &'a Export) -> Result<Self, ImportError> {
+        Ok(Self { export, world: read_world(client).await? })
+    }
+
+    /// Loads the export. Whatever others have created or ruled since the world was read stays.
+    pub async fn carry_out(
+        self,
+        client: &Client,
+        on_progress: impl Fn(u64),
+    ) -> Result<Imported, ImportError> {
+        let Loaded { imported, taken } = load(client, self.export, self.world, on_progress).await?;
+        if taken.is_empty() {
+            Ok(imported)
+        } else {
+            Err(ImportError::Overtaken(Vec::from_iter(taken)))
+        }
+    }
+}
+
+pub(crate) async fn read_world(client: &Client) -> Result<Export, ImportError> {
+    Export::take(client, |_| ()).await.map_err(ImportError::Unreadable)
 }
 
 pub(crate) struct Loaded {

@@ -23,7 +23,7 @@ use std::collections::BTreeMap;
 pub use backup::Backup;
 pub use export::{ExportError, export};
 pub use file::FileError;
-pub use import::{ImportError, Imported, import, list_ids};
+pub use import::{Import, ImportError, Imported, import, list_ids};
 pub use item::Item;
 pub use line::FORMAT;
 use meridian_world::{Area, Layers, ObjectId};

@@ -2,11 +2,12 @@
 
 use meridian_backup::{Export, Replaced, Replacement};
 use meridian_client::Client;
-use meridian_world::{Area, ObjectId, Offset, Patch, Pose};
+use meridian_world::{Area, ObjectId, Offset, Patch, Pose, Rotation};
 
 use crate::{
     one_area::{at, states},
     stage::Stage,
+    stored_rules::gold,
 };
 
 const PLOT: Area = Area { min: [10_000; 2], max: [30_000; 2] };
@@ -119,5 +120,57 @@ fn a_part_whose_parent_is_deleted_meanwhile_is_put_down() {
             (parents(client).await, done.imported.detached),
             (vec![(1, None), (3, None)], 1)
         );
+    });
+}
+
+#[test]
+fn a_lookalike_elsewhere_keeps_what_it_holds() {
+    let (stage, chest) = (Stage::new(1), ObjectId(1));
+    let client = &stage.connect();
+    stage.runtime.block_on(async {
+        client.create(chest, at(20), b"chest").await.unwrap();
+        let export = Export::take(client, |_| ()).await.unwrap();
+        client.delete(chest).await.unwrap();
+        client.create(chest, at(70), b"chest").await.unwrap();
+        client.update(chest, gold(90).into()).await.unwrap();
+        let before = states(client).await;
+        assert_eq!(replace(client, &export, async || ()).await.taken, [chest]);
+        assert_eq!(states(client).await, before);
+    });
+}
+
+#[test]
+fn a_car_that_is_left_alone_keeps_a_wheel_that_has_turned() {
+    let (stage, [tram, seat]) = (Stage::new(1), [1, 2].map(ObjectId));
+    let client = &stage.connect();
+    stage.runtime.block_on(async {
+        let export = export_tram(client).await;
+        let (place, data) = (Some(at(70).place), Some(b"red"[..].into()));
+        client.update(tram, Patch { place, data, ..Patch::default() }).await.unwrap();
+        let rotation = Some(Rotation { yaw: 100, ..Rotation::default() });
+        client.update(seat, Patch { rotation, ..Patch::default() }).await.unwrap();
+        let before = states(client).await;
+        assert_eq!(replace(client, &export, async || ()).await.taken, [1, 2, 3].map(ObjectId));
+        assert_eq!(states(client).await, before);
+    });
+}
+
+#[test]
+fn a_car_that_is_boarded_meanwhile_stays_and_so_does_what_is_hung_on_junk() {
+    let (stage, [tram, car, junk, rider]) = (Stage::new(1), [1, 7, 8, 9].map(ObjectId));
+    let client = &stage.connect();
+    stage.runtime.block_on(async {
+        let export = export_tram(client).await;
+        let _rider = Client::log_in(stage.config(), rider, at(20), b"").await.unwrap();
+        for id in [car, junk] {
+            client.create(id, at(20), b"").await.unwrap();
+        }
+        let join = async || {
+            client.update(rider, Patch::attach(car)).await.unwrap();
+            client.update(tram, Patch::attach(junk)).await.unwrap();
+        };
+        let done = replace(client, &export, join).await;
+        let whole = [(1, None), (2, Some(1)), (3, Some(2)), (7, None), (9, Some(7))];
+        assert_eq!((parents(client).await, done.ridden), (whole.into(), vec![car]));
     });
 }

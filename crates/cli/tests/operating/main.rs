@@ -14,5 +14,6 @@ mod one_area;
 mod one_instant;
 mod recovery;
 mod stage;
+mod stored_rules;
 mod up;
 mod upgrade;

@@ -86,6 +86,17 @@ fn worlds_in_formats_4_to_6_that_were_recovered_by_force_open_with_nothing_lost_
 }
 
 #[test]
+fn so_do_those_in_formats_4_and_5_whose_labels_the_first_release_has_raised() {
+    for format in 4..=5 {
+        let fixture = Fixture::new(format, "recovered");
+        let (folder, mut relabel) = (fixture.unpack(), Command::new("tar"));
+        relabel.arg("-xzmf").arg(fixture.folder.join("tried.tar.gz")).current_dir(&folder);
+        output_of(&mut relabel).unwrap();
+        fixture.start(folder, 4).check();
+    }
+}
+
+#[test]
 fn worlds_from_late_in_formats_4_and_5_open_with_nothing_lost_and_go_on() {
     for format in 4..=5 {
         let old = Fixture::new(format, "late").open(4);
@@ -239,6 +250,10 @@ impl Fixture {
 
     fn open(self, servers: usize) -> OldWorld {
         let folder = self.unpack();
+        self.start(folder, servers)
+    }
+
+    fn start(self, folder: TempDir, servers: usize) -> OldWorld {
         let plan = ClusterPlan::new(MERIDIAN, folder.path(), self.world.clone(), servers);
         let cluster = LocalCluster::start(plan).unwrap();
         OldWorld {

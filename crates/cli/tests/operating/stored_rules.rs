@@ -1,0 +1,188 @@
+//! What a world stores beside its objects has its part in imports, salvage and a recovery's lists.
+
+use std::fs;
+
+use meridian_backup::{Backup, Export, Import};
+use meridian_client::Client;
+use meridian_world::{
+    Access, Area, Ban, Data, Extras, ExtrasPatch, Garment, Layer, ObjectId, Outfit, Parcel,
+    Reserved, RulesPatch, Ruling,
+};
+
+use crate::{
+    one_area::at,
+    recovery::preview,
+    stage::{Stage, assert_says, eventually},
+};
+
+const ADA: ObjectId = ObjectId(71_000);
+const PLOT: Area = Area { min: [0; 2], max: [16_000; 2] };
+
+pub fn gold(amount: u8) -> ExtrasPatch {
+    ExtrasPatch { properties: [(0, &[amount][..])].into_iter().collect(), ..Default::default() }
+}
+
+fn reserving(values: ExtrasPatch) -> ExtrasPatch {
+    let reserved = Some(Reserved { properties: 1, outfit: true, ..Reserved::NONE });
+    let rules = RulesPatch { reserved, is_for_avatar: true, ..Default::default() };
+    ExtrasPatch { rules, ..values }
+}
+
+/// Stores one thing of each kind. Each `round` has other values.
+async fn decree(client: &Client, round: u8) {
+    client.update(ADA, reserving(gold(round)).into()).await.unwrap();
+    client.set_access(ADA, Access::Revoke(Layer(round.into()))).await.unwrap();
+    let accounts = Some(vec![format!("tenant {round}").as_str().into()]);
+    client.rule(Ruling::Parcel(Parcel { area: PLOT, accounts })).await.unwrap();
+    for (banned, until_s) in [(round, Ban::FOR_GOOD_S), (round - 1, 0)] {
+        let account = format!("eve {banned}").as_str().into();
+        client.rule(Ruling::Ban(Ban { account, until_s, reason: String::new() })).await.unwrap();
+    }
+}
+
+fn export(stage: &Stage) -> Backup {
+    stage.runtime.block_on(meridian_backup::export(&stage.connect(), |_| ())).unwrap()
+}
+
+fn salvage(stage: &mut Stage, server: usize) -> Backup {
+    let land = stage.cluster.map().unwrap().world.land;
+    stage.cluster.kill(server);
+    let data = stage.cluster.data_dir(server).display().to_string();
+    stage.run(&format!("salvage --all {data} sound.jsonl")).unwrap();
+    Backup::read(fs::File::open(stage.folder.path().join("sound.jsonl")).unwrap(), &land).unwrap()
+}
+
+#[test]
+fn a_recovery_lists_a_logged_out_avatar_and_salvage_prefers_what_came_after_it() {
+    let mut stage = Stage::new(3);
+    stage.runtime.block_on(decree(&stage.connect(), 1));
+    stage.settle();
+    (0..3).for_each(|server| stage.cluster.kill(server));
+    (0..2).for_each(|server| stage.cluster.restart(server).unwrap());
+    eventually("a safe recovery", || preview(&mut stage).contains("--if-safe"));
+    let said = stage.run("recover --accept-loss").unwrap();
+
+    stage.runtime.block_on(decree(&stage.connect(), 2));
+    stage.cluster.restart(2).unwrap();
+    stage.settle();
+    let truth = export(&stage);
+    assert_eq!([salvage(&mut stage, 0), salvage(&mut stage, 1)], [truth.clone(), truth]);
+    assert_says(&said, &format!("(1): {ADA}"));
+}
+
+#[test]
+fn salvage_gives_the_rulings_of_every_keeper_and_a_record_that_is_on_its_way_home() {
+    let mut stage = Stage::new(6);
+    stage.settle();
+    let map = stage.cluster.map().unwrap();
+    let (land, keeper) = (map.world.land, Ban::keepers(&map.world.land)[1]);
+    let others = |region| {
+        let servers = map.servers_of(region).into_iter();
+        Vec::from_iter(servers.filter(|it| !map.servers_of(keeper).contains(it)).map(|it| it.0))
+    };
+    let id = (1..).map(ObjectId).find(|&id| others(land.home_of(id)).len() >= 2).unwrap();
+    let ([x, y], mut pose) = (land.area_of(keeper).min, at(0));
+    (pose.place.x, pose.place.y) = (x, y);
+    let client = stage.connect();
+    let ada = stage.runtime.block_on(async {
+        let ada = Client::log_in(stage.config(), id, pose, b"").await.unwrap();
+        client.update(id, reserving(gold(9)).into()).await.unwrap();
+        client.set_access(id, Access::Revoke(Layer(7))).await.unwrap();
+        let ban = Ban { account: "eve".into(), until_s: Ban::FOR_GOOD_S, reason: String::new() };
+        client.rule(Ruling::Ban(ban)).await.unwrap();
+        let parcel = Parcel { area: land.area(), accounts: Some(Vec::new()) };
+        client.rule(Ruling::Parcel(parcel)).await.unwrap();
+        ada
+    });
+    let truth = export(&stage);
+    others(land.home_of(id))[..2].iter().for_each(|&it| stage.cluster.kill(it as usize));
+    stage.runtime.block_on(ada.log_out()).unwrap();
+
+    for server in map.servers_of(keeper) {
+        let found = salvage(&mut stage, server.0 as usize);
+        assert_eq!((&found.revoked, &found.rules), (&truth.revoked, &truth.rules));
+    }
+}
+
+#[test]
+fn salvage_takes_the_arrivals_that_follow_a_lost_one() {
+    let mut stage = Stage::new(1);
+    let client = stage.connect();
+    let land = client.world().land;
+    let is_far = |id: &ObjectId| land.home_of(*id) == land.regions().last().unwrap();
+    let ids = Vec::from_iter((1..).map(ObjectId).filter(is_far).take(5));
+    for (nth, &id) in ids.iter().enumerate() {
+        stage
+            .runtime
+            .block_on(client.create(id, at(20), format!("<thing {nth}>").as_bytes()))
+            .unwrap();
+        stage.runtime.block_on(client.move_to(id, at(21).place)).unwrap();
+    }
+    stage.cluster.kill(0);
+    // The log has its data twice: in its creation at its home, and in its arrival.
+    let log = stage.cluster.data_dir(0).join("log/0000000000000001.raftlog");
+    let mut bytes = fs::read(&log).unwrap();
+    let arrival = bytes.windows(9).rposition(|it| it == b"<thing 1>").unwrap();
+    bytes[arrival..][..9].fill(0);
+    fs::write(log, bytes).unwrap();
+
+    let found = salvage(&mut stage, 0).items;
+    for id in &ids[2..] {
+        assert_eq!(found.get(id).map(|it| it.object.pose), Some(at(21)));
+    }
+}
+
+#[test]
+fn an_import_leaves_the_rules_that_were_set_while_it_ran() {
+    let (old, new, control) = (Stage::new(1), Stage::new(1), Stage::new(1));
+    let (source, client) = (old.connect(), new.connect());
+    old.runtime.block_on(decree(&source, 1));
+    let file = old.runtime.block_on(Export::take(&source, |_| ())).unwrap();
+    let newer = async |client: &Client| {
+        decree(client, 1).await;
+        decree(client, 3).await;
+        let ban = Ban { account: "eve 1".into(), until_s: Ban::FOR_GOOD_S, reason: "spam".into() };
+        client.rule(Ruling::Ban(ban)).await.unwrap();
+    };
+    control.runtime.block_on(newer(&control.connect()));
+    new.runtime.block_on(async {
+        let import = Import::plan(&client, &file).await.unwrap();
+        newer(&client).await;
+        import.carry_out(&client, |_| ()).await.unwrap();
+    });
+    assert_eq!(export(&new), export(&control));
+}
+
+#[test]
+fn an_id_is_taken_by_a_logged_out_avatar_and_an_object_is_given_no_avatars_rules() {
+    let mut stage = Stage::new(1);
+    let client = stage.connect();
+    stage.runtime.block_on(decree(&client, 1));
+    stage.runtime.block_on(client.create(ObjectId(5), at(20), b"")).unwrap();
+    let before = export(&stage);
+    let tree = |id| format!(r#"{{"id":{id},"place":[0,0,0],"size_mm":9}}"#);
+    let rules = r#"{"avatar_rules":{"id":5,"reserved":{"properties":[3]}}}"#;
+    for clash in [tree(ADA.0), rules.to_owned()] {
+        let file = [r#"{"format":2}"#.to_owned(), tree(1), clash].join("\n");
+        fs::write(stage.folder.path().join("trees.jsonl"), file).unwrap();
+        assert_says(&stage.run("import trees.jsonl").unwrap_err(), "nothing was loaded");
+        assert_eq!(export(&stage), before);
+    }
+}
+
+#[test]
+fn a_player_who_is_back_before_the_import_keeps_nothing_in_a_reserved_field() {
+    let (old, new) = (Stage::new(1), Stage::new(1));
+    let garment = Garment { size_mm: 300, data: [7; 1200][..].into(), ..Garment::default() };
+    let wearing = |slot| Outfit::from_iter([(slot, garment.clone())]);
+    let (source, client) = (old.connect(), new.connect());
+    let uniform = reserving(ExtrasPatch { outfit: wearing(5), ..Default::default() });
+    old.runtime.block_on(source.update(ADA, uniform.into())).unwrap();
+    let file = old.runtime.block_on(Export::take(&source, |_| ())).unwrap();
+
+    let named = Extras { outfit: wearing(0), properties: gold(200).properties, ..Extras::NONE };
+    let log_in = Client::log_in_with(new.config(), ADA, at(20), Data::default().with_extras(named));
+    let _ada = new.runtime.block_on(log_in).unwrap();
+    new.runtime.block_on(meridian_backup::import(&client, &file, |_| ())).unwrap();
+    assert_eq!(export(&new).rules, export(&old).rules);
+}
