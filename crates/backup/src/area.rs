@@ -7,7 +7,7 @@ use meridian_world::{
     SavedRule,
 };
 
-use crate::{Export, ImportError, Item, Revoked, Rules, TempFileError, sorter::Sorter};
+use crate::{Export, ImportError, Item, TempFileError, sorter::Sorter};
 
 /// How the objects in and around an area hang together.
 #[derive(Default)]
@@ -66,12 +66,7 @@ impl Export {
         let mut items = Sorter::new();
         self.visit(|it| if is_wanted(it) { items.push(it.object.id.0, it) } else { Ok(()) })
             .await?;
-        Ok(Self {
-            items: items.finish(),
-            revoked: Revoked::new(),
-            rules: Rules::default(),
-            area: None,
-        })
+        Ok(Self::of(items))
     }
 
     async fn visit(

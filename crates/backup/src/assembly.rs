@@ -5,7 +5,8 @@
 //! finds that one it still hangs from the first, which may be in any region.
 
 use meridian_world::{
-    CutPage, HashMap, HashSet, Holdings, Land, Object, ObjectId, RegionId, UnconfirmedHandoff,
+    CutPage, HashMap, HashSet, Holdings, Land, Object, ObjectId, RegionId, Stamp,
+    UnconfirmedHandoff,
 };
 
 use crate::{Export, Item, Revoked, Rules, TempFileError, sorter::Sorter};
@@ -15,6 +16,7 @@ pub(crate) struct Assembly {
     handoffs: Sorter<(RegionId, UnconfirmedHandoff)>,
     admitted: Sorter<u64>,
     groups: Groups,
+    ruled_until: HashMap<RegionId, Stamp>,
 }
 
 /// The objects that are known to belong to the cut.
@@ -24,7 +26,7 @@ struct Groups {
     revoked: Revoked,
     rules: Rules,
     /// The children that have left their parents, each followed by all that hangs from it.
-    travellers: Vec<Vec<Object>>,
+    travellers: Vec<Holdings>,
     /// Each parent that awaits such a child, with the child.
     awaited: HashSet<(ObjectId, ObjectId)>,
     /// Those parents and their ancestors.
@@ -36,10 +38,16 @@ impl Assembly {
         let (revoked, rules, travellers, awaited, ancestors) = Default::default();
         let groups =
             Groups { land, items: Sorter::new(), revoked, rules, travellers, awaited, ancestors };
-        Self { handoffs: Sorter::new(), admitted: Sorter::new(), groups }
+        Self {
+            handoffs: Sorter::new(),
+            admitted: Sorter::new(),
+            groups,
+            ruled_until: HashMap::default(),
+        }
     }
 
     pub fn add_page(&mut self, region: RegionId, page: CutPage) -> Result<(), TempFileError> {
+        self.ruled_until.extend(page.ruled_until.map(|stamp| (region, stamp)));
         for (source, next) in page.admitted {
             self.admitted.push(channel(source, region), &next)?;
         }
@@ -64,7 +72,7 @@ impl Assembly {
                 self.groups.add(handoff.holdings)?;
             }
         }
-        self.groups.finish()
+        Ok(self.groups.finish()?.map(|it| Export { ruled_until: self.ruled_until, ..it }))
     }
 }
 
@@ -73,8 +81,8 @@ fn channel(source: RegionId, target: RegionId) -> u64 {
 }
 
 impl Groups {
-    fn add(&mut self, holdings: Holdings) -> Result<(), TempFileError> {
-        let Holdings { objects, revoked, absent_children, rules } = holdings;
+    fn add(&mut self, mut holdings: Holdings) -> Result<(), TempFileError> {
+        let Holdings { objects, revoked, absent_children, rules, .. } = &mut holdings;
         let mut wanted = HashSet::from_iter(absent_children.iter().map(|&(parent, _)| parent));
         for object in objects.iter().rev() {
             if wanted.remove(&object.id) {
@@ -82,39 +90,34 @@ impl Groups {
                 self.ancestors.insert(object.id, object.clone());
             }
         }
-        self.awaited.extend(absent_children);
-        self.revoked.extend(revoked);
-        for rule in rules {
+        self.awaited.extend(absent_children.drain(..));
+        self.revoked.extend(revoked.drain(..));
+        for rule in rules.drain(..) {
             self.rules.insert(rule);
         }
         if objects.first().is_some_and(|top| top.data.parent().is_some()) {
-            self.travellers.push(objects);
+            self.travellers.push(holdings);
             return Ok(());
         }
-        Item::of_groups(&objects, &self.land)
+        Item::of_groups(&holdings, &self.land)
             .inspect(|item| self.rules.note(item))
             .try_for_each(|item| self.items.push(item.object.id.0, &item))
     }
 
     fn finish(mut self) -> Result<Option<Export>, TempFileError> {
-        for objects in &self.travellers {
+        for holdings @ Holdings { objects, .. } in &self.travellers {
             let top = &objects[0];
             if !top.data.parent().is_some_and(|parent| self.awaited.contains(&(parent, top.id))) {
                 return Ok(None);
             }
             let find = |id| objects.iter().find(|it| it.id == id).or(self.ancestors.get(&id));
-            for object in objects {
-                let Some(item) = Item::of(object, &self.land, find) else { return Ok(None) };
+            for item in Item::each_of(holdings, &self.land, find) {
+                let Some(item) = item else { return Ok(None) };
                 self.rules.note(&item);
-                self.items.push(object.id.0, &item)?;
+                self.items.push(item.object.id.0, &item)?;
             }
         }
-        Ok(Some(Export {
-            items: self.items.finish(),
-            revoked: self.revoked,
-            rules: self.rules,
-            area: None,
-        }))
+        Ok(Some(Export { revoked: self.revoked, rules: self.rules, ..Export::of(self.items) }))
     }
 }
 

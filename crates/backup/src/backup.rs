@@ -46,7 +46,8 @@ impl Backup {
     /// layer, so of two that are equally new, the one that came with the newest ancestors is kept.
     pub fn add_groups(&mut self, objects: &[Object], land: &Land) {
         let by_id = HashMap::from_iter(objects.iter().map(|it| (it.id, it)));
-        for item in Item::of_groups(objects, land) {
+        let holdings = meridian_world::Holdings { objects: objects.into(), ..Default::default() };
+        for item in Item::of_groups(&holdings, land) {
             let is_newest = |it: &Object| {
                 self.items.get(&it.id).is_none_or(|seen| seen.object.version <= it.version)
             };

@@ -5,19 +5,10 @@
 
 use std::{collections::BTreeMap, iter::successors};
 
-use futures_util::{StreamExt, TryStreamExt, stream};
-use meridian_client::{Client, Error};
-use meridian_world::{Area, Change, Edit, HashMap, HashSet, Object, ObjectId, Refusal};
+use meridian_client::Client;
+use meridian_world::{Area, Change, Edit, HashMap, HashSet, Likeness, ObjectId, Proviso};
 
-use crate::{
-    ImportError,
-    pipeline::{Pipeline, patiently},
-};
-
-/// Within the SDK's window of queries, so that each deletion follows its read at once.
-const READS_AT_ONCE: usize = 60;
-/// An object that changes between so many reads and their deletions is spared.
-const MAX_ATTEMPTS: usize = 10;
+use crate::{ImportError, pipeline::Pipeline};
 
 pub(crate) struct Demolition {
     area: Area,
@@ -31,16 +22,19 @@ pub(crate) struct Doomed {
 }
 
 pub(crate) enum Method {
-    /// With all that hangs from it, if it still stands in the area.
-    WithChildren,
-    /// Wherever it is, if it is still [like](is_alike) this. Its children are put down.
-    Alone(Box<Object>),
+    /// With the doomed objects under it, if it still stands in the area and has no rider.
+    WithParts,
+    /// Wherever it is, if it is still like this. Its children are put down.
+    Alone(Box<Likeness>),
 }
 
+#[derive(Default)]
 pub(crate) struct Demolished {
     pub deleted: usize,
     /// The doomed objects that have got away.
     pub spared: HashSet<ObjectId>,
+    /// Those of them that somebody has boarded, with their parts.
+    pub boarded: HashSet<ObjectId>,
 }
 
 impl Demolition {
@@ -49,58 +43,43 @@ impl Demolition {
     }
 
     pub async fn carry_out(self, client: &Client) -> Result<Demolished, ImportError> {
-        let mut levels = BTreeMap::<_, Vec<_>>::new();
+        let (mut levels, mut parts) =
+            (BTreeMap::<_, Vec<_>>::new(), HashMap::<_, Vec<_>>::default());
         for (&id, doomed) in &self.doomed {
-            let depth = successors(Some(doomed), |it| self.doomed.get(&it.parent?)).count();
-            levels.entry(depth).or_default().push((id, doomed));
+            for above in self.above(id) {
+                parts.entry(above).or_default().push(id);
+            }
+            levels.entry(self.above(id).count()).or_default().push((id, doomed));
         }
-        let mut spared = HashSet::default();
+        let Demolished { mut spared, mut boarded, .. } = Demolished::default();
         for level in levels.into_values() {
-            let (mut pipeline, mut alone) = (Pipeline::new(client), Vec::new());
+            let mut pipeline = Pipeline::new(client);
             for (id, Doomed { parent, method }) in level {
-                match method {
-                    _ if parent.is_some_and(|it| spared.contains(&it)) => _ = spared.insert(id),
-                    Method::WithChildren => {
-                        let edit = Edit::DeleteInArea(self.area);
-                        pipeline.push(Change { id, edit, expected: None }, None).await?;
-                    }
-                    Method::Alone(object) => alone.push(delete_if_alike(client, object)),
+                if let Some(parent) = parent.filter(|it| spared.contains(it)) {
+                    spared.insert(id);
+                    boarded.extend(boarded.contains(&parent).then_some(id));
+                    continue;
                 }
+                let (edit, proviso) = match method {
+                    Method::WithParts => {
+                        let parts = parts.remove(&id).unwrap_or_default();
+                        (Edit::DeleteInArea(self.area), Proviso::Unridden(parts))
+                    }
+                    Method::Alone(likeness) => (Edit::Delete, Proviso::Alike(*likeness.clone())),
+                };
+                pipeline.push(Change { id, edit, expected: None }, Some(proviso), None).await?;
             }
-            spared.extend(pipeline.finish().await?.overtaken);
-            let mut stayed = stream::iter(alone).buffer_unordered(READS_AT_ONCE);
-            while let Some(id) = stayed.try_next().await? {
-                spared.extend(id);
-            }
+            let outcome = pipeline.finish().await?;
+            spared.extend(outcome.overtaken);
+            boarded.extend(outcome.ridden);
         }
-        Ok(Demolished { deleted: self.doomed.len() - spared.len(), spared })
+        Ok(Demolished { deleted: self.doomed.len() - spared.len(), spared, boarded })
     }
-}
 
-/// Returns the object's id if it stays.
-async fn delete_if_alike(client: &Client, seen: &Object) -> Result<Option<ObjectId>, ImportError> {
-    let id = seen.id;
-    for _ in 0..MAX_ATTEMPTS {
-        let answer = match patiently(|| client.read(id)).await {
-            Ok(now) if !is_alike(seen, &now) => break,
-            Ok(Object { version, .. }) => {
-                let expected = Some(version);
-                patiently(|| client.write(Change { id, edit: Edit::Delete, expected })).await
-            }
-            Err(error) => Err(error),
-        };
-        match answer {
-            Ok(_) | Err(Error::Refused(Refusal::UnknownId)) => return Ok(None),
-            Err(Error::Refused(Refusal::WrongVersion)) => {}
-            Err(error) => return Err(ImportError::Interrupted(id, error)),
-        }
+    /// A doomed object's ancestors, as far as they are doomed too.
+    fn above(&self, id: ObjectId) -> impl Iterator<Item = ObjectId> {
+        let parent =
+            |id: &ObjectId| self.doomed[id].parent.filter(|it| self.doomed.contains_key(it));
+        successors(parent(&id), parent)
     }
-    Ok(Some(id))
-}
-
-/// Whether an object is still the same thing, wherever it has been taken.
-pub(crate) fn is_alike(then: &Object, now: &Object) -> bool {
-    let [one, other] =
-        [then, now].map(|it| (it.pose.size_mm, it.data.bytes(), &it.data.extras().rules.owner));
-    one == other && !now.data.extras().is_avatar
 }

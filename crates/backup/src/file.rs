@@ -175,7 +175,7 @@ impl Contents {
     fn finish(self, end: usize) -> Result<Export, FileError> {
         let area = self.header.as_ref().and_then(|header| header.area);
         let export =
-            Export { items: self.items.finish(), revoked: self.revoked, rules: self.rules, area };
+            Export { revoked: self.revoked, rules: self.rules, area, ..Export::of(self.items) };
         let Some(header) = self.header else {
             if export.objects() == 0
                 && export.revoked.is_empty()
@@ -243,7 +243,7 @@ mod tests {
         let lines = r#"{"parcel":{"area":[0,0,9,9],"accounts":["ada"]}}
 {"ban":{"account":"eve","until_s":1900000000,"reason":"spam"}}
 {"avatar_rules":{"id":9,"reserved":{"outfit":true,"properties":[63]},"movement":{"top_speed_mm_per_s":0},"place":[1,2,3],"properties":{"63":"AQ=="},"outfit":{"39":{"offset":[0,-1,2],"size_mm":300,"rotation":[1,2,3],"data":"AQ=="}}}}
-{"id":7,"version":1,"place":[1,2,3],"size_mm":100,"rotation":[0,0,0],"data":"","featured":true,"owner":"ada","reserved":{"data":true},"movement":{"forbids_teleports":true}}
+{"id":7,"version":1,"created":1,"place":[1,2,3],"size_mm":100,"rotation":[0,0,0],"data":"","featured":true,"owner":"ada","reserved":{"data":true},"movement":{"forbids_teleports":true},"put_back":{"place":[10,2,3],"rotation":[4,5,6]}}
 "#;
         let read = |lines: &str| {
             Backup::read(format!("{{\"format\":2,\"rules\":3}}\n{lines}").as_bytes(), &plot().land)
@@ -253,6 +253,7 @@ mod tests {
         assert_eq!(str::from_utf8(&file).unwrap().split_once('\n').unwrap().1, lines);
         for (good, bad, words) in [
             ("[0,0,9,9]", "[0,0,9,256000]", "lies on the land"),
+            ("[10,2,3]", "[256000,2,3]", "off the land"),
             ("[63]", "[64]", "from 0 to 63"),
             (r#""39""#, r#""40""#, "slots 0 to 39"),
             (r#""owner":"ada""#, r#""owner":"""#, "1 to 256 bytes"),
@@ -266,7 +267,7 @@ mod tests {
     #[test]
     fn a_mistake_is_named_with_its_line() {
         for (good, bad, line, words) in [
-            (r#""format":1"#, r#""format":3"#, 1, "format 3 is unknown"),
+            (r#""format":1"#, r#""format":4"#, 1, "format 4 is unknown"),
             (r#""objects":2"#, r#""objects":3"#, 4, "ends after 2 objects"),
             (r#""size_mm":100"#, r#""size":100"#, 2, "unknown field `size`"),
             (r#""size_mm":100"#, r#""size_mm":0"#, 2, "sizes run from"),
@@ -281,7 +282,7 @@ mod tests {
             (r#""id":9"#, r#""id":9007199254740993.0"#, 3, "may have been rounded"),
             (r#""objects":2"#, r#""revocations":1"#, 4, "ends after 0 lines of revocations"),
             (r#""objects":2"#, r#""objects":1"#, 1, "counts 1 objects, but the file has 2"),
-            (r#"{"format":1,"objects":2}"#, "", 1, r#"begin it with {"format":2}"#),
+            (r#"{"format":1,"objects":2}"#, "", 1, r#"begin it with {"format":3}"#),
             ("true}", "true}\n{\"format\":1}", 4, "line 1 is a header too"),
             (r#"{"id":7,"#, "{\n\"id\":7,", 2, "on one line"),
             (r#"{"format""#, r#"[{"format""#, 1, "on one line"),

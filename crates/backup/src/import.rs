@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meridian_client::{Client, Error};
 use meridian_world::{
-    Access, Area, Change, Edit, ExtrasPatch, Land, Object, ObjectId, Patch, Ruling, SavedRule,
+    Access, Area, Change, Edit, ExtrasPatch, Garment, Land, MAX_GARMENTS, MAX_PROPERTIES, Object,
+    ObjectId, Patch, Proviso, Ruling, SavedAvatar, SavedRule,
 };
 
 use crate::{
@@ -39,6 +40,8 @@ pub enum ImportError {
     Unreadable(ExportError),
     #[error("the world already has another object with the id {0}; nothing was loaded")]
     Conflict(ObjectId),
+    #[error("the id {0} would be both an avatar's and another object's; nothing was loaded")]
+    KindConflict(ObjectId),
     #[error("other objects took these ids meanwhile: {}; all else was loaded", list_ids(.0))]
     Overtaken(Vec<ObjectId>),
     #[error("stopped at object {0} ({1}); the same command goes on from here")]
@@ -91,7 +94,12 @@ impl<'a> Import<'a> {
 }
 
 pub(crate) async fn read_world(client: &Client) -> Result<Export, ImportError> {
-    Export::take(client, |_| ()).await.map_err(ImportError::Unreadable)
+    let world = Export::take(client, |_| ()).await.map_err(ImportError::Unreadable)?;
+    // Such servers would make each change whatever its proviso says.
+    if world.ruled_until.is_empty() {
+        return Err(ImportError::Unreadable(ExportError::OldServers));
+    }
+    Ok(world)
 }
 
 pub(crate) struct Loaded {
@@ -107,11 +115,12 @@ pub(crate) async fn load(
     world: Export,
     on_progress: impl Fn(u64),
 ) -> Result<Loaded, ImportError> {
+    check_avatars(export, &world).await?;
     let Plan { creations, per_depth, mut imported } =
         Plan::new(export, &world, &client.world().land).await?;
     // These come first, so that no old token shows anything of a hidden object.
     revoke(client, &export.revoked, &world.revoked).await?;
-    set_rules(client, &export.rules, &world.rules).await?;
+    set_rules(client, &export.rules, &world).await?;
     drop(world);
 
     let (mut creations, mut taken) = (creations.reader()?, BTreeSet::new());
@@ -120,16 +129,19 @@ pub(crate) async fn load(
         for item in std::iter::from_fn(|| creations.next().transpose()).take(count) {
             let item = item?;
             let put_down = creation(item.detached());
-            if depth == 0 || item.object.data.parent().is_some_and(|it| taken.contains(&it)) {
+            let is_orphan = item.object.data.parent().is_some_and(|it| taken.contains(&it));
+            if depth == 0 || is_orphan || item.put_back.is_some() {
                 imported.detached += usize::from(item.object.data.parent().is_some());
-                pipeline.push(put_down, None).await?;
+                pipeline.push(put_down, Some(Proviso::Missing), None).await?;
             } else {
-                pipeline.push(creation(item.object), Some(put_down)).await?;
+                pipeline
+                    .push(creation(item.object), Some(Proviso::Missing), Some(put_down))
+                    .await?;
             }
             imported.created += 1;
             on_progress((imported.created + imported.present + imported.avatars) as u64);
         }
-        let Outcome { fallbacks, overtaken } = pipeline.finish().await?;
+        let Outcome { fallbacks, overtaken, .. } = pipeline.finish().await?;
         imported.detached += fallbacks;
         imported.created -= overtaken.len();
         taken.extend(overtaken);
@@ -162,15 +174,16 @@ impl Plan {
             tokio::task::coop::consume_budget().await;
             match held.seek(item.object.id.0)?.map(|there| there.object) {
                 _ if item.is_avatar => imported.avatars += 1,
+                _ if [export, world].iter().any(|it| it.rules.has_avatar(item.object.id)) => {
+                    return Err(ImportError::KindConflict(item.object.id));
+                }
                 None => {
                     let depth = depths.of_object(&item.object);
                     per_depth.resize(per_depth.len().max(depth + 1), 0);
                     per_depth[depth] += 1;
                     creations.push((depth as u64) << 56 | turn(&item, land), &item)?;
                 }
-                Some(there)
-                    if is_same(&there, &item.object) || is_same(&there, &item.detached()) =>
-                {
+                Some(there) if item.is_in_place_as(&there) || item.is_detached_as(&there) => {
                     imported.present += 1;
                 }
                 Some(there) => return Err(ImportError::Conflict(there.id)),
@@ -189,8 +202,17 @@ fn turn(item: &Item, land: &Land) -> u64 {
     target << 28 | home
 }
 
-pub(crate) fn is_same(one: &Object, other: &Object) -> bool {
-    (one.pose, &one.data) == (other.pose, &other.data)
+/// Checks that none of the world's other objects would be given an avatar's rules or revocations.
+async fn check_avatars(export: &Export, world: &Export) -> Result<(), ImportError> {
+    let mut held = world.items.reader()?;
+    while let Some(Item { object: Object { id, .. }, is_avatar, .. }) = held.next()? {
+        tokio::task::coop::consume_budget().await;
+        let is_revoked_anew = export.revoked.contains_key(&id) && !world.revoked.contains_key(&id);
+        if !is_avatar && (export.rules.has_avatar(id) || is_revoked_anew) {
+            return Err(ImportError::KindConflict(id));
+        }
+    }
+    Ok(())
 }
 
 fn creation(Object { id, pose, data, .. }: Object) -> Change {
@@ -204,31 +226,46 @@ async fn revoke(client: &Client, wanted: &Revoked, held: &Revoked) -> Result<(),
         for layer in layers.iter().filter(is_new) {
             let patch = ExtrasPatch { access: Some(Access::Revoke(layer)), ..Default::default() };
             pipeline
-                .push(Change { id, edit: Edit::Update(patch.into()), expected: None }, None)
+                .push(Change { id, edit: Edit::Update(patch.into()), expected: None }, None, None)
                 .await?;
         }
     }
     pipeline.finish().await.map(drop)
 }
 
-/// Sets those of the `wanted` rules whose area, account or avatar has none in the world.
-async fn set_rules(client: &Client, wanted: &Rules, held: &Rules) -> Result<(), ImportError> {
+/// Sets those of the `wanted` rules whose area, account or avatar has none in the `world`, nor has had one since.
+async fn set_rules(client: &Client, wanted: &Rules, world: &Export) -> Result<(), ImportError> {
     let (mut pipeline, mut rulings) = (Pipeline::new(client), Vec::new());
     for rule in wanted.iter() {
-        match (rule, held.rival_of(rule)) {
-            (SavedRule::Ruling(ruling), None) => rulings.push(ruling),
+        let rival = world.rules.rival_of(rule);
+        match rule {
             // One region lists a ruling, and an interrupted import may have left the others without it.
-            (SavedRule::Ruling(ruling), Some(rival)) if rival == rule => rulings.push(ruling),
-            (_, Some(_)) => {}
-            (&SavedRule::Avatar(id, ref saved), None) => {
+            SavedRule::Ruling(ruling) if rival.is_none_or(|it| it == rule) => rulings.push(ruling),
+            &SavedRule::Avatar(id, ref saved) if rival != Some(rule) => {
                 let update = |patch| Change { id, edit: Edit::Update(patch), expected: None };
-                let in_place = update(Patch { place: None, ..saved.to_patch() });
-                pipeline.push(update(saved.to_patch()), Some(in_place)).await?;
+                let patch = naming_all_that_is_reserved(saved).to_patch();
+                let in_place = update(Patch { place: None, ..patch.clone() });
+                pipeline.push(update(patch), Some(Proviso::Missing), Some(in_place)).await?;
             }
+            _ => {}
         }
     }
     pipeline.finish().await?;
-    let make = async |ruling: &Ruling| patiently(|| client.rule(ruling.clone())).await;
+    let land = client.world().land;
+    let make = async |ruling: &Ruling| {
+        let read_at = world.ruled_until.get(&ruling.arbiter(&land)).copied();
+        patiently(|| client.rule_unless(ruling.clone(), read_at)).await
+    };
     let answers = stream::iter(rulings).map(make).buffered(RULINGS_AT_ONCE);
     answers.try_collect().await.map_err(ImportError::Ruling)
+}
+
+/// A player who is logged in already may have filled the reserved fields that are empty in `saved`.
+fn naming_all_that_is_reserved(saved: &SavedAvatar) -> SavedAvatar {
+    let numbers = (0..MAX_PROPERTIES).filter(|&number| saved.reserved.has_property(number));
+    let properties = numbers.map(|number| (number, &[][..])).chain(saved.properties.iter());
+    let bare =
+        (0..MAX_GARMENTS).filter(|_| saved.reserved.outfit).map(|it| (it, Garment::default()));
+    let outfit = bare.chain(saved.outfit.iter().map(|(slot, it)| (slot, it.clone())));
+    SavedAvatar { properties: properties.collect(), outfit: outfit.collect(), ..saved.clone() }
 }

@@ -3,8 +3,8 @@
 use std::iter::successors;
 
 use meridian_world::{
-    Control, Data, Extras, HashMap, HashSet, Land, Layer, Object, ObjectId, Pose, Version,
-    ViewSettings, world_pose,
+    Control, Data, Extras, HashMap, HashSet, Holdings, Land, Layer, Likeness, Object, ObjectId,
+    Pose, PutBack, Version, ViewSettings, world_pose,
 };
 use serde::{Deserialize, Serialize};
 
@@ -19,23 +19,44 @@ pub struct Item {
     pub world: Pose,
     /// The layer that it would be on if it were detached: its group's, unless it is an avatar.
     pub layer: Layer,
+    /// The version at which it was created, or 0 if an import created it or that isn't known.
+    pub life: Version,
+    /// Present if a player had it on another's parcel. An import brings no players, so it puts it there instead.
+    pub put_back: Option<PutBack>,
 }
 
 impl Item {
-    /// Each of `objects`, which are whole groups from one moment.
+    /// Each object of `holdings`, which are whole groups from one moment.
     pub(crate) fn of_groups<'a>(
-        objects: &'a [Object],
+        holdings: &'a Holdings,
         land: &'a Land,
     ) -> impl Iterator<Item = Self> {
+        let objects = &holdings.objects;
         let parents = HashSet::from_iter(objects.iter().filter_map(|it| it.data.parent()));
         let parents = objects.iter().filter(|it| parents.contains(&it.id)).map(|it| (it.id, it));
         let parents = HashMap::from_iter(parents);
-        objects.iter().filter_map(move |it| Self::of(it, land, |id| parents.get(&id).copied()))
+        Self::each_of(holdings, land, move |id| parents.get(&id).copied()).flatten()
     }
 
-    /// One object, if `find` has all its ancestors. What ends with a player's session is left out: its
-    /// control, and its settings.
-    pub(crate) fn of<'a>(
+    /// Each object of `holdings`, if `find` has all its ancestors.
+    pub(crate) fn each_of<'a>(
+        holdings: &'a Holdings,
+        land: &'a Land,
+        find: impl Fn(ObjectId) -> Option<&'a Object>,
+    ) -> impl Iterator<Item = Option<Self>> {
+        let put_back = HashMap::from_iter(holdings.put_back.iter().copied());
+        holdings.objects.iter().enumerate().map(move |(nth, object)| {
+            let life = holdings.lives.get(nth).copied().unwrap_or_default();
+            Some(Self {
+                life,
+                put_back: put_back.get(&object.id).copied(),
+                ..Self::of(object, land, &find)?
+            })
+        })
+    }
+
+    /// What ends with a player's session is left out: its control, and its settings.
+    fn of<'a>(
         object: &'a Object,
         land: &Land,
         find: impl Fn(ObjectId) -> Option<&'a Object>,
@@ -61,15 +82,41 @@ impl Item {
             extras.acknowledges_moves = false;
             extras.rules.edit(|rules| rules.unacknowledged_move = None);
         });
-        Some(Self { object, is_avatar, world, layer })
+        Some(Self { object, is_avatar, world, layer, life: Version(0), put_back: None })
     }
 
-    /// The same object with no parent, where it was in the world.
+    /// Whether the world's item `now` is still this one of a backup's, wherever it has been taken.
+    pub(crate) fn lives_on_as(&self, now: &Self) -> bool {
+        let is_same_life = match (self.life, now.life) {
+            (_, Version(0)) => true,
+            (Version(0), created) => created <= self.object.version.max(Version(1)),
+            (then, now) => then == now,
+        };
+        let likeness = |it: &Self| Likeness::of(&it.object, now.life);
+        is_same_life && likeness(self) == likeness(now) && !now.is_avatar
+    }
+
+    /// Whether the world's `object` is as this one was, or has been put back.
+    pub(crate) fn is_in_place_as(&self, object: &Object) -> bool {
+        is_same(object, &self.object) || self.put_back.is_some() && self.is_detached_as(object)
+    }
+
+    pub(crate) fn is_detached_as(&self, object: &Object) -> bool {
+        is_same(object, &self.detached())
+    }
+
+    /// The same object with no parent, where it was in the world or would be put back.
     pub(crate) fn detached(&self) -> Object {
         let mut data = self.object.data.clone();
         data.edit_extras(|extras| (extras.parent, extras.layer) = (None, self.layer));
-        Object { pose: self.world, data, ..self.object.clone() }
+        let put_back =
+            self.put_back.map(|PutBack { place, rotation }| Pose { place, rotation, ..self.world });
+        Object { pose: put_back.unwrap_or(self.world), data, ..self.object.clone() }
     }
+}
+
+fn is_same(one: &Object, other: &Object) -> bool {
+    (one.pose, &one.data) == (other.pose, &other.data)
 }
 
 #[cfg(test)]
@@ -89,7 +136,8 @@ mod tests {
             Object { id: ObjectId(id), version: Version(1), pose, data }
         };
         // A spade that is pushed into the ground, with a ribbon on its handle.
-        let group = [object(1, 0), object(2, -300), object(3, 1000)];
+        let objects = vec![object(1, 0), object(2, -300), object(3, 1000)];
+        let group = Holdings { objects, ..Holdings::default() };
         let places = Vec::from_iter(Item::of_groups(&group, &land).map(|item| item.world.place));
         assert_eq!(places[1..], [Place::new(20, 0, 0), Place::new(30, 0, 1000)]);
     }

@@ -26,7 +26,7 @@ pub use file::FileError;
 pub use import::{Import, ImportError, Imported, import, list_ids};
 pub use item::Item;
 pub use line::FORMAT;
-use meridian_world::{Area, Layers, ObjectId};
+use meridian_world::{Area, HashMap, Layers, ObjectId, RegionId, Stamp};
 pub use replacement::{Replaced, Replacement};
 pub use rules::Rules;
 pub use sorter::TempFileError;
@@ -41,9 +41,16 @@ pub struct Export {
     rules: Rules,
     /// Unless it has the whole world.
     area: Option<Area>,
+    /// If it was taken from a live world: what tells each region's rulings in it from later ones.
+    ruled_until: HashMap<RegionId, Stamp>,
 }
 
 impl Export {
+    fn of(items: sorter::Sorter<Item>) -> Self {
+        let (revoked, rules, area, ruled_until) = Default::default();
+        Self { items: items.finish(), revoked, rules, area, ruled_until }
+    }
+
     /// How many objects it has.
     pub fn objects(&self) -> usize {
         self.items.len()

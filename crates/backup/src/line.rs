@@ -7,7 +7,8 @@ use std::{collections::BTreeMap, fmt, marker::PhantomData};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use meridian_world::{
     Account, Area, Blob, Change, Control, Data, Edit, Land, Layer, Layers, MAX_REVOCATIONS, Object,
-    ObjectId, ObjectRules, Offset, Place, Pose, Properties, Rotation, SavedRule, Version, World,
+    ObjectId, ObjectRules, Offset, Place, Pose, Properties, PutBack, Rotation, SavedRule, Version,
+    World,
 };
 use serde::{
     Deserialize, Deserializer, Serialize,
@@ -18,8 +19,9 @@ pub(crate) use self::rules::RuleLine;
 use self::rules::{MovementFields, OutfitFields, ReservedFields};
 use crate::Item;
 
-/// The format that this release writes, and the newest that it reads. Format 1 has no outfits and no rules.
-pub const FORMAT: u32 = 2;
+/// The format that this release writes, and the newest that it reads. Format 1 has no outfits and no rules,
+/// and format 2 has no `created` and no `put_back`.
+pub const FORMAT: u32 = 3;
 
 /// What a line says, once it has been checked.
 pub(crate) enum Line {
@@ -136,6 +138,8 @@ pub(crate) struct ObjectLine {
     id: Whole<u64>,
     #[serde(default, deserialize_with = "or_default")]
     version: Whole<u64>,
+    #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    created: Whole<u64>,
     place: [Whole<u32>; 3],
     size_mm: Whole<u32>,
     #[serde(default, deserialize_with = "or_default")]
@@ -163,6 +167,16 @@ pub(crate) struct ObjectLine {
     movement: MovementFields,
     #[serde(skip_serializing_if = "Option::is_none")]
     attached: Option<Attached>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    put_back: Option<PutBackFields>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PutBackFields {
+    place: [Whole<u32>; 3],
+    #[serde(default, deserialize_with = "or_default")]
+    rotation: Angles,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -188,7 +202,7 @@ fn rotation([Whole(yaw), Whole(pitch), Whole(roll)]: Angles) -> Rotation {
 }
 
 impl From<&Item> for ObjectLine {
-    fn from(Item { object, is_avatar, world, layer }: &Item) -> Self {
+    fn from(Item { object, is_avatar, world, layer, life, put_back }: &Item) -> Self {
         let extras = object.data.extras();
         let attached = extras.parent.map(|parent| {
             let Offset { x, y, z } = object.pose.place.into();
@@ -202,6 +216,7 @@ impl From<&Item> for ObjectLine {
         Self {
             id: Whole(object.id.0),
             version: Whole(object.version.0),
+            created: Whole(life.0),
             place: [world.place.x, world.place.y, world.place.z].map(Whole),
             size_mm: Whole(world.size_mm),
             rotation: angles(world.rotation),
@@ -216,6 +231,9 @@ impl From<&Item> for ObjectLine {
             reserved: extras.rules.reserved.into(),
             movement: extras.rules.movement.into(),
             attached,
+            put_back: put_back.map(|PutBack { place: Place { x, y, z }, rotation }| {
+                PutBackFields { place: [x, y, z].map(Whole), rotation: angles(rotation) }
+            }),
         }
     }
 }
@@ -244,6 +262,12 @@ impl ObjectLine {
             create.validate(land).map_err(|refusal| refusal.to_string())
         };
         validate(&object)?;
+        let put_back = self.put_back.map(|PutBackFields { place: [x, y, z], rotation: angles }| {
+            PutBack { place: Place::new(x.0, y.0, z.0), rotation: rotation(angles) }
+        });
+        if let Some(PutBack { place, .. }) = put_back {
+            validate(&Object { pose: Pose { place, ..pose }, ..object.clone() })?;
+        }
         if let Some(attached) = self.attached {
             let [Whole(x), Whole(y), Whole(z)] = attached.offset;
             object.pose.place = Offset { x, y, z }.into();
@@ -255,7 +279,8 @@ impl ObjectLine {
             validate(&object)?;
         }
         object.data.edit_extras(|extras| extras.is_avatar = self.avatar);
-        Ok(Item { object, is_avatar: self.avatar, world: pose, layer })
+        let life = Version(self.created.0);
+        Ok(Item { object, is_avatar: self.avatar, world: pose, layer, life, put_back })
     }
 }
 

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use futures_util::{FutureExt, future::BoxFuture};
 use meridian_client::{Client, Error};
-use meridian_world::{Change, ObjectId, Refusal, Version};
+use meridian_world::{Change, ObjectId, Proviso, Refusal, Version};
 use tokio::time::Instant;
 
 use crate::ImportError;
@@ -33,11 +33,18 @@ pub(crate) struct Outcome {
     pub fallbacks: usize,
     /// The objects that somebody else changed or created first.
     pub overtaken: Vec<ObjectId>,
+    /// Those of them that were not deleted for the sake of a rider.
+    pub ridden: Vec<ObjectId>,
+}
+
+struct Step {
+    change: Change,
+    proviso: Option<Proviso>,
+    fallback: Option<Box<Change>>,
 }
 
 struct Sent {
-    change: Change,
-    fallback: Option<Box<Change>>,
+    step: Step,
     answer: BoxFuture<'static, Result<Version, Error>>,
     refusals: Option<Refusals>,
 }
@@ -54,16 +61,17 @@ impl<'a> Pipeline<'a> {
     }
 
     /// Sends a change, once there is room. If it would make a group too large, names a parent that has gone, or gives
-    /// a rider a place in the world, `fallback` is made instead.
+    /// a rider a place in the world, `fallback` is made instead, with the same proviso.
     pub async fn push(
         &mut self,
         change: Change,
+        proviso: Option<Proviso>,
         fallback: Option<Change>,
     ) -> Result<(), ImportError> {
         while self.unanswered.len() >= MAX_CHANGES || self.carried_bytes >= MAX_CARRIED_BYTES {
             self.await_oldest().await?;
         }
-        self.send(change, fallback.map(Box::new), None);
+        self.send(Step { change, proviso, fallback: fallback.map(Box::new) }, None);
         Ok(())
     }
 
@@ -75,22 +83,33 @@ impl<'a> Pipeline<'a> {
         Ok(self.outcome)
     }
 
-    fn send(&mut self, change: Change, fallback: Option<Box<Change>>, refusals: Option<Refusals>) {
-        self.carried_bytes += change.edit.carried_bytes();
-        let answer = self.client.write(change.clone()).boxed();
-        self.unanswered.push_back(Sent { change, fallback, answer, refusals });
+    fn send(&mut self, step: Step, refusals: Option<Refusals>) {
+        self.carried_bytes += step.change.edit.carried_bytes();
+        let answer = match step.proviso.clone() {
+            Some(proviso) => self.client.write_with(step.change.clone(), proviso).boxed(),
+            None => self.client.write(step.change.clone()).boxed(),
+        };
+        self.unanswered.push_back(Sent { step, answer, refusals });
     }
 
     async fn await_oldest(&mut self) -> Result<(), ImportError> {
-        let Some(Sent { change, fallback, answer, refusals }) = self.unanswered.pop_front() else {
+        let Some(Sent { step, answer, refusals }) = self.unanswered.pop_front() else {
             return Ok(());
         };
+        let Step { change, proviso, fallback } = step;
         self.carried_bytes -= change.edit.carried_bytes();
         let is_patient = || refusals.as_ref().is_none_or(|it| it.first.elapsed() < PATIENCE);
         match (answer.await, fallback) {
             (Ok(_), _) => {}
             (Err(Error::Refused(Refusal::UnknownId)), _) if change.edit.is_deletion() => {}
-            (Err(Error::Refused(Refusal::WrongVersion | Refusal::DuplicateId)), _) => {
+            (
+                Err(Error::Refused(
+                    why @ (Refusal::WrongVersion | Refusal::DuplicateId | Refusal::WrongKind),
+                )),
+                _,
+            ) => {
+                let is_ridden = why == Refusal::WrongKind && change.edit.is_deletion();
+                self.outcome.ridden.extend(is_ridden.then_some(change.id));
                 self.outcome.overtaken.push(change.id)
             }
             (
@@ -100,7 +119,7 @@ impl<'a> Pipeline<'a> {
                 Some(fallback),
             ) => {
                 self.outcome.fallbacks += 1;
-                self.send(*fallback, None, None);
+                self.send(Step { change: *fallback, proviso, fallback: None }, None);
             }
             (Err(Error::Refused(Refusal::Unavailable)), fallback) if is_patient() => {
                 if let Some(Refusals { last, .. }) = refusals
@@ -110,7 +129,7 @@ impl<'a> Pipeline<'a> {
                 }
                 let last = Instant::now();
                 let first = refusals.map_or(last, |it| it.first);
-                self.send(change, fallback, Some(Refusals { first, last }));
+                self.send(Step { change, proviso, fallback }, Some(Refusals { first, last }));
             }
             (Err(error), _) => return Err(ImportError::Interrupted(change.id, error)),
         }

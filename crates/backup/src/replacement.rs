@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_client::Client;
-use meridian_world::{Area, HashSet, ObjectId};
+use meridian_world::{Area, HashSet, Likeness, ObjectId};
 
 use crate::{
     Export, ImportError, Imported, Item,
     area::{Groups, ancestors, with_descendants},
-    demolition::{Demolished, Demolition, Doomed, Method, is_alike},
-    import::{is_same, load},
+    demolition::{Demolished, Demolition, Doomed, Method},
+    import::{load, read_world},
 };
 
 /// What a [`Replacement`] did.
@@ -26,7 +26,7 @@ pub struct Replaced {
 }
 
 /// All that it takes to make an area hold what it does in an export. An object that differs is deleted, and created
-/// again. So is one that has been taken elsewhere, if it still has the same size, data and owner.
+/// again. So is one that has been taken elsewhere, if it is still the same thing.
 pub struct Replacement {
     part: Export,
     /// The world's rules, and those of the area's objects that are as the export has them.
@@ -44,12 +44,13 @@ impl Replacement {
     pub async fn plan(client: &Client, export: &Export, area: Area) -> Result<Self, ImportError> {
         let part = export.within(area).await?;
         let wanted = part.select(|_| true).await?.load()?.items;
-        let world = Export::take(client, |_| ()).await.map_err(ImportError::Unreadable)?;
+        let world = read_world(client).await?;
         let found = world.select(|it| wanted.contains_key(&it.object.id)).await?.load()?.items;
         let groups = world.groups_in(area).await?;
 
         let inside = with_descendants(groups.roots.clone(), &groups.parents);
-        let taken = left_alone(&wanted, &found, &inside);
+        let mut taken = left_alone(&wanted, &found, &inside);
+        taken.extend(world.rules.avatars().filter(|id| wanted.contains_key(id)));
         let is_fetched =
             |id: &ObjectId| found.contains_key(id) && !inside.contains(id) && !taken.contains(id);
         // What hangs from an object that is fetched is put down where it is, which may be in the area.
@@ -65,7 +66,7 @@ impl Replacement {
         parents.retain(|id, _| !taken.contains(id) && !ridden.contains(id));
         parents.retain(|id, _| foreign.contains(id) || found.contains_key(id));
         let differs =
-            |id: &&ObjectId| !taken.contains(id) && !is_same(&found[id].object, &wanted[id].object);
+            |id: &&ObjectId| !taken.contains(id) && !wanted[id].is_in_place_as(&found[id].object);
         let differing = found.keys().filter(differs).chain(foreign.difference(&ridden));
         // A deletion would detach them, so an object's children go with it.
         let doomed = with_descendants(differing.copied().collect(), &parents);
@@ -75,15 +76,15 @@ impl Replacement {
         let doom = |id| {
             let method = match found.get(&id) {
                 Some(it) if is_fetched(&id) || bearers.contains(&id) => {
-                    Method::Alone(Box::new(it.object.clone()))
+                    Method::Alone(Box::new(Likeness::of(&it.object, it.life)))
                 }
-                _ => Method::WithChildren,
+                _ => Method::WithParts,
             };
             (id, Doomed { parent: parents.get(&id).copied(), method })
         };
         Ok(Self {
             part,
-            kept: Export { rules: world.rules, ..kept },
+            kept: Export { rules: world.rules, ruled_until: world.ruled_until, ..kept },
             demolition: Demolition::new(area, doomed.into_iter().map(doom).collect()),
             wanted: wanted.into_keys().collect(),
             taken: taken.into_iter().collect(),
@@ -97,9 +98,10 @@ impl Replacement {
         client: &Client,
         on_progress: impl Fn(u64),
     ) -> Result<Replaced, ImportError> {
-        let Self { part, kept, demolition, wanted, mut taken, ridden } = self;
-        let Demolished { deleted, spared } = demolition.carry_out(client).await?;
+        let Self { part, kept, demolition, wanted, mut taken, mut ridden } = self;
+        let Demolished { deleted, spared, boarded } = demolition.carry_out(client).await?;
         taken.extend(spared.intersection(&wanted));
+        ridden.extend(boarded.difference(&wanted));
 
         let free = part.select(|it| !taken.contains(&it.object.id)).await?;
         let free = Export { rules: part.rules, ..free };
@@ -120,8 +122,7 @@ impl Groups {
 
 /// Those of the `found` objects outside the area that are no longer the `wanted` ones, with their own parts.
 fn left_alone(wanted: &Items, found: &Items, inside: &HashSet<ObjectId>) -> HashSet<ObjectId> {
-    let is_another =
-        |id: &&ObjectId| !inside.contains(id) && !is_alike(&wanted[id].object, &found[id].object);
+    let is_another = |id: &&ObjectId| !inside.contains(id) && !wanted[id].lives_on_as(&found[id]);
     let own_parts =
         parents_of(found).filter(|(id, it)| wanted[id].object.data.parent() == Some(*it));
     with_descendants(found.keys().filter(is_another).copied().collect(), &own_parts.collect())

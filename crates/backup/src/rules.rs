@@ -46,6 +46,15 @@ impl Rules {
         }
     }
 
+    pub(crate) fn has_avatar(&self, id: ObjectId) -> bool {
+        self.0.contains_key(&Subject::Avatar(id))
+    }
+
+    /// The avatars that it has, in rising order.
+    pub(crate) fn avatars(&self) -> impl Iterator<Item = ObjectId> {
+        self.0.keys().filter_map(|it| if let Subject::Avatar(id) = it { Some(*id) } else { None })
+    }
+
     /// The rule for the same area, account or avatar as `rule`.
     pub(crate) fn rival_of(&self, rule: &SavedRule) -> Option<&SavedRule> {
         self.0.get(&rule.into())

@@ -6,7 +6,7 @@ use meridian_protocol::{
     Malformed, SubmitWriter,
     wire::{self, request::Kind},
 };
-use meridian_world::{Change, Land, ObjectId, RegionId};
+use meridian_world::{Change, Land, ObjectId, Proviso, RegionId};
 
 use crate::{
     merges::{Merges, Rules},
@@ -31,6 +31,8 @@ const RULING_WINDOW: usize = 256;
 #[derive(Debug, Default)]
 pub(crate) struct Outbox {
     changes: Unanswered,
+    /// Those of any of the changes, by sequence number.
+    provisos: BTreeMap<u64, Proviso>,
     /// Made when a server first gives credit.
     merges: Option<Merges>,
     highest_sent: u64,
@@ -123,6 +125,11 @@ impl Outbox {
         self.changes.push(change)
     }
 
+    /// Gives a proviso to a change that has yet to be sent.
+    pub fn add_proviso(&mut self, sequence: u64, proviso: Proviso) {
+        self.provisos.insert(sequence, proviso);
+    }
+
     /// Keeps the read or scan that `query` makes from a fresh request number.
     pub fn push_query(&mut self, query: impl FnOnce(u64) -> Kind) -> u64 {
         self.last_request += 1;
@@ -143,6 +150,7 @@ impl Outbox {
         let id = replaced.or_else(|| Some(self.changes.remove(sequence)?.id));
         let id = id.filter(|_| was_sent && self.progress.changes_in_flight > 0);
         let id = id.ok_or("an answer names a change that is not waiting for one")?;
+        self.provisos.remove(&sequence);
         self.progress.changes_in_flight -= 1;
         self.progress.answers_read += 1;
         Ok(id)
@@ -213,7 +221,12 @@ impl Outbox {
             if !replaced.is_empty() {
                 submit.merges.push(wire::Merge { sequence, replaced: replaced.to_vec() });
             }
-            writer.push(sequence, change);
+            if let Some(proviso) = self.provisos.get(&sequence) {
+                writer.push_with(sequence, change, proviso);
+                bytes += proviso.size_bytes();
+            } else {
+                writer.push(sequence, change);
+            }
             progress.last_change_sent = sequence;
             bytes += CHANGE_BYTES + size_of_val(replaced) + change.edit.carried_bytes();
             if bytes >= SUBMIT_BYTES {

@@ -148,7 +148,7 @@ impl Pending {
     /// How much it carries besides its few fixed fields.
     pub(crate) fn carried_bytes(&self) -> usize {
         match &self.operation {
-            Operation::Change(it) => it.change.edit.carried_bytes(),
+            Operation::Change(it) => it.carried_bytes(),
             other => other.ruling().map_or(0, Ruling::size_bytes),
         }
     }

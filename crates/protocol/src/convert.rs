@@ -1,6 +1,7 @@
 //! Between the world's types and the schema's.
 
 mod cut;
+mod proviso;
 mod rights;
 mod rules;
 

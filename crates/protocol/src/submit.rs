@@ -4,7 +4,9 @@
 //! builds some 300 bytes for each, which must then be converted. So plain moves are written and read directly, and
 //! whatever is at all unusual is left to the generated code.
 
-use meridian_world::{Change, Edit, ObjectId, Patch, Place, Rotation};
+use std::collections::BTreeMap;
+
+use meridian_world::{Change, Edit, ObjectId, Patch, Place, Proviso, Rotation};
 use prost::{Message, encoding};
 
 use crate::{Malformed, wire};
@@ -24,7 +26,12 @@ pub struct Submit {
     pub frames_taken: u64,
     /// Which of the changes stand for earlier moves.
     pub merges: Vec<wire::Merge>,
+    /// The provisos of any of the changes.
+    pub provisos: Provisos,
 }
+
+/// By sequence number.
+type Provisos = BTreeMap<u64, Box<Proviso>>;
 
 /// A plain move seldom takes fewer bytes.
 const USUAL_CHANGE_BYTES: usize = 24;
@@ -41,10 +48,13 @@ impl Submit {
         request.end()?;
         let answers_read = fields.number(1)?.unwrap_or(0);
         let mut changes = Vec::with_capacity(fields.0.len() / USUAL_CHANGE_BYTES);
+        let mut provisos = Provisos::new();
         while let Some(change) = fields.bytes(2)? {
             match plain_move(Fields(change)) {
                 Some(plain) => changes.push(plain),
-                None => changes.push(convert(wire::Change::decode(change).ok()?).ok()?),
+                None => {
+                    changes.push(convert(wire::Change::decode(change).ok()?, &mut provisos).ok()?)
+                }
             }
         }
         let timestamp = fields.bytes(3)?.unwrap_or_default().to_vec();
@@ -55,7 +65,7 @@ impl Submit {
             merges.push(wire::Merge::decode(merge).ok()?);
         }
         fields.end()?;
-        Some(Self { answers_read, changes, timestamp, resent, frames_taken, merges })
+        Some(Self { answers_read, changes, timestamp, resent, frames_taken, merges, provisos })
     }
 }
 
@@ -100,6 +110,13 @@ impl SubmitWriter {
         encoding::message::encode(2, &plain, &mut self.0);
     }
 
+    /// The same for a change that has a proviso.
+    pub fn push_with(&mut self, sequence: u64, change: &Change, proviso: &Proviso) {
+        let change =
+            wire::Change { proviso: Some(proviso.into()), ..wire::Change::new(sequence, change) };
+        encoding::message::encode(2, &change, &mut self.0);
+    }
+
     /// Ends it with the fields that come after the changes. `rest` must have no others.
     pub fn finish(self, rest: &wire::Submit) -> Vec<u8> {
         assert!(
@@ -126,13 +143,20 @@ impl TryFrom<wire::Submit> for Submit {
     fn try_from(submit: wire::Submit) -> Result<Self, Malformed> {
         let wire::Submit { answers_read, changes, timestamp, resent, frames_taken, merges } =
             submit;
-        let changes = changes.into_iter().map(convert).collect::<Result<_, _>>()?;
-        Ok(Self { answers_read, changes, timestamp, resent, frames_taken, merges })
+        let mut provisos = Provisos::new();
+        let changes = changes.into_iter().map(|it| convert(it, &mut provisos));
+        let changes = changes.collect::<Result<_, _>>()?;
+        Ok(Self { answers_read, changes, timestamp, resent, frames_taken, merges, provisos })
     }
 }
 
-fn convert(change: wire::Change) -> Result<(u64, Change), Malformed> {
-    Ok((change.sequence, change.try_into()?))
+fn convert(mut change: wire::Change, provisos: &mut Provisos) -> Result<(u64, Change), Malformed> {
+    let (sequence, proviso) = (change.sequence, change.proviso.take());
+    let change = Change::try_from(change)?;
+    if let Some(proviso) = proviso {
+        provisos.insert(sequence, Box::new(proviso.of(&change.edit)?));
+    }
+    Ok((sequence, change))
 }
 
 /// An update of the place, and perhaps the rest of the pose, with no conditions.

@@ -16,6 +16,7 @@ use crate::{
     horizon::Horizon,
     passage,
     permit::{Permit, Site},
+    proviso,
     receipts::Receipt,
     recent_events::RecentEvents,
     record::Record,
@@ -166,13 +167,16 @@ impl<E: Effects> Commit<'_, E> {
             }
         }
         let (forest, site) = self.site();
+        if let Some(proviso) = &attempt.submission.proviso {
+            proviso::check(attempt, proviso, forest)?;
+        }
         Permit::grant(attempt, forest, site)
     }
 
     /// Makes a change or refuses it, and keeps its receipt. The caller must publish it.
     pub fn make(&mut self, attempt: Attempt, permit: Result<Permit, Refusal>) -> Outcome {
         let (now, (forest, site)) = (self.uptime, self.site());
-        let outcome = permit.map(|it| it.carry_out(forest, site, now));
+        let outcome = permit.map(|it| proviso::carry_out(attempt, it, forest, site, now));
         self.keep_receipt(attempt, outcome)
     }
 
@@ -185,7 +189,7 @@ impl<E: Effects> Commit<'_, E> {
     ) -> Outcome {
         let (now, (forest, site)) = (self.uptime, self.site());
         let outcome = absence::with_stand_ins(forest, tops, |forest| {
-            permit.map(|permit| permit.carry_out(forest, site, now))
+            permit.map(|permit| proviso::carry_out(attempt, permit, forest, site, now))
         });
         self.keep_receipt(attempt, outcome)
     }

@@ -9,15 +9,19 @@
 use std::{num::NonZeroU32, ops::Range};
 
 use meridian_world::{
-    CutId, CutPage, HashMap, Holdings, Layers, Object, ObjectId, RegionId, SavedRule,
-    UnconfirmedHandoff,
+    CutId, CutPage, HashMap, Holdings, Layers, Object, ObjectId, PutBack, RegionId, SavedRule,
+    Stamp, UnconfirmedHandoff, Version,
 };
 
 use crate::{
     exchange::Exchange,
+    forest::Forest,
     pages::{ID_BYTES, object_bytes, revocation_bytes},
+    permit::Site,
+    put_back,
     record::Record,
     record_table::{RecordTable, Records},
+    rulebook::Rulebook,
 };
 
 /// A region as it was at one cut.
@@ -32,6 +36,9 @@ pub(crate) struct Mark {
     handoffs: Vec<UnconfirmedHandoff>,
     admitted: Vec<(RegionId, u64)>,
     rulings: Vec<SavedRule>,
+    ruled_until: Stamp,
+    /// These depend on the parcels, which may change before they are read.
+    put_back: HashMap<ObjectId, PutBack>,
 }
 
 /// What a cut has of one record.
@@ -39,6 +46,7 @@ pub(crate) struct Mark {
 struct Saved {
     id: ObjectId,
     object: Option<Object>,
+    life: Version,
     revoked: Option<Layers>,
     rule: Option<Box<SavedRule>>,
     children: Box<[ObjectId]>,
@@ -46,23 +54,30 @@ struct Saved {
 }
 
 impl Mark {
-    pub fn new(cut: CutId, records: usize, exchange: &Exchange, rulings: Vec<SavedRule>) -> Self {
+    pub fn new(
+        cut: CutId,
+        forest: &Forest,
+        exchange: &Exchange,
+        rulebook: &Rulebook,
+        site: Site,
+    ) -> Self {
         let mut handoffs = Vec::new();
         for (target, number, handoff) in exchange.outbox().numbered() {
-            let mut holdings = Holdings::default();
-            handoff.records().for_each(|(id, record)| Saved::of(id, record).add_to(&mut holdings));
+            let holdings = holdings_of(&Vec::from_iter(handoff.records()), site);
             if holdings != Holdings::default() {
                 handoffs.push(UnconfirmedHandoff { target, number, holdings });
             }
         }
         Self {
             cut,
-            slots: vec![None; records],
+            slots: vec![None; forest.records().len()],
             saved: Vec::new(),
             saved_children: HashMap::default(),
             handoffs,
             admitted: exchange.inbox().all_admitted().collect(),
-            rulings,
+            rulings: rulebook.listed(site.here, site.land),
+            ruled_until: rulebook.ruled_until(site.stamp),
+            put_back: put_back::in_forest(forest, site).into_iter().collect(),
         }
     }
 
@@ -88,6 +103,7 @@ impl Mark {
         let mut page = CutPage::default();
         if from == 0 {
             page.admitted.clone_from(&self.admitted);
+            page.ruled_until = Some(self.ruled_until);
         }
         let mut bytes = 0;
         for position in from as usize..self.slots.len() + self.handoffs.len() + self.rulings.len() {
@@ -132,11 +148,22 @@ impl Mark {
         let (mut next, mut stack) = (Some(top).filter(is_root), Vec::new());
         while let Some(member) = next {
             stack.extend(member.children.iter().map(child));
+            to.put_back.extend(self.put_back.get(&member.id).map(|&it| (member.id, it)));
             member.add_to(to);
             next = stack.pop();
         }
         rule_bytes + size_bytes(&to.objects[objects_before..], &to.revoked[revoked_before..])
     }
+}
+
+/// All that a backup needs of one whole group.
+pub(crate) fn holdings_of(group: &[(ObjectId, &Record)], site: Site) -> Holdings {
+    let mut holdings =
+        Holdings { put_back: put_back::in_group(group, site), ..Holdings::default() };
+    for &(id, record) in group {
+        Saved::of(id, record).add_to(&mut holdings);
+    }
+    holdings
 }
 
 impl Saved {
@@ -149,6 +176,7 @@ impl Saved {
         Self {
             id,
             object: record.object(id),
+            life: record.life(),
             revoked: record.saved.layers().cloned(),
             rule: record.saved_rule(id).map(Box::new),
             children: record.children().into(),
@@ -157,6 +185,7 @@ impl Saved {
     }
 
     fn add_to(self, holdings: &mut Holdings) {
+        holdings.lives.extend(self.object.is_some().then_some(self.life));
         holdings.objects.extend(self.object);
         holdings.revoked.extend(self.revoked.map(|layers| (self.id, layers)));
         holdings.rules.extend(self.rule.map(|rule| *rule));

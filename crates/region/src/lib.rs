@@ -71,6 +71,8 @@ mod passage;
 mod permit;
 mod placement;
 mod plan;
+mod proviso;
+mod put_back;
 mod receipts;
 mod recent_events;
 mod record;

@@ -14,7 +14,7 @@ use crate::{
     anchor::Anchor,
     cargo::Cargo,
     expiry::{Silence, Uptime},
-    format::{Rules, since_4, since_5, since_6, since_7, since_8, since_10, since_11},
+    format::{Rules, since_4, since_5, since_6, since_7, since_8, since_10, since_11, since_12},
     format2,
     format3::Rounds,
     format4::RetiredNews,
@@ -54,6 +54,9 @@ pub(crate) struct Record {
     /// The version at which its object was last created, or 0 if that is not known. It tells a new life from a move.
     #[serde(with = "since_8")]
     pub created: Version,
+    /// That was an import's doing.
+    #[serde(with = "since_12")]
+    pub is_imported: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -141,6 +144,11 @@ impl Record {
     /// Rises with each change and each handoff, so it says which of two pointers is the newer.
     pub fn progress(&self) -> Version {
         Version(self.version.0.saturating_add(self.links.as_ref().map_or(0, |it| it.handoffs)))
+    }
+
+    /// What tells its object from the id's others in backups. An import goes on with one of those, so it gives 0.
+    pub fn life(&self) -> Version {
+        if self.is_imported { Version(0) } else { self.created }
     }
 
     pub fn pose(&self) -> Option<Pose> {

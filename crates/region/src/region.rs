@@ -16,6 +16,7 @@ use crate::{
     format::{MARK, OldRegion, Rules, Stored, before_4, since_4, since_10},
     format1, format2,
     horizon::Horizon,
+    permit::Site,
     record::Record,
     rulebook::{Rulebook, steps},
     serving,
@@ -309,9 +310,13 @@ impl Region {
     /// Keeps the present state readable as a part of `cut`, until that is forgotten.
     pub fn mark(&mut self, cut: CutId) {
         assert!(self.old.is_none() && self.can_be_marked(), "the records are all in the forest");
-        let rulings = self.rulebook.listed(self.id, &self.land);
-        let mark = Mark::new(cut, self.forest.records().len(), &self.exchange, rulings);
+        let mark = Mark::new(cut, &self.forest, &self.exchange, &self.rulebook, self.site());
         self.forest.marks_mut().push(mark);
+    }
+
+    fn site(&self) -> Site<'_> {
+        let (land, parcels) = (&self.land, self.rulebook.parcels());
+        Site { rules: Rules::Current, here: self.id, stamp: self.stamp, land, parcels }
     }
 
     /// A page of about `max_bytes`, if the region is marked for `cut`.

@@ -1,14 +1,14 @@
 //! What a writer asks of a region.
 
 use meridian_world::{
-    Account, Change, CutRequest, Edit, Land, Layers, ObjectId, Patch, Refusal, RegionId, Ruling,
-    Stamp, Threshold, TimeOfDay,
+    Account, Change, CutRequest, Edit, Land, Layers, ObjectId, Patch, Proviso, Refusal, RegionId,
+    Ruling, Stamp, Threshold, TimeOfDay,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Cursor, Pace, Replaced, RulingStep,
-    format::{Rules, since_10, since_11},
+    format::{Rules, since_10, since_11, since_12},
     receipts::Author,
     record::Record,
 };
@@ -54,7 +54,7 @@ impl Request {
             }
             (Operation::Rule(copy), None) => copy.ruling.validate(land).is_ok(),
             (Operation::StepRuling(step), None) => match &**step {
-                RulingStep::Decide(_, ruling) => ruling.validate(land).is_ok(),
+                RulingStep::Decide(_, ruling, _) => ruling.validate(land).is_ok(),
                 RulingStep::Announce | RulingStep::Settle(..) => true,
             },
             (_, replaced) => replaced.is_none(),
@@ -106,7 +106,7 @@ impl Operation {
         match self {
             Self::Rule(copy) => Some(&copy.ruling),
             Self::StepRuling(step) => match &**step {
-                RulingStep::Decide(_, ruling) => Some(ruling),
+                RulingStep::Decide(_, ruling, _) => Some(ruling),
                 RulingStep::Announce | RulingStep::Settle(..) => None,
             },
             _ => None,
@@ -145,6 +145,9 @@ pub struct Submission {
     pub lead: Lead,
     /// Whether the writer is a player, and what the region must then know of it.
     pub asker: Asker,
+    /// Present if it is an import's.
+    #[serde(with = "since_12")]
+    pub proviso: Option<Box<Proviso>>,
 }
 
 impl Submission {
@@ -160,7 +163,13 @@ impl Submission {
             veto: None,
             lead: Lead::Unknown,
             asker: Asker::Service,
+            proviso: None,
         }
+    }
+
+    /// About how much it carries besides its few fixed fields.
+    pub fn carried_bytes(&self) -> usize {
+        self.change.edit.carried_bytes() + self.proviso.as_deref().map_or(0, Proviso::size_bytes)
     }
 
     /// The same change from `player`, in the short form if that says enough.
@@ -214,7 +223,8 @@ impl Submission {
         let is_astray =
             matches!(self.lead, Lead::In(region) | Lead::InOrBeyond(region) if !land.has(region));
         let says_enough = !matches!(self.asker, Asker::Avatar(_)) || self.is_avatars_move();
-        self.change.validate(land).is_ok() && !is_astray && says_enough
+        let is_suited = self.proviso.iter().all(|it| it.suits(&self.change.edit));
+        self.change.validate(land).is_ok() && !is_astray && says_enough && is_suited
     }
 }
 

@@ -68,8 +68,9 @@ impl From<&Ruling> for RulingSubject {
 pub enum RulingStep {
     /// Of any region: look out for parcels from now on.
     Announce,
-    /// Of the arbiter: make the ruling with this request number, unless it was made before.
-    Decide(u64, Ruling),
+    /// Of the arbiter: make the ruling with this request number, unless it was made before, or another has been
+    /// made on its subject after this stamp.
+    Decide(u64, Ruling, Option<Stamp>),
     /// Of the arbiter: note that all the other keepers have the copy with this stamp.
     Settle(RulingSubject, Stamp),
 }
@@ -107,16 +108,24 @@ impl Rulebook {
         &mut self,
         request: (WriterId, u64),
         ruling: &Ruling,
+        unless_after: Option<Stamp>,
         land: &Land,
         now: Stamp,
     ) -> Decision {
         let key = (request.0, RulingSubject::from(ruling));
-        if self.docket.has_made(&key, request.1) || self.was_replaced_before_12(request, ruling) {
+        let standing = self.rank_on(ruling).map(|(stamp, _)| stamp);
+        let is_overtaken = unless_after.is_some() && standing > unless_after;
+        let may_be_overtaken =
+            standing.is_none() && unless_after.is_some_and(|it| it < self.horizon);
+        if is_overtaken
+            || self.docket.has_made(&key, request.1)
+            || self.was_replaced_before_12(request, ruling)
+        {
             return match self.docket.unsettled_on(&key.1).cloned() {
                 Some(standing) => Decision::Spread(self.issue(standing, now)),
                 None => Decision::Settled,
             };
-        } else if self.docket.may_have_forgotten(request.0, request.1) {
+        } else if may_be_overtaken || self.docket.may_have_forgotten(request.0, request.1) {
             return Decision::Forgotten;
         }
         let copy = self.issue(ruling.clone(), now);
@@ -126,6 +135,11 @@ impl Rulebook {
         }
         self.settle(&key.1, copy.stamp);
         Decision::Settled
+    }
+
+    /// No ruling so far has a higher stamp, if the region's is `now`.
+    pub fn ruled_until(&self, now: Stamp) -> Stamp {
+        now.max(self.horizon).max(self.bans.newest()).max(self.parcels.newest())
     }
 
     /// See [`RulingStep::Settle`].

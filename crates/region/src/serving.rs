@@ -7,7 +7,7 @@ use crate::{
     Request, Submission, WriterId, absence, attaching,
     batch_reader::{BatchReader, Heading},
     commit::{Commit, Unpublished},
-    hold,
+    hold, proviso,
     record::Record,
     request::Attempt,
     rights,
@@ -173,6 +173,8 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
                 Some(&Player { avatar: Some(submission.change.id), pace, ..Player::default() })
             }
         };
+        let trimmed = proviso::trimmed(submission, self.commit.forest);
+        let submission = trimmed.as_deref().unwrap_or(submission);
         let attempt = Attempt { writer, submission, player, replaced: None, born };
         let Some(replaced) = &request.replaced else { return self.change(attempt) };
         let mut recalled = Vec::new();

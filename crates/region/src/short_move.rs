@@ -107,6 +107,7 @@ pub(crate) fn request_of(row: Row, service: Option<WriterId>) -> Request {
         as_avatar: flags & AS_AVATAR != 0,
         veto: None,
         lead: Lead::Unknown,
+        proviso: None,
         asker: if service.is_some() { Asker::Service } else { Asker::Avatar(pace()) },
     };
     Request::new(service.unwrap_or(WriterId(writer)), Operation::Change(submission))

@@ -16,7 +16,7 @@ fn parcel(account: Option<&str>) -> Ruling {
 }
 
 fn decide(region: &mut Region, (writer, request): (u64, u64), ruling: &Ruling) -> Decision {
-    let step = RulingStep::Decide(request, ruling.clone());
+    let step = RulingStep::Decide(request, ruling.clone(), None);
     match serve_now(region, writer, Operation::StepRuling(step.into())) {
         Answer::Decided(decision) => decision,
         other => panic!("{other:?}"),

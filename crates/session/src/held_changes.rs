@@ -11,7 +11,7 @@ use std::time::Duration;
 use meridian_access::Needed;
 use meridian_region::Replaced;
 use meridian_world::{
-    Change, Edit, HashSet, Layers, Moment, ObjectId, Refusal, Stamp, Viewpoint, timing,
+    Change, Edit, HashSet, Layers, Moment, ObjectId, Proviso, Refusal, Stamp, Viewpoint, timing,
 };
 
 use crate::view_link::Address;
@@ -25,6 +25,7 @@ pub(crate) struct Accepted {
     pub change: Change,
     /// The moves that the client has replaced by it.
     pub replaced: Option<Box<Replaced>>,
+    pub proviso: Option<Box<Proviso>>,
     pub submit: Envelope,
 }
 

@@ -159,7 +159,10 @@ impl Requests {
     pub fn forward(
         &mut self,
         Sender { who, avatar, layers }: Sender,
-        (Accepted { sequence, mut change, replaced, submit }, veto): (Accepted, Option<Refusal>),
+        (Accepted { sequence, mut change, replaced, proviso, submit }, veto): (
+            Accepted,
+            Option<Refusal>,
+        ),
         cx: &mut Context,
         shared: &mut Shared,
     ) -> Result<(), Refusal> {
@@ -175,6 +178,7 @@ impl Requests {
         // change over a cap goes to its region, which knows whether an earlier copy was made.
         let veto = match (&change.edit, permit) {
             (Edit::Login(..), _) if !as_avatar => return Err(Refusal::Forbidden),
+            _ if proviso.is_some() && who.is_player() => return Err(Refusal::Forbidden),
             // A hidden object must be refused as an unused id is, whatever else is wrong.
             (_, Err(Refusal::OverLimit)) => veto.or(Some(Refusal::OverLimit)),
             (_, permit) => permit.map(|()| veto)?,
@@ -223,7 +227,8 @@ impl Requests {
             }
         }
         let subject = Subject::Object(change.id);
-        let submission = Submission { as_avatar, veto, ..Submission::new(change, sequence) };
+        let submission =
+            Submission { as_avatar, veto, proviso, ..Submission::new(change, sequence) };
         let operation = Operation::Change(match player {
             Some(player) => submission.by(player),
             None => submission,

@@ -34,6 +34,7 @@ pub(crate) struct Rulings {
 pub(crate) struct Asked {
     pub request: u64,
     pub ruling: Ruling,
+    pub unless_ruled_after: Option<Stamp>,
     /// Whether another server may have had it.
     pub is_resent: bool,
 }
@@ -52,7 +53,8 @@ impl Rulings {
     pub fn begin(&mut self, asked: Asked, land: &Land) {
         if matches!(asked.ruling, Ruling::Ban(_)) || self.are_all_informed(land) {
             self.last_number += 1;
-            let step = RulingStep::Decide(asked.request, asked.ruling.clone());
+            let step =
+                RulingStep::Decide(asked.request, asked.ruling.clone(), asked.unless_ruled_after);
             self.ask(asked.ruling.arbiter(land), step, self.last_number, asked.is_resent);
             let under_way = UnderWay { asked, awaited_keepers: 0, needs_fresh_copy: false };
             self.under_way.insert(self.last_number, under_way);
@@ -175,7 +177,10 @@ mod tests {
 
     fn begin(rulings: &mut Rulings, request: u64, is_resent: bool) {
         let parcel = Parcel { area: Area { min: [0, 0], max: [9, 9] }, accounts: Some(Vec::new()) };
-        rulings.begin(Asked { request, ruling: Ruling::Parcel(parcel), is_resent }, &LAND);
+        rulings.begin(
+            Asked { request, ruling: Ruling::Parcel(parcel), unless_ruled_after: None, is_resent },
+            &LAND,
+        );
     }
 
     /// Answers all questions while so many regions run. Returns the regions that were asked, and what has ended.

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Layers, Object, ObjectId, RegionId, SavedRule, number};
+use crate::{
+    Layers, Object, ObjectId, Place, RegionId, Rotation, SavedRule, Stamp, Version, number,
+};
 
 number! {
     /// Names one cut. The server that arranges the cut chooses it.
@@ -50,6 +52,8 @@ pub struct CutPage {
     /// On the first page: the number of the next handoff that it would admit from each source. A source that
     /// isn't listed has had none admitted.
     pub admitted: Vec<(RegionId, u64)>,
+    /// On the first page: it tells the rulings that the region had made from later ones.
+    pub ruled_until: Option<Stamp>,
     /// Where the next page begins, unless this is the last.
     pub next: Option<u64>,
 }
@@ -70,10 +74,22 @@ pub struct UnconfirmedHandoff {
 pub struct Holdings {
     /// Parents precede their children.
     pub objects: Vec<Object>,
+    /// For each of them, the version at which it was created. That is 0 if an import created it, or if it isn't known.
+    pub lives: Vec<Version>,
+    /// Those of them that wouldn't stay where they are if all players left.
+    pub put_back: Vec<(ObjectId, PutBack)>,
     /// The layers that are revoked for each avatar, logged in or not.
     pub revoked: Vec<(ObjectId, Layers)>,
     /// Pairs of a parent, and a child that has left to look for another, and would come back as it left.
     pub absent_children: Vec<(ObjectId, ObjectId)>,
     /// The rules that belong to no live object.
     pub rules: Vec<SavedRule>,
+}
+
+/// Where an object goes, with no parent, if the player that has it on another's parcel leaves it there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each field is as in a pose")]
+pub struct PutBack {
+    pub place: Place,
+    pub rotation: Rotation,
 }

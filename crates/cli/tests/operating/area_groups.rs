@@ -174,3 +174,25 @@ fn a_car_that_is_boarded_meanwhile_stays_and_so_does_what_is_hung_on_junk() {
         assert_eq!((parents(client).await, done.ridden), (whole.into(), vec![car]));
     });
 }
+
+#[test]
+fn a_lookalike_that_is_made_meanwhile_stays_and_what_was_restored_once_is_fetched_again() {
+    let (stage, chest) = (Stage::new(1), ObjectId(1));
+    let client = &stage.connect();
+    stage.runtime.block_on(async {
+        client.create(chest, at(20), b"chest").await.unwrap();
+        let export = Export::take(client, |_| ()).await.unwrap();
+        for _ in 0..2 {
+            client.move_to(chest, at(170).place).await.unwrap();
+            assert_eq!(replace(client, &export, async || ()).await.taken, []);
+            assert_eq!(client.read(chest).await.unwrap().pose, at(20));
+        }
+        client.move_to(chest, at(70).place).await.unwrap();
+        let reuse = async || {
+            client.delete(chest).await.unwrap();
+            client.create(chest, at(70), b"chest").await.unwrap();
+        };
+        assert_eq!(replace(client, &export, reuse).await.taken, [chest]);
+        assert_eq!(client.read(chest).await.unwrap().pose, at(70));
+    });
+}

@@ -5,8 +5,8 @@ use std::fs;
 use meridian_backup::{Backup, Export, Import};
 use meridian_client::Client;
 use meridian_world::{
-    Access, Area, Ban, Data, Extras, ExtrasPatch, Garment, Layer, ObjectId, Outfit, Parcel,
-    Reserved, RulesPatch, Ruling,
+    Access, Area, Ban, Data, Extras, ExtrasPatch, Garment, Layer, ObjectId, Outfit, Parcel, Patch,
+    Reserved, RulesPatch, Ruling, SavedRule,
 };
 
 use crate::{
@@ -185,4 +185,42 @@ fn a_player_who_is_back_before_the_import_keeps_nothing_in_a_reserved_field() {
     let _ada = new.runtime.block_on(log_in).unwrap();
     new.runtime.block_on(meridian_backup::import(&client, &file, |_| ())).unwrap();
     assert_eq!(export(&new).rules, export(&old).rules);
+}
+
+#[test]
+fn a_repeated_import_brings_back_no_ruling_that_is_lifted_while_it_runs() {
+    let stage = Stage::new(1);
+    let client = &stage.connect();
+    stage.runtime.block_on(async {
+        let rules = async || meridian_backup::export(client, |_| ()).await.unwrap().rules;
+        decree(client, 1).await;
+        let (file, whole) = (Export::take(client, |_| ()).await.unwrap(), rules().await);
+        // The second time, the world lacks them from the start.
+        for _ in 0..2 {
+            let import = Import::plan(client, &file).await.unwrap();
+            client.free_parcel(PLOT).await.unwrap();
+            client.ban("eve 1", 0, "").await.unwrap();
+            import.carry_out(client, |_| ()).await.unwrap();
+            assert!(rules().await.iter().all(|it| matches!(it, SavedRule::Avatar(..))));
+        }
+        meridian_backup::import(client, &file, |_| ()).await.unwrap();
+        assert_eq!(rules().await, whole);
+    });
+}
+
+#[test]
+fn an_avatar_that_is_paid_while_an_import_runs_keeps_that_and_gets_its_rules() {
+    let (old, new) = (Stage::new(1), Stage::new(1));
+    let (source, client) = (old.connect(), new.connect());
+    let rules = RulesPatch { is_for_avatar: true, ..Default::default() };
+    let payment = Patch::from(ExtrasPatch { rules, ..gold(99) });
+    old.runtime.block_on(decree(&source, 1));
+    let file = old.runtime.block_on(Export::take(&source, |_| ())).unwrap();
+    old.runtime.block_on(source.update(ADA, payment.clone())).unwrap();
+    new.runtime.block_on(async {
+        let import = Import::plan(&client, &file).await.unwrap();
+        client.update(ADA, payment).await.unwrap();
+        import.carry_out(&client, |_| ()).await.unwrap();
+    });
+    assert_eq!(export(&new), export(&old));
 }

@@ -1,6 +1,6 @@
 //! A game's rules bind its players after an import, whatever the world held before it.
 
-use meridian_client::{Area, Extras, Place, Refusal};
+use meridian_client::{Area, Extras, ObjectId, Patch, Place, Refusal};
 use meridian_world::{Parcel, Ruling};
 
 use crate::{
@@ -44,4 +44,32 @@ async fn an_import_completes_a_parcel_that_only_some_of_its_regions_have() {
     let Area { min: [x, y], .. } = land.area_of(stopped);
     let built = soon(ada.create(SIGN, person(Place::new(x + 100_000, y + 100_000, 0)), b"")).await;
     assert_eq!(built, Err(Refusal::OnParcel.into()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_visitor_held_or_drove_on_a_parcel_is_imported_where_a_logout_leaves_it() {
+    let (old, new, [car, wheel]) = (Game::start(1), Game::start(1), [12, 13].map(ObjectId));
+    let (service, ada) = (old.service().await, old.log_in(ADA, Extras::NONE).await.unwrap());
+    let parcel = Parcel { area: Area::under(FAR).widened(5000), accounts: Some(Vec::new()) };
+    soon(service.rule(Ruling::Parcel(parcel))).await.unwrap();
+    for id in [SIGN, car, wheel] {
+        soon(ada.create(id, person(HERE), b"")).await.unwrap();
+    }
+    for (child, parent) in [(SIGN, ADA), (wheel, car), (ADA, car)] {
+        soon(ada.update(child, Patch::attach(parent))).await.unwrap();
+    }
+    soon(ada.move_to(car, FAR)).await.unwrap();
+    let file = old.folder.path().join("world.jsonl").display().to_string();
+    old.operate(&format!("export {file}"));
+    soon(ada.log_out()).await.unwrap();
+
+    let restored = new.service().await;
+    for _ in 0..2 {
+        new.operate(&format!("import {file}"));
+        for id in [SIGN, car, wheel] {
+            let [left, imported] =
+                [service.read(id).await.unwrap(), restored.read(id).await.unwrap()];
+            assert_eq!((imported.pose, imported.data), (left.pose, left.data));
+        }
+    }
 }

@@ -6,8 +6,8 @@ use meridian_protocol::frame::Set;
 use meridian_world::{
     Access, Area, Change, ControlChange, CutAnswer, CutRequest, Data, Edit, Emission, Extras,
     ExtrasPatch, Layer, Layers, MAX_DATA_BYTES, MAX_GROUP_DEPTH, MAX_LAYERS, Object, ObjectId,
-    Outfit, Patch, Place, Pose, Properties, Refusal, RegionId, Rotation, Ruling, Tenure, Threshold,
-    Version, World,
+    Outfit, Patch, Place, Pose, Properties, Proviso, Refusal, RegionId, Rotation, Ruling, Stamp,
+    Tenure, Threshold, Version, World,
 };
 use tokio::sync::{oneshot, watch};
 
@@ -128,6 +128,21 @@ impl Client {
             moves.release(change.id, session);
             check_size(&change.edit)?;
             session.submit(change)
+        };
+        let asked = self.ask(submit, |state| &mut state.writes);
+        answer(Arc::clone(&self.shared), asked)
+    }
+
+    /// The same for an import's change. The proviso must [suit](Proviso::suits) it.
+    pub fn write_with(
+        &self,
+        change: Change,
+        proviso: Proviso,
+    ) -> impl Future<Output = Result<Version, Error>> + use<> {
+        let submit = |State { session, moves, .. }: &mut State| {
+            moves.release(change.id, session);
+            check_size(&change.edit)?;
+            session.submit_with(change, proviso)
         };
         let asked = self.ask(submit, |state| &mut state.writes);
         answer(Arc::clone(&self.shared), asked)
@@ -347,7 +362,17 @@ impl Client {
 
     /// Sets any parcel or ban. It resolves once every region that keeps it has saved it.
     pub fn rule(&self, ruling: Ruling) -> impl Future<Output = Result<(), Error>> + use<> {
-        let asked = self.ask(|state| state.session.rule(ruling), |state| &mut state.scans);
+        self.rule_unless(ruling, None)
+    }
+
+    /// The same, but whatever has been ruled on that area or account [since a cut](meridian_world::CutPage::ruled_until) stays.
+    pub fn rule_unless(
+        &self,
+        ruling: Ruling,
+        ruled_after: Option<Stamp>,
+    ) -> impl Future<Output = Result<(), Error>> + use<> {
+        let asked = self
+            .ask(|state| state.session.rule_unless(ruling, ruled_after), |state| &mut state.scans);
         let answer = answer(Arc::clone(&self.shared), asked);
         async move { answer.await.map(drop) }
     }

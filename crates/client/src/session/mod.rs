@@ -11,7 +11,8 @@ use meridian_protocol::{
     wire::{self, request::Kind},
 };
 use meridian_world::{
-    Change, CutRequest, Moment, ObjectId, Refusal, RegionId, Ruling, SavedRule, World,
+    Change, CutRequest, Moment, ObjectId, Proviso, Refusal, RegionId, Ruling, SavedRule, Stamp,
+    World,
 };
 use prost::Message;
 use smallvec::SmallVec;
@@ -145,6 +146,11 @@ impl<S: Holder> Session<S> {
         Ok(self.outbox.push_change(change))
     }
 
+    /// The same for an import's change.
+    pub fn submit_with(&mut self, change: Change, proviso: Proviso) -> Result<u64, Error> {
+        self.submit(change).inspect(|&sequence| self.outbox.add_proviso(sequence, proviso))
+    }
+
     /// Queues a read of one object, and returns its request number.
     pub fn read(&mut self, id: ObjectId) -> Result<u64, Error> {
         self.check_room()?;
@@ -167,12 +173,20 @@ impl<S: Holder> Session<S> {
 
     /// Queues a parcel or a ban, and returns its number. It is answered as a scan is.
     pub fn rule(&mut self, ruling: Ruling) -> Result<u64, Error> {
+        self.rule_unless(ruling, None)
+    }
+
+    pub(crate) fn rule_unless(
+        &mut self,
+        ruling: Ruling,
+        ruled_after: Option<Stamp>,
+    ) -> Result<u64, Error> {
         self.check_room()?;
         ruling.validate_length()?;
         let rule = Some((&SavedRule::Ruling(ruling)).into());
-        Ok(self
-            .outbox
-            .push_query(|request| Kind::SetRule(wire::SetRule { request, rule, attempt: 0 })))
+        let unless_ruled_after = ruled_after.map(|it| it.0);
+        let query = |request| wire::SetRule { request, rule, attempt: 0, unless_ruled_after };
+        Ok(self.outbox.push_query(|request| Kind::SetRule(query(request))))
     }
 
     fn ask_region(

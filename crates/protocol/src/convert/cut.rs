@@ -1,7 +1,8 @@
 //! Requests about cuts, and their answers.
 
 use meridian_world::{
-    CutAnswer, CutId, CutPage, CutRequest, Holdings, ObjectId, RegionId, UnconfirmedHandoff,
+    CutAnswer, CutId, CutPage, CutRequest, Holdings, ObjectId, PutBack, RegionId, Stamp,
+    UnconfirmedHandoff, Version,
 };
 
 use crate::{
@@ -59,7 +60,7 @@ impl From<wire::CutAnswer> for CutAnswer {
 }
 
 impl From<CutPage> for wire::CutPage {
-    fn from(CutPage { owned, handoffs, admitted, next }: CutPage) -> Self {
+    fn from(CutPage { owned, handoffs, admitted, ruled_until, next }: CutPage) -> Self {
         let handoff = |UnconfirmedHandoff { target, number, holdings }| wire::UnconfirmedHandoff {
             target: target.0,
             number,
@@ -70,13 +71,14 @@ impl From<CutPage> for wire::CutPage {
             owned: Some(owned.into()),
             handoffs: handoffs.into_iter().map(handoff).collect(),
             admitted: admitted.into_iter().map(admission).collect(),
+            ruled_until: ruled_until.map(|it| it.0),
             next,
         }
     }
 }
 
 impl From<wire::CutPage> for CutPage {
-    fn from(wire::CutPage { owned, handoffs, admitted, next }: wire::CutPage) -> Self {
+    fn from(wire::CutPage { owned, handoffs, admitted, ruled_until, next }: wire::CutPage) -> Self {
         let handoff = |wire::UnconfirmedHandoff { target, number, holdings }| UnconfirmedHandoff {
             target: RegionId(target),
             number,
@@ -86,16 +88,26 @@ impl From<wire::CutPage> for CutPage {
             owned: owned.unwrap_or_default().into(),
             handoffs: handoffs.into_iter().map(handoff).collect(),
             admitted: admitted.into_iter().map(|it| (RegionId(it.source), it.next)).collect(),
+            ruled_until: ruled_until.map(Stamp),
             next,
         }
     }
 }
 
 impl From<Holdings> for wire::Holdings {
-    fn from(Holdings { objects, revoked, absent_children, rules }: Holdings) -> Self {
+    fn from(
+        Holdings { objects, lives, put_back, revoked, absent_children, rules }: Holdings,
+    ) -> Self {
         let absent = |(ObjectId(parent), ObjectId(child))| wire::AbsentChild { parent, child };
+        let spot = |(ObjectId(id), PutBack { place, rotation })| wire::PutBack {
+            id,
+            place: Some(place.into()),
+            rotation: Some(rotation.into()),
+        };
         Self {
             objects: objects.iter().map(Into::into).collect(),
+            lives: lives.into_iter().map(|it| it.0).collect(),
+            put_back: put_back.into_iter().map(spot).collect(),
             rules: rules.iter().map(Into::into).collect(),
             revoked: revoked.iter().map(Into::into).collect(),
             absent_children: absent_children.into_iter().map(absent).collect(),
@@ -104,10 +116,18 @@ impl From<Holdings> for wire::Holdings {
 }
 
 impl From<wire::Holdings> for Holdings {
-    fn from(wire::Holdings { objects, revoked, absent_children, rules }: wire::Holdings) -> Self {
+    fn from(
+        wire::Holdings { objects, lives, put_back, revoked, absent_children, rules }: wire::Holdings,
+    ) -> Self {
         let absent = |wire::AbsentChild { parent, child }| (ObjectId(parent), ObjectId(child));
+        let spot = |wire::PutBack { id, place, rotation }| {
+            let (place, rotation) = (place.unwrap_or_default(), rotation.unwrap_or_default());
+            (ObjectId(id), PutBack { place: place.into(), rotation: rotation.into() })
+        };
         Self {
             objects: objects.into_iter().map(Into::into).collect(),
+            lives: lives.into_iter().map(Version).collect(),
+            put_back: put_back.into_iter().map(spot).collect(),
             rules: wire::Rule::known(rules),
             revoked: revoked.into_iter().map(Into::into).collect(),
             absent_children: absent_children.into_iter().map(absent).collect(),

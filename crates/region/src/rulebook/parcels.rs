@@ -45,6 +45,10 @@ impl Parcels {
         self.rulings.get(&area).map(|(rank, _)| *rank)
     }
 
+    pub(super) fn newest(&self) -> Stamp {
+        self.rulings.values().map(|((stamp, _), _)| *stamp).max().unwrap_or_default()
+    }
+
     pub(super) fn set(&mut self, parcel: &Parcel, rank: Rank) {
         if self.rulings.insert(parcel.area, (rank, parcel.accounts.clone())).is_none() {
             self.index.insert(envelope(parcel.area).into());

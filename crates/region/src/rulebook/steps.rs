@@ -11,8 +11,9 @@ pub fn take(commit: &mut Commit<impl Effects>, writer: WriterId, step: &RulingSt
     let Commit { rulebook, land, stamp: now, .. } = commit;
     match step {
         RulingStep::Announce => rulebook.expect_parcels(),
-        RulingStep::Decide(request, ruling) => {
-            return Answer::Decided(rulebook.decide((writer, *request), ruling, land, *now));
+        &RulingStep::Decide(request, ref ruling, unless_after) => {
+            let decision = rulebook.decide((writer, request), ruling, unless_after, land, *now);
+            return Answer::Decided(decision);
         }
         RulingStep::Settle(subject, stamp) => rulebook.settle(subject, *stamp),
     }

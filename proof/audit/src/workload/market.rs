@@ -74,7 +74,7 @@ async fn rule(stage: Arc<Stage>, mut rng: StdRng) -> Vec<Log> {
 
 fn decree(session: &mut Session, kind: rule::Kind) {
     let rule = Some(Rule { kind: Some(kind) });
-    session.ask(|request| Kind::SetRule(SetRule { request, rule, attempt: 0 }));
+    session.ask(|request| Kind::SetRule(SetRule { request, rule, ..SetRule::default() }));
 }
 
 fn ban(outlaw: u64, is_banned: bool) -> rule::Kind {

@@ -30,7 +30,7 @@ fn owned_by(account: &str) -> Rules {
 }
 
 fn ruling(request: u64, at_ms: u64, kind: rule::Kind) -> Vec<(u64, Entry)> {
-    let set = SetRule { request, rule: Some(Rule { kind: Some(kind) }), attempt: 0 };
+    let set = SetRule { request, rule: Some(Rule { kind: Some(kind) }), ..SetRule::default() };
     let scans = vec![Scanned { request, ..Scanned::default() }];
     vec![
         (at_ms, Entry::Scheduled(wire::encode(Kind::SetRule(set)))),

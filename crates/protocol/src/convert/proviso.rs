@@ -1,0 +1,44 @@
+//! Between the world's types and the schema's, for the conditions of an import's changes.
+
+use meridian_world::{Account, Edit, Likeness, ObjectId, Proviso, Version};
+
+use crate::{
+    Malformed,
+    wire::{self, proviso, proviso::Kind},
+};
+
+impl From<&Proviso> for wire::Proviso {
+    fn from(proviso: &Proviso) -> Self {
+        let kind = match proviso {
+            Proviso::Missing => Kind::Missing(proviso::Missing {}),
+            Proviso::Unridden(parts) => {
+                Kind::Unridden(proviso::Unridden { parts: parts.iter().map(|id| id.0).collect() })
+            }
+            Proviso::Alike(it) => Kind::Alike(proviso::Likeness {
+                life: it.life.0,
+                size_mm: it.size_mm,
+                data: it.data.to_vec(),
+                owner: it.owner.as_ref().map(Account::to_string),
+            }),
+        };
+        Self { kind: Some(kind) }
+    }
+}
+
+impl wire::Proviso {
+    /// What it says of a change that makes this `edit`.
+    pub(crate) fn of(self, edit: &Edit) -> Result<Proviso, Malformed> {
+        let proviso = match self.kind.ok_or("a proviso is empty, or of an unknown kind")? {
+            Kind::Missing(_) => Proviso::Missing,
+            Kind::Unridden(it) => Proviso::Unridden(it.parts.into_iter().map(ObjectId).collect()),
+            Kind::Alike(it) => Proviso::Alike(Likeness {
+                life: Version(it.life),
+                size_mm: it.size_mm,
+                data: it.data[..].into(),
+                owner: it.owner.map(|it| it[..].into()),
+            }),
+        };
+        let problem = "a proviso is too long, or is for another kind of change";
+        Ok(Some(proviso).filter(|it| it.suits(edit)).ok_or(problem)?)
+    }
+}

@@ -1,0 +1,66 @@
+//! The conditions of an import's changes.
+//!
+//! An import reads the world at one instant, and writes later. Only a region, as it commits, can tell whether
+//! such a change would undo somebody else's.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Account, Blob, Edit, MAX_DATA_BYTES, MAX_GROUP_OBJECTS, Object, ObjectId, SavedAvatar, Version,
+};
+
+/// Says that a service's change is an import's.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Proviso {
+    /// A creation goes on with a life from a backup. An avatar's update is made only if that has no rules, and
+    /// leaves the values that are saved for its next login.
+    Missing,
+    /// A deletion in an area is made only if nobody rides the object. It takes just these parts along, and puts
+    /// down whatever else hangs there.
+    Unridden(Vec<ObjectId>),
+    /// A deletion is made only if the object is still like this.
+    Alike(Likeness),
+}
+
+/// What makes an object the same thing, wherever it has been taken.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the other fields are as in an object")]
+pub struct Likeness {
+    /// Its [life](crate::Holdings::lives).
+    pub life: Version,
+    pub size_mm: u32,
+    pub data: Blob,
+    pub owner: Option<Account>,
+}
+
+impl Likeness {
+    /// That of an object in this `life`.
+    pub fn of(object: &Object, life: Version) -> Self {
+        let (data, owner) = (object.data.bytes().clone(), object.data.extras().rules.owner.clone());
+        Self { life, size_mm: object.pose.size_mm, data, owner }
+    }
+}
+
+impl Proviso {
+    /// Whether it is within the limits, and can go with `edit`.
+    pub fn suits(&self, edit: &Edit) -> bool {
+        match (self, edit) {
+            (Self::Missing, Edit::Create(..)) => true,
+            (Self::Missing, Edit::Update(patch)) => SavedAvatar::takes(patch),
+            (Self::Unridden(parts), Edit::DeleteInArea(_)) => parts.len() < MAX_GROUP_OBJECTS,
+            (Self::Alike(it), Edit::Delete) => {
+                it.data.len() <= MAX_DATA_BYTES && it.owner.iter().all(|it| it.validate().is_ok())
+            }
+            _ => false,
+        }
+    }
+
+    /// About what it adds to a change on the wire.
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            Self::Missing => 0,
+            Self::Unridden(parts) => size_of_val(&parts[..]),
+            Self::Alike(it) => it.data.len() + it.owner.as_ref().map_or(0, |it| it.as_str().len()),
+        }
+    }
+}
