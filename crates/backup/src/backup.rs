@@ -5,7 +5,7 @@ use std::{
     io::{self, Read, Write},
 };
 
-use meridian_world::{HashMap, Land, Object, ObjectId, World};
+use meridian_world::{HashMap, Holdings, Land, Object, ObjectId, World};
 
 use crate::{Export, FileError, Item, Revoked, Rules, file};
 
@@ -37,17 +37,15 @@ impl Backup {
     fn keep_newest(&mut self, item: Item) {
         let Object { id, version, .. } = item.object;
         if self.items.get(&id).is_none_or(|seen| seen.object.version < version) {
-            self.rules.note(&item);
             self.items.insert(id, item);
         }
     }
 
     /// The same for whole groups from one moment. A child keeps its version when an ancestor moves or changes
     /// layer, so of two that are equally new, the one that came with the newest ancestors is kept.
-    pub fn add_groups(&mut self, objects: &[Object], land: &Land) {
-        let by_id = HashMap::from_iter(objects.iter().map(|it| (it.id, it)));
-        let holdings = meridian_world::Holdings { objects: objects.into(), ..Default::default() };
-        for item in Item::of_groups(&holdings, land) {
+    pub fn add_groups(&mut self, holdings: &Holdings, land: &Land) {
+        let by_id = HashMap::from_iter(holdings.objects.iter().map(|it| (it.id, it)));
+        for item in Item::of_groups(holdings, land) {
             let is_newest = |it: &Object| {
                 self.items.get(&it.id).is_none_or(|seen| seen.object.version <= it.version)
             };
@@ -61,7 +59,7 @@ impl Backup {
 
     /// Detaches each object that was seen only on a private layer, if its parent is from a moment when
     /// that was on another. The two were never together there, and an import would show the child.
-    pub fn detach_secrets(&mut self) {
+    pub(crate) fn detach_secrets(&mut self) {
         let is_secret = |item: &&Item| {
             let parent = item.object.data.parent().and_then(|it| self.items.get(&it));
             item.layer.is_private()
@@ -93,7 +91,7 @@ mod tests {
                     Data::default().with_extras(Extras { parent, layer, ..Extras::default() });
                 Object { id: ObjectId(id), version: Version(version), pose: Pose::default(), data }
             }));
-            backup.add_groups(&objects, &land);
+            backup.add_groups(&Holdings { objects, ..Holdings::default() }, &land);
         }
         backup.detach_secrets();
         backup

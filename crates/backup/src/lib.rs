@@ -16,6 +16,7 @@ mod line;
 mod pipeline;
 mod replacement;
 mod rules;
+mod salvage;
 mod sorter;
 
 use std::collections::BTreeMap;
@@ -29,6 +30,7 @@ pub use line::FORMAT;
 use meridian_world::{Area, HashMap, Layers, ObjectId, RegionId, Stamp};
 pub use replacement::{Replaced, Replacement};
 pub use rules::Rules;
+pub use salvage::Salvage;
 pub use sorter::TempFileError;
 
 /// The layers that are revoked for each avatar, whether or not it is logged in.

@@ -12,7 +12,7 @@ pub struct Rules(BTreeMap<Subject, SavedRule>);
 
 /// What a rule is about. A world has at most one rule for each.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Subject {
+pub(crate) enum Subject {
     Parcel(Area),
     Ban(Account),
     Avatar(ObjectId),
@@ -39,9 +39,12 @@ impl Rules {
         self.0.values()
     }
 
-    /// Adds those of an item, if it is an avatar that has any.
+    /// Adds those of an item, if it is an avatar that has any. If a service is logged in as it, its region may
+    /// have listed them already, with the values that await its player.
     pub(crate) fn note(&mut self, Item { object, world, .. }: &Item) {
-        if let Some(saved) = SavedAvatar::of(*world, &object.data) {
+        if let Some(saved) = SavedAvatar::of(*world, &object.data)
+            && !self.has_avatar(object.id)
+        {
             self.insert(SavedRule::Avatar(object.id, saved));
         }
     }

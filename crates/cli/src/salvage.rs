@@ -3,11 +3,10 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{bail, ensure};
-use meridian_backup::Backup;
+use meridian_backup::Salvage;
 use meridian_directory::{ledger_format_of_folder, lock_folder, world_of_folder};
-use meridian_region::{Contents, Region, Unheard};
+use meridian_region::{Gaps, Region, Unheard};
 use meridian_replication::{Damage, Disk, Remnant};
-use meridian_world::Land;
 
 use crate::console;
 
@@ -44,29 +43,32 @@ pub fn run(Args { data, file, all, console }: Args) -> anyhow::Result<()> {
         Some(world) => world,
         None => console.open()?.status()?.world,
     };
-    let (mut backup, mut copies) = (Backup::default(), 0);
+    let (mut salvage, mut copies) = (Salvage::default(), 0);
     let in_use = if all { 0 } else { stored.copies().count() - stored.kept_copies().count() };
     for (snapshot, entries) in stored.copies().skip(in_use) {
         let mut region = Region::restore(&marks.correct_snapshot(snapshot));
         entries.for_each(|entry| region.apply(&marks.correct_entry(entry), &mut Unheard));
-        add_newest(&mut backup, region.into_contents(), &world.land);
+        salvage.add(region.into_remains(), &world.land);
         copies += 1;
     }
-    for Remnant { region, snapshot, entries, .. } in damage.into_iter().flat_map(|it| it.remnants) {
+    for Remnant { region, snapshot, entries, has_gap, .. } in
+        damage.into_iter().flat_map(|it| it.remnants)
+    {
         let empty = || Region::new(region, world.land);
         let mut region = snapshot
             .map_or_else(empty, |snapshot| Region::restore(&marks.correct_snapshot(&snapshot)));
+        let mut gaps = has_gap.then(Gaps::default);
         for entry in &entries {
             if region.can_apply(entry) {
-                region.apply(&marks.correct_entry(entry), &mut Unheard);
+                region.apply_across(gaps.as_mut(), &marks.correct_entry(entry), &mut Unheard);
             }
         }
-        add_newest(&mut backup, region.into_contents(), &world.land);
+        salvage.add(region.into_remains(), &world.land);
         copies += 1;
     }
     ensure!(copies > 0 || !all, "{folder} holds no copy of any region");
     ensure!(copies > 0, "{folder} holds no copy that was set aside; --all reads those in use");
-    backup.detach_secrets();
+    let backup = salvage.finish();
 
     crate::export::save(&file, |file| backup.write(&world, file))?;
     let objects = backup.items.len();
@@ -98,15 +100,5 @@ fn warn(log: &Path, damage: &Damage) {
             "The log lacks its last writes, or others whose regions aren't known. That is usual \
              in a copy of a running server's folder."
         );
-    }
-}
-
-fn add_newest(backup: &mut Backup, contents: Contents, land: &Land) {
-    backup.revoked.extend(contents.revoked);
-    for rule in contents.rules {
-        backup.rules.insert(rule);
-    }
-    for objects in [contents.owned, contents.departed] {
-        backup.add_groups(&objects, land);
     }
 }

@@ -38,9 +38,7 @@ pub(crate) struct Arrivals<'a, 'b, E> {
 impl<E: Effects> Arrivals<'_, '_, E> {
     /// Admits those of a shipment's handoffs that are next in line.
     pub fn admit(&mut self, shipment: Shipment) {
-        let (source, rules) = (shipment.source, self.commit.rules);
-        let unbroken_ms = shipment.unbroken_ms;
-        let was_stopped = self.commit.horizon.is_far_ahead_of(shipment.horizon);
+        let (heading, rules) = (Shipment { handoffs: Vec::new(), ..shipment }, self.commit.rules);
         #[cfg(feature = "planted-bugs")]
         if self.commit.bug == Some(crate::Bug::AdmitTwice) {
             self.commit.exchange.rewind_to(&shipment);
@@ -51,38 +49,45 @@ impl<E: Effects> Arrivals<'_, '_, E> {
         else {
             return;
         };
-        for mut handoff in handoffs {
-            if handoff.is_an_excursion() {
-                // An earlier note may have settled a census, in which its parent waits to be restored.
-                self.conclude_census();
+        for handoff in handoffs {
+            self.take(handoff, &heading);
+        }
+        self.commit.effects.received(heading.source, admission);
+    }
+
+    /// Takes one handoff, which has come in `shipment`.
+    pub fn take(&mut self, mut handoff: Handoff, shipment: &Shipment) {
+        let Shipment { source, unbroken_ms, .. } = *shipment;
+        let was_stopped = self.commit.horizon.is_far_ahead_of(shipment.horizon);
+        if handoff.is_an_excursion() {
+            // An earlier note may have settled a census, in which its parent waits to be restored.
+            self.conclude_census();
+        }
+        let Commit { stamp, uptime, .. } = *self.commit;
+        let transit_ms = uptime.transit_ms(handoff.departed(), stamp, unbroken_ms);
+        for (_, record) in handoff.records_mut() {
+            if was_stopped {
+                record.retention.spare(stamp);
             }
-            let Commit { stamp, uptime, .. } = *self.commit;
-            let transit_ms = uptime.transit_ms(handoff.departed(), stamp, unbroken_ms);
-            for (_, record) in handoff.records_mut() {
-                if was_stopped {
-                    record.retention.spare(stamp);
-                }
-                if let Some(login) = record.login_mut() {
-                    login.silence.arrive(uptime, transit_ms, unbroken_ms);
-                }
-            }
-            self.tell_former_audience(&handoff);
-            match handoff {
-                Handoff::Record { id, record, .. } if self.commit.forest.has(id) => {
-                    self.meet_duplicates(Group::of_one(id, *record));
-                }
-                Handoff::Record { id, record, .. } => {
-                    self.commit.effects.changed(record.arrival(id, None));
-                    self.put([(id, *record)]);
-                }
-                Handoff::Group { group, visit: Some(visit), .. } if self.is_new(&group) => {
-                    self.take_visitor(group, &visit);
-                }
-                Handoff::Group { group, .. } => self.take_group(group),
-                Handoff::Note(note) => self.commit.exchange.hear(source, note, self.commit.forest),
+            if let Some(login) = record.login_mut() {
+                login.silence.arrive(uptime, transit_ms, unbroken_ms);
             }
         }
-        self.commit.effects.received(source, admission);
+        self.tell_former_audience(&handoff);
+        match handoff {
+            Handoff::Record { id, record, .. } if self.commit.forest.has(id) => {
+                self.meet_duplicates(Group::of_one(id, *record));
+            }
+            Handoff::Record { id, record, .. } => {
+                self.commit.effects.changed(record.arrival(id, None));
+                self.put([(id, *record)]);
+            }
+            Handoff::Group { group, visit: Some(visit), .. } if self.is_new(&group) => {
+                self.take_visitor(group, &visit);
+            }
+            Handoff::Group { group, .. } => self.take_group(group),
+            Handoff::Note(note) => self.commit.exchange.hear(source, note, self.commit.forest),
+        }
     }
 
     /// Ends a census, and restores doubtful records, if either has become due.

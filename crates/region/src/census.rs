@@ -40,7 +40,7 @@ pub(crate) struct Offer {
     pub group: u32,
     pub progress: Version,
     pub origin: Origin,
-    /// It holds an object, and not just a deletion.
+    /// It holds an object or what is saved for an avatar, and not just a deletion.
     pub is_live: bool,
     /// Absent if a release before format 4 made the offer.
     #[serde(with = "since_4")]

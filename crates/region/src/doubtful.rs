@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_world::{Land, Object, ObjectId, RegionId, Version};
+use meridian_world::{Land, ObjectId, RegionId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -76,7 +76,7 @@ impl Doubtful {
             group: index as u32,
             progress: record.progress(),
             origin: *origin,
-            is_live: record.body.is_some(),
+            is_live: record.body.is_some() || rules.are_since_12() && !record.saved.is_empty(),
             history: rules.are_since_4().then(|| history(record, *origin)),
         })
     }
@@ -89,11 +89,6 @@ impl Doubtful {
 
     pub fn groups(&self) -> impl Iterator<Item = &Group> {
         self.groups.iter().map(|(group, _)| group)
-    }
-
-    /// Every object in it.
-    pub fn objects(&self) -> impl Iterator<Item = Object> {
-        self.groups().flat_map(|group| &group.0).filter_map(|(id, it)| it.object(*id))
     }
 
     pub fn awaited(&self) -> &BTreeSet<RegionId> {

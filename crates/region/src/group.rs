@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use meridian_world::{
-    Bounds, HashMap, Land, Layer, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, Object, ObjectId, Transform,
+    Bounds, HashMap, Land, Layer, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, ObjectId, Transform,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Departure, InGroup, MAX_PLAYER_RECEIPTS, Transition, anchor::Anchor, forest::Forest,
-    format::Rules, receipts::FEW_RECEIPTS, record::Record, trespass::Ground,
+    Departure, InGroup, MAX_PLAYER_RECEIPTS, Transition, anchor::Anchor, format::Rules,
+    receipts::FEW_RECEIPTS, record::Record,
 };
 
 /// A root, and all that hangs from it. Each object is followed at once by its own descendants.
@@ -34,13 +34,6 @@ impl Group {
 
     pub fn anchor(&self) -> Option<&Anchor> {
         self.0.first()?.1.anchor()
-    }
-
-    /// If it is on an excursion: its first object, detached where it was.
-    pub fn top_put_down(&self, land: &Land) -> Option<Object> {
-        let mut forest = Forest::from_iter(self.anchor().map(|_| self.0.clone())?);
-        forest.detach(self.root(), Ground::bare(land));
-        forest[self.root()].object(self.root())
     }
 
     /// Each of its objects, as it was when it departed.

@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Departure, Shipment, Transition,
     format::since_6,
-    group::Group,
     handoff::{Handoff, Note},
 };
 
@@ -159,13 +158,6 @@ impl Outbox {
         };
         let handoffs: Vec<_> = waiting.take_while(has_room).cloned().collect();
         (!handoffs.is_empty()).then_some((first, handoffs))
-    }
-
-    pub fn groups(&self) -> impl Iterator<Item = &Group> {
-        self.waiting.values().flatten().filter_map(|handoff| match handoff {
-            Handoff::Group { group, .. } => Some(group),
-            _ => None,
-        })
     }
 
     /// Every waiting handoff, after its target and its number.

@@ -1,10 +1,12 @@
 //! The region itself: applying entries, taking snapshots, and what its owner reads from it.
 
-use meridian_world::{Bounds, CutId, CutPage, Land, Object, ObjectId, RegionId, Stamp, Version};
+use meridian_world::{
+    Bounds, CutId, CutPage, Land, Object, ObjectId, RegionId, Remains, Stamp, Version,
+};
 use serde::Deserialize;
 
 use crate::{
-    AbsenceCheck, Affected, Command, Contents, Effects, Entry, HolderCheck, Shipment, Tally, Trace,
+    AbsenceCheck, Affected, Command, Effects, Entry, HolderCheck, Shipment, Tally, Trace,
     Transition, WriterId, append,
     arrival::{Arrivals, Duplicates},
     batch_reader::BatchReader,
@@ -19,6 +21,7 @@ use crate::{
     permit::Site,
     record::Record,
     rulebook::{Rulebook, steps},
+    salvage::{self, Gaps},
     serving,
 };
 
@@ -73,6 +76,16 @@ impl Region {
 
     /// Applies one committed [`Entry`].
     pub fn apply(&mut self, entry: &[u8], effects: &mut impl Effects) {
+        self.apply_across(None, entry, effects);
+    }
+
+    /// The same for a log that may have `gaps`. Such a region is good only for [salvage](Self::into_remains).
+    pub fn apply_across(
+        &mut self,
+        mut gaps: Option<&mut Gaps>,
+        entry: &[u8],
+        effects: &mut impl Effects,
+    ) {
         let (proposed, commands) = Entry::open(entry);
         self.stamp = Entry::stamp_after(self.stamp, entry);
         self.forest.table().effort().add_bytes(entry.len());
@@ -80,7 +93,7 @@ impl Region {
             (Stored::Live(rules, mut commands), old) => {
                 old.into_iter().for_each(|old| self.upgrade(old));
                 while !commands.is_empty() {
-                    commands = self.obey(rules, commands, effects);
+                    commands = self.obey(rules, commands, gaps.as_deref_mut(), effects);
                 }
             }
             (Stored::Format2(commands), Some(old)) => {
@@ -111,6 +124,7 @@ impl Region {
         &mut self,
         rules: Rules,
         commands: &'a [u8],
+        gaps: Option<&mut Gaps>,
         effects: &mut impl Effects,
     ) -> &'a [u8] {
         let commit = &mut Commit {
@@ -136,7 +150,10 @@ impl Region {
             let (command, rest) = rules
                 .read(|| postcard::take_from_bytes(commands))
                 .expect("an entry holds commands");
-            carry_out(command, commit, duplicates);
+            match (command, gaps) {
+                (Command::Admit(it), Some(gaps)) => gaps.admit(it, Arrivals { commit, duplicates }),
+                (command, _) => carry_out(command, commit, duplicates),
+            }
             rest
         };
         Arrivals { commit, duplicates }.conclude_census();
@@ -219,23 +236,10 @@ impl Region {
         head.map_or(Stamp(0), |(_, _, stamp)| stamp)
     }
 
-    /// All that a copy holds which a forced recovery has passed over.
-    pub fn into_contents(mut self) -> Contents {
+    /// All that a copy holds which is damaged, or which a forced recovery has passed over.
+    pub fn into_remains(mut self) -> Remains {
         self.old.take().into_iter().for_each(|old| self.upgrade(old));
-        let mut contents = self.exchange.contents_with(&self.forest);
-        contents.rules.extend(self.rulebook.listed(self.id, &self.land));
-        // Like those in the outbox, they may since have moved on.
-        for object in self.exchange.doubtful().objects() {
-            contents.avatars.extend(object.data.extras().is_avatar.then_some(object.id));
-            contents.departed.push(object);
-        }
-        // One that is on an excursion comes without its parent.
-        let groups = self.exchange.outbox().groups().chain(self.exchange.doubtful().groups());
-        for top in groups.filter_map(|it| it.top_put_down(&self.land)) {
-            contents.departed.retain(|it| (it.id, it.version) != (top.id, top.version));
-            contents.departed.push(top);
-        }
-        contents
+        salvage::remains(&self.forest, &self.exchange, &self.rulebook, self.site())
     }
 
     /// Panics unless its records make whole groups that belong here.

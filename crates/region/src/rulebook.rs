@@ -209,6 +209,12 @@ impl Rulebook {
         parcels.chain(bans.map(Ruling::Ban)).map(SavedRule::Ruling).collect()
     }
 
+    /// Every ruling that it keeps, repeals too.
+    pub fn all(&self) -> impl Iterator<Item = (Stamp, Ruling)> {
+        let parcels = self.parcels.all().map(|(stamp, it)| (stamp, Ruling::Parcel(it)));
+        parcels.chain(self.bans.all().map(|(stamp, it)| (stamp, Ruling::Ban(it))))
+    }
+
     pub fn has_bans(&self) -> bool {
         !self.bans.is_empty()
     }

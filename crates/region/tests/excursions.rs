@@ -344,9 +344,13 @@ fn nor_is_that_forbidden_because_the_crate_is_overdue() {
 fn a_copy_that_is_salvaged_has_the_crate_where_it_was() {
     let (mut stage, [_, cargo, ship]) = harbour();
     without_port(&mut stage, cargo, attach(ship));
-    let departed = stage.regions[B.index()].clone().into_contents().departed;
-    let found =
-        Vec::from_iter(departed.iter().map(|it| (it.id.0, it.data.parent(), it.pose.place)));
+    let departed = stage.regions[B.index()]
+        .clone()
+        .into_remains()
+        .groups
+        .into_iter()
+        .flat_map(|it| it.objects);
+    let found = Vec::from_iter(departed.map(|it| (it.id.0, it.data.parent(), it.pose.place)));
     assert_eq!(found, [(cargo, None, Place::new(1010, 0, 0))]);
 }
 

@@ -79,8 +79,8 @@ fn a_retry_is_not_told_a_version_that_the_lost_end_of_the_log_may_have_made() {
 
 #[test]
 fn a_copy_that_is_set_aside_during_a_census_can_be_salvaged() {
-    let contents = recovered_home().remove(HOME.index()).into_contents();
-    assert!(contents.departed.iter().any(|object| object.id == CUP));
+    let remains = recovered_home().remove(HOME.index()).into_remains();
+    assert!(remains.groups.iter().any(|it| it.objects[0].id == CUP));
 }
 
 /// Tells a region that it was recovered, and lets the census end.

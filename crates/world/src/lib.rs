@@ -28,6 +28,7 @@ mod outfit;
 mod place;
 mod properties;
 mod proviso;
+mod remains;
 mod rule;
 mod ruling;
 mod saved_avatar;
@@ -62,6 +63,7 @@ pub use outfit::{Garment, MAX_GARMENT_MM, MAX_GARMENTS, MAX_OUTFIT_BYTES, Outfit
 pub use place::{Area, Place};
 pub use properties::{MAX_PROPERTIES, MAX_PROPERTY_BYTES, Properties};
 pub use proviso::{Likeness, Proviso};
+pub use remains::Remains;
 pub use rule::{Sight, Threshold, ThresholdError};
 pub use ruling::{Ban, MAX_PARCEL_ACCOUNTS, MAX_REASON_BYTES, Parcel, Ruling, SavedRule};
 pub use saved_avatar::SavedAvatar;

@@ -80,6 +80,14 @@ impl Ruling {
         }
     }
 
+    /// Whether it frees a parcel or lifts a ban.
+    pub fn is_a_repeal(&self) -> bool {
+        matches!(
+            self,
+            Self::Parcel(Parcel { accounts: None, .. }) | Self::Ban(Ban { until_s: 0, .. })
+        )
+    }
+
     /// Checks all but its area.
     pub fn validate_length(&self) -> Result<(), Refusal> {
         match self {

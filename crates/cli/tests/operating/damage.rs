@@ -13,7 +13,7 @@ fn data(id: u64) -> Vec<u8> {
 }
 
 /// Flips the `bits` in the last byte of the first `text` in a file.
-fn flip(file: &Path, text: &[u8], bits: u8) {
+pub fn flip(file: &Path, text: &[u8], bits: u8) {
     let mut bytes = fs::read(file).unwrap();
     let at = bytes.windows(text.len()).position(|window| window == text).unwrap();
     bytes[at + text.len() - 1] ^= bits;

@@ -77,7 +77,7 @@ fn salvage_gives_the_rulings_of_every_keeper_and_a_record_that_is_on_its_way_hom
     let map = stage.cluster.map().unwrap();
     let (land, keeper) = (map.world.land, Ban::keepers(&map.world.land)[1]);
     let others = |region| {
-        let servers = map.servers_of(region).into_iter();
+        let servers = map.servers_of(region).iter();
         Vec::from_iter(servers.filter(|it| !map.servers_of(keeper).contains(it)).map(|it| it.0))
     };
     let id = (1..).map(ObjectId).find(|&id| others(land.home_of(id)).len() >= 2).unwrap();
@@ -223,4 +223,34 @@ fn an_avatar_that_is_paid_while_an_import_runs_keeps_that_and_gets_its_rules() {
         import.carry_out(&client, |_| ()).await.unwrap();
     });
     assert_eq!(export(&new), export(&old));
+}
+
+#[test]
+fn what_awaits_a_player_is_exported_and_salvaged_while_a_service_is_its_avatar() {
+    let mut stage = Stage::new(1);
+    let client = stage.connect();
+    stage.runtime.block_on(decree(&client, 1));
+    let letter = Patch { data: Some(b"letter"[..].into()), ..reserving(gold(5)).into() };
+    stage.runtime.block_on(client.update(ADA, letter)).unwrap();
+    let truth = export(&stage).rules;
+    let _bot = stage.runtime.block_on(Client::log_in(stage.config(), ADA, at(20), b"")).unwrap();
+    assert_eq!([export(&stage).rules, salvage(&mut stage, 0).rules], [truth.clone(), truth]);
+}
+
+#[test]
+fn salvage_prefers_an_object_that_has_come_back_to_the_one_whose_departure_is_lost() {
+    let mut stage = Stage::new(1);
+    let (client, cart) = (stage.connect(), ObjectId(1));
+    stage.runtime.block_on(async {
+        client.create(cart, at(20), b"").await.unwrap();
+        for (x_m, data) in [(120, "<leaves>"), (121, "is away"), (22, "is back"), (23, "stays")] {
+            let (place, data) = (Some(at(x_m).place), Some(data.as_bytes().into()));
+            client.update(cart, Patch { place, data, ..Patch::default() }).await.unwrap();
+        }
+    });
+    let truth = export(&stage);
+    stage.cluster.kill(0);
+    let log = stage.cluster.data_dir(0).join("log/0000000000000001.raftlog");
+    crate::damage::flip(&log, b"<leaves>", 0b11);
+    assert_eq!(salvage(&mut stage, 0), truth);
 }

@@ -10,7 +10,7 @@ use meridian_backup::Backup;
 use meridian_directory::EmbeddedService;
 use meridian_launcher::{ClusterPlan, Keys, LocalCluster};
 use meridian_replication::{Disk, OnDamage};
-use meridian_world::{ObjectId, Version, World};
+use meridian_world::{Holdings, ObjectId, Version, World};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
@@ -221,6 +221,14 @@ fn an_older_log_gets_a_checksum_for_each_record_so_that_a_flipped_bit_is_mended(
     assert!(data.join("log.damaged").exists());
 }
 
+/// Leaves out the fields that the old releases' files lack.
+fn as_in_export_2(mut backup: Backup) -> Backup {
+    for item in backup.items.values_mut() {
+        (item.life, item.put_back) = (Version(0), None);
+    }
+    backup
+}
+
 /// The files that an old release left. Their folder's README says what they are.
 struct Fixture {
     format: u32,
@@ -282,7 +290,7 @@ impl Fixture {
             // Those releases gave a child of a public root its own layer, where it is now given the root's.
             let objects = Vec::from_iter(expected.items.values().map(|it| it.object.clone()));
             let mut regrouped = Backup::default();
-            regrouped.add_groups(&objects, &self.world.land);
+            regrouped.add_groups(&Holdings { objects, ..Holdings::default() }, &self.world.land);
             let children =
                 expected.items.iter_mut().filter(|it| it.1.object.data.parent().is_some());
             children.for_each(|(id, item)| item.layer = regrouped.items[id].layer);
@@ -310,7 +318,7 @@ impl OldWorld {
             stage.run(&format!("salvage {} old.jsonl", data.display())).unwrap();
             let salvaged = fs::read_to_string(stage.folder.path().join("old.jsonl")).unwrap();
             let expected = fixture.read(&format!("salvaged-{server}.jsonl"));
-            assert_eq!(fixture.parse(&salvaged), fixture.parse(&expected));
+            assert_eq!(as_in_export_2(fixture.parse(&salvaged)), fixture.parse(&expected));
         }
 
         // A new folder is given copies that have been through that recovery, and can start with them.
@@ -330,7 +338,7 @@ impl OldWorld {
             stage.runtime.block_on(meridian_backup::export(&client, |_| ())).unwrap()
         };
         let expected = fixture.expected();
-        assert_eq!(export(stage), expected);
+        assert_eq!(as_in_export_2(export(stage)), expected);
 
         // Each object is found, and can be handed off. A deleted id goes on from its last version.
         let client = stage.connect();

@@ -34,7 +34,8 @@ fn an_upgrade_keeps_every_object_with_its_version() {
         let old = decode(&snapshot).table.0.into_iter();
         let old =
             old.filter_map(|(id, it)| it.body.map(|body| (id, it.version, body.pose, body.data)));
-        let new = crate::Region::restore(&snapshot).into_contents().owned.into_iter();
+        let (forest, ..) = Box::new(decode(&snapshot)).upgrade();
+        let new = forest.iter().filter_map(|(id, record)| record.object(id));
         let new = new.map(|it| (it.id, it.version, it.pose, it.data));
         let [mut old, mut new] = [Vec::from_iter(old), Vec::from_iter(new)];
         [&mut old, &mut new].into_iter().for_each(|all| all.sort_by_key(|it| it.0));

@@ -84,6 +84,10 @@ impl Bans {
         self.rulings.is_empty()
     }
 
+    pub fn all(&self) -> impl Iterator<Item = (Stamp, Ban)> {
+        self.rulings.values().map(|(rank, ban)| (rank.0, ban.clone()))
+    }
+
     pub fn unlifted(&self) -> impl Iterator<Item = Ban> {
         self.rulings.values().map(|(_, ban)| ban).filter(|ban| ban.until_s > 0).cloned()
     }

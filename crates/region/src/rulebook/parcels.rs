@@ -55,6 +55,12 @@ impl Parcels {
         }
     }
 
+    pub(super) fn all(&self) -> impl Iterator<Item = (Stamp, Parcel)> {
+        self.rulings
+            .iter()
+            .map(|(&area, (rank, all))| (rank.0, Parcel { area, accounts: all.clone() }))
+    }
+
     /// Those whose lowest corner is in `area`.
     pub(super) fn starting_in(&self, area: Area) -> impl Iterator<Item = Parcel> {
         let starts = move |it: &Area| area.contains(Place::new(it.min[0], it.min[1], 0));

@@ -1,0 +1,102 @@
+//! Puts one backup together from copies of regions that may be of different ages.
+
+use std::collections::BTreeMap;
+
+use meridian_world::{
+    HashMap, Holdings, Land, Layers, ObjectId, Remains, Ruling, SavedRule, Stamp, Version,
+};
+
+use crate::{Backup, rules::Subject};
+
+/// The newest that any copy so far has of each thing.
+#[derive(Default)]
+pub struct Salvage {
+    objects: Backup,
+    records: HashMap<ObjectId, Record>,
+    rulings: BTreeMap<Subject, (Stamp, Ruling)>,
+}
+
+/// What was saved beside an id's object at one version.
+struct Record {
+    version: Version,
+    revoked: Option<Layers>,
+    rule: Option<Box<SavedRule>>,
+}
+
+impl Salvage {
+    /// Adds one copy.
+    pub fn add(&mut self, Remains { groups, absent, rulings }: Remains, land: &Land) {
+        for group in &groups {
+            self.objects.add_groups(group, land);
+            for object in &group.objects {
+                self.add_record(object.id, object.version, group);
+            }
+        }
+        for (id, version, holdings) in absent {
+            self.add_record(id, version, &holdings);
+        }
+        for (stamp, ruling) in rulings {
+            let subject = Subject::from(&SavedRule::Ruling(ruling.clone()));
+            if self.rulings.get(&subject).is_none_or(|(newest, _)| *newest < stamp) {
+                self.rulings.insert(subject, (stamp, ruling));
+            }
+        }
+    }
+
+    fn add_record(&mut self, id: ObjectId, version: Version, from: &Holdings) {
+        if self.records.get(&id).is_none_or(|newest| newest.version < version) {
+            let revoked = from.revoked.iter().find(|it| it.0 == id).map(|it| it.1.clone());
+            let rule =
+                from.rules.iter().find(|it| matches!(it, SavedRule::Avatar(of, _) if *of == id));
+            self.records.insert(id, Record { version, revoked, rule: rule.cloned().map(Box::new) });
+        }
+    }
+
+    /// Leaves out what the newest copy has as deleted, freed or lifted.
+    pub fn finish(self) -> Backup {
+        let Self { objects: mut backup, records, rulings } = self;
+        backup.items.retain(|id, item| item.object.version == records[id].version);
+        backup.detach_secrets();
+        for (id, Record { revoked, rule, .. }) in records {
+            backup.revoked.extend(revoked.map(|layers| (id, layers)));
+            if let Some(rule) = rule {
+                backup.rules.insert(*rule);
+            }
+        }
+        for item in backup.items.values() {
+            backup.rules.note(item);
+        }
+        for (_, ruling) in rulings.into_values().filter(|(_, it)| !it.is_a_repeal()) {
+            backup.rules.insert(SavedRule::Ruling(ruling));
+        }
+        backup
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_world::{Ban, Layer, Object};
+
+    use super::*;
+
+    #[test]
+    fn what_a_newer_copy_has_deleted_granted_or_lifted_stays_so_in_whichever_order() {
+        let land = Land { columns: 1, rows: 1, region_side_mm: 100_000 };
+        let ban = |until_s| Ruling::Ban(Ban { account: "eve".into(), until_s, reason: "".into() });
+        let (lamp, ada, (pose, data)) = (ObjectId(1), ObjectId(2), Default::default());
+        let objects = vec![Object { id: lamp, version: Version(1), pose, data }];
+        let revoked = vec![(ada, Layers::from_iter([Layer(7)]))];
+        let old = Remains {
+            groups: vec![Holdings { objects, ..Holdings::default() }],
+            absent: vec![(ada, Version(1), Holdings { revoked, ..Holdings::default() })],
+            rulings: vec![(Stamp(1), ban(Ban::FOR_GOOD_S))],
+        };
+        let absent = [lamp, ada].map(|id| (id, Version(2), Holdings::default())).into();
+        let new = Remains { groups: vec![], absent, rulings: vec![(Stamp(2), ban(0))] };
+        for copies in [[&old, &new], [&new, &old]] {
+            let mut salvage = Salvage::default();
+            copies.into_iter().for_each(|copy| salvage.add(copy.clone(), &land));
+            assert_eq!(salvage.finish(), Backup::default());
+        }
+    }
+}
