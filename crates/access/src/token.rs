@@ -5,7 +5,7 @@ use std::{fmt, time::Duration};
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation, errors::ErrorKind};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{Grant, KeyError, signature};
+use crate::{Grant, KeyError, Role, signature};
 
 /// A login service whose clock is this far ahead still makes tokens that work at once.
 const SKEW_S: u64 = 60;
@@ -37,6 +37,11 @@ pub enum Rejection {
     Missing,
     #[error("the token is not signed by a key that this cluster trusts")]
     Untrusted,
+    #[error(
+        "the token's key may not sign for its role; this cluster has --operator-key for operators, \
+         and --token-key for all others"
+    )]
+    OtherRole,
     #[error("the token is for another world; its `aud` must be this world's name")]
     OtherWorld,
     #[error("the token is malformed: {0}")]
@@ -53,6 +58,7 @@ pub struct TokenKey {
     algorithm: Algorithm,
     verifying: DecodingKey,
     signing: Option<EncodingKey>,
+    signs_for: fn(Role) -> bool,
 }
 
 impl TokenKey {
@@ -62,7 +68,12 @@ impl TokenKey {
         signing: Option<EncodingKey>,
     ) -> Self {
         signature::install();
-        Self { algorithm, verifying, signing }
+        Self { algorithm, verifying, signing, signs_for: |_| true }
+    }
+
+    /// The same key, trusted only for tokens of some roles.
+    pub fn only_for(self, signs_for: fn(Role) -> bool) -> Self {
+        Self { signs_for, ..self }
     }
 
     /// Makes a token for the world of this name.
@@ -85,8 +96,9 @@ impl TokenKey {
         // The library would read the clock itself.
         validation.validate_exp = false;
         validation.validate_nbf = false;
-        match jsonwebtoken::decode(token, &self.verifying, &validation) {
-            Ok(token) => Ok(token.claims),
+        match jsonwebtoken::decode::<Claims>(token, &self.verifying, &validation) {
+            Ok(token) if (self.signs_for)(token.claims.grant.role) => Ok(token.claims),
+            Ok(_) => Err(Rejection::OtherRole),
             Err(error) => Err(match error.kind() {
                 ErrorKind::InvalidSignature | ErrorKind::InvalidAlgorithm => Rejection::Untrusted,
                 ErrorKind::InvalidAudience => Rejection::OtherWorld,
@@ -119,9 +131,13 @@ impl Claims {
         if token.is_empty() {
             return Err(Rejection::Missing);
         }
-        let mut opened = keys.iter().map(|key| key.open(token, world));
-        let claims = opened.find(|opened| *opened != Err(Rejection::Untrusted));
-        let claims = claims.ok_or(Rejection::Untrusted)??;
+        let opened = keys.iter().map(|key| key.open(token, world));
+        let mut opened = opened.filter(|opened| *opened != Err(Rejection::Untrusted));
+        let claims = match opened.next().ok_or(Rejection::Untrusted)? {
+            // The same key may be listed again, for other roles.
+            Err(Rejection::OtherRole) => opened.flatten().next().ok_or(Rejection::OtherRole)?,
+            first => first?,
+        };
         if since_1970.as_secs() >= claims.expires_s {
             Err(Rejection::Expired)
         } else if since_1970.as_secs() + SKEW_S < claims.starts_s {

@@ -39,6 +39,7 @@ pub fn run(Args { data, file, all, console }: Args) -> anyhow::Result<()> {
     }
     let around = log.join("..");
     let marks = meridian_server::find_marks(&around, ledger_format_of_folder(&around))?;
+    let marks = marks.or_as_found(|| stored.copies());
     let world = match world_of_folder(&data).or_else(|| world_of_folder(&around)) {
         Some(world) => world,
         None => console.open()?.status()?.world,

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use meridian_access::{Caps, TokenKey};
+use meridian_access::{Caps, Role, TokenKey};
 use meridian_launcher::{client_authority, read_token_keys};
 use meridian_server::ServerTls;
 
@@ -20,7 +20,7 @@ pub struct Security {
     /// as secret:FILE a shared secret of your own. It can be repeated.
     #[arg(long, env = "MERIDIAN_TOKEN_KEY", value_name = "FILE", value_delimiter = ',')]
     token_key: Vec<PathBuf>,
-    /// Let operators' tokens that are signed with this inspect and administer [default: --token-key]
+    /// Ask for operators' tokens that are signed with this [default: --token-key]
     #[arg(long, env = "MERIDIAN_OPERATOR_KEY", value_name = "FILE", value_delimiter = ',')]
     operator_key: Vec<PathBuf>,
     /// Serve clients over TLS with this chain of certificates.
@@ -68,7 +68,13 @@ impl Security {
 
     /// The keys that let clients in.
     pub fn token_keys(&self) -> Result<Vec<TokenKey>> {
-        keys_in(&self.token_key)
+        let keys = keys_in(&self.token_key)?;
+        if keys.is_empty() || self.operator_key.is_empty() {
+            return Ok(keys);
+        }
+        let others = keys.into_iter().map(|key| key.only_for(|role| role != Role::Operator));
+        let operators = self.operator_keys()?.into_iter();
+        Ok(others.chain(operators.map(|key| key.only_for(|role| role == Role::Operator))).collect())
     }
 
     /// The keys that let operators in at the admin port. With none, it refuses everyone.
@@ -103,4 +109,40 @@ fn keys_in(files: &[PathBuf]) -> Result<Vec<TokenKey>> {
 
 pub fn read(file: &Path) -> Result<Vec<u8>> {
     fs::read(file).with_context(|| format!("can't read {}", file.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use clap::Parser;
+    use meridian_access::{Claims, Grant, Rejection};
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct Serve {
+        #[command(flatten)]
+        security: Security,
+    }
+
+    #[test]
+    fn the_login_services_key_makes_no_operator_if_operators_have_their_own() {
+        let folder = tempfile::TempDir::new().unwrap();
+        let flags = [("token", b't'), ("operator", b'o')].map(|(name, byte)| {
+            fs::write(folder.path().join(name), [byte; 32]).unwrap();
+            format!("--{name}-key=secret:{}", folder.path().join(name).display())
+        });
+        let keys =
+            Serve::parse_from(["serve", &flags[0], &flags[1]]).security.token_keys().unwrap();
+        let refusal = |role| {
+            let claims = Claims { grant: Grant::new("eve", role), expires_s: 9, starts_s: 0 };
+            let token = keys[0].mint("town", &claims).unwrap();
+            Claims::verify(&token, &keys, "town", Duration::ZERO).err()
+        };
+        assert_eq!(
+            [Role::Service, Role::Operator].map(refusal),
+            [None, Some(Rejection::OtherRole)]
+        );
+    }
 }

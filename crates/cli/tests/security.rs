@@ -296,3 +296,25 @@ fn a_file_is_a_shared_secret_only_if_it_or_the_operator_says_so() {
     check_refused(&folder, &format!("{serve} secret:bare"), "can't read missing");
     check_refused(&folder, &format!("{serve} token.key"), "can't read missing");
 }
+
+#[test]
+fn with_an_operators_key_each_key_signs_for_its_own_roles_in_every_command() {
+    let folder = TempDir::new().unwrap();
+    let mut cluster = secure_town(&folder, &[]);
+    fs::write(folder.path().join("ops.key"), format!("{SECRET_MARK}{}", "o".repeat(64))).unwrap();
+    let key = format!("--operator-key={}", folder.path().join("ops.key").display());
+    let server = cluster.add(ServerPlan { args: vec![key], ..ServerPlan::default() }).unwrap();
+    cluster.wait_until_ready().unwrap();
+    let run = |command: &str, role: &str| {
+        let mint = format!("token --token-key ops.key --world town {role} olga");
+        let (token, url) = (meridian(&folder, &mint).unwrap(), &cluster.urls()[server]);
+        meridian(
+            &folder,
+            &format!("{command} --server {url} --trust authority.pem --token {token}"),
+        )
+    };
+    assert!(run("export world.jsonl", "operator").unwrap().contains("Exported 0 objects"));
+    assert!(run("ban eve --for 1h", "operator").unwrap().contains("is banned"));
+    assert!(run("object 1", "operator").unwrap_err().contains("no object has this id"));
+    assert!(run("import world.jsonl", "service").unwrap_err().contains("--operator-key"));
+}

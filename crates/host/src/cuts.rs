@@ -1,14 +1,14 @@
 //! Taking a cut: every region's state at one instant.
 //!
 //! A cause can pass between two clients where no server sees it, and clocks may be wrong, so no stamp can
-//! name an instant. Instead the owners *pause*: they go on committing entries, but apply none, and so
-//! acknowledge and publish nothing. Once all have said that they are paused, the coordinator tells each to
-//! mark its regions and go on. An owner does so only if it is still in the same pause. So if all do, each mark
-//! has its region as it was when the coordinator gave the word.
+//! name an instant. Instead the owners *pause*: each proposes a *mark* in each of its regions' logs, and then
+//! proposes and applies nothing, so it acknowledges and publishes nothing. Once all have said that they are
+//! paused, the coordinator tells each to *seal* its marks and go on. An owner does so only if it is still in the
+//! same pause. So all that was acknowledged before that word is before a mark, and all that is sent later is after one.
 //!
 //! A pause takes one round trip between servers, and ends by itself if the word doesn't come. No client is
-//! waited for. An owner may have been deposed without knowing it, so a mark is read only by a request
-//! that has been committed since, and is forgotten when its owner resigns.
+//! waited for. An owner may have been deposed without knowing it, so a mark counts only if its seal is the
+//! log's very next entry. Then no other owner has committed anything before the word.
 
 mod coordinator;
 mod participant;
@@ -27,10 +27,10 @@ use serde::{Deserialize, Serialize};
 pub enum Order {
     /// Say what you own. That finds a dead owner before any other has paused for it, and times the link.
     Probe,
-    /// Apply nothing until told to mark, or for so long.
+    /// Mark your regions, and apply nothing until told to seal the marks, or for so long.
     Pause(Duration),
-    /// Mark your regions and go on, if you are still in this pause.
-    Mark(PauseId),
+    /// Seal the marks and go on, if you are still in this pause.
+    Seal(PauseId),
     /// Go on, and forget the cut.
     Release,
     /// Keep the marks for longer.
@@ -50,7 +50,7 @@ pub struct Reply {
 pub(crate) enum Done {
     Probed,
     Paused(PauseId),
-    Marked,
+    Sealed,
     /// It is paused for another cut, or its pause has run out.
     Refused,
 }

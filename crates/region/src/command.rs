@@ -1,10 +1,10 @@
 //! What a region's log holds.
 
-use meridian_world::{Land, ObjectId, RegionId, ServerId, Stamp, TimeOfDay};
+use meridian_world::{CutId, Land, ObjectId, RegionId, ServerId, Stamp, TimeOfDay};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AbsenceCheck, HolderCheck, Request, Roll, Shipment, Tally,
+    AbsenceCheck, CutStep, HolderCheck, Request, Roll, Shipment, Tally,
     batch_reader::BatchReader,
     format::{MARK, Stored},
     format3,
@@ -119,6 +119,8 @@ pub enum Command {
     AgeBans(TimeOfDay),
     /// Keep a ruling that its session may have given up half way, and pass it on to its next keeper.
     PassRuling(std::sync::Arc<crate::RulingCopy>),
+    /// Mark the region for a cut, or keep or drop that mark.
+    Cut(CutId, CutStep),
 }
 
 impl Command {
@@ -185,6 +187,7 @@ impl Command {
             Self::CheckAbsence(_) | Self::AgeBans(_) => true,
             // No server sends these to another.
             Self::Elapse { .. } | Self::OldRollCall(_) | Self::OldConfirm { .. } => false,
+            Self::Cut(..) => false,
         }
     }
 }

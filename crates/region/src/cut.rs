@@ -4,9 +4,9 @@
 //! changes or moves. So each position of the table still stands for the record that it held at the mark,
 //! and a page is a range of positions: it can be read twice, and costs the same in a region of any size.
 //!
-//! Marks are no part of the replicated state. Only an owner has them.
+//! Marks are in no snapshot, so a copy that has been restored since lacks them.
 
-use std::{num::NonZeroU32, ops::Range};
+use std::{num::NonZeroU32, ops::Range, time::Duration};
 
 use meridian_world::{
     CutId, CutPage, HashMap, Holdings, Layers, Object, ObjectId, PutBack, RegionId, SavedRule,
@@ -14,20 +14,21 @@ use meridian_world::{
 };
 
 use crate::{
-    exchange::Exchange,
-    forest::Forest,
+    Effects,
+    commit::Commit,
     pages::{ID_BYTES, object_bytes, revocation_bytes},
     permit::Site,
     put_back,
     record::Record,
     record_table::{RecordTable, Records},
-    rulebook::Rulebook,
 };
 
 /// A region as it was at one cut.
 #[derive(Clone, Debug)]
 pub(crate) struct Mark {
     cut: CutId,
+    /// Absent until it is [sealed](crate::CutStep::Seal).
+    pub kept_for: Option<Duration>,
     /// For each position that held a record: its index in `saved` plus one, once it has been saved.
     slots: Vec<Option<NonZeroU32>>,
     saved: Vec<Saved>,
@@ -54,13 +55,10 @@ struct Saved {
 }
 
 impl Mark {
-    pub fn new(
-        cut: CutId,
-        forest: &Forest,
-        exchange: &Exchange,
-        rulebook: &Rulebook,
-        site: Site,
-    ) -> Self {
+    pub fn new(cut: CutId, commit: &Commit<impl Effects>) -> Self {
+        let Commit { rules, here, stamp, ref land, ref forest, ref exchange, ref rulebook, .. } =
+            *commit;
+        let site = Site { rules, here, stamp, land, parcels: rulebook.parcels() };
         let mut handoffs = Vec::new();
         for (target, number, handoff) in exchange.outbox().numbered() {
             let holdings = holdings_of(&Vec::from_iter(handoff.records()), site);
@@ -70,6 +68,7 @@ impl Mark {
         }
         Self {
             cut,
+            kept_for: None,
             slots: vec![None; forest.records().len()],
             saved: Vec::new(),
             saved_children: HashMap::default(),

@@ -274,6 +274,11 @@ impl Exchange {
         self.census.is_incomplete() || self.doubtful.has_table()
     }
 
+    /// False while a census has yet to say which of its records are its own.
+    pub fn is_sure_of_its_records(&self) -> bool {
+        !self.is_missing_records() && self.doubtful.groups().next().is_none()
+    }
+
     /// Takes word that this region's own log was recovered by force.
     pub fn recover(&mut self, lineage: u64, forest: &mut Forest, rules: Rules) {
         let is_lossy = (lineage ^ self.census.lineage_of(self.here)) & LOSSES_IN_LINEAGE != 0;

@@ -123,6 +123,10 @@ impl RecordTable {
         &mut self.marks
     }
 
+    pub fn has_mark(&self, cut: CutId) -> bool {
+        self.marks.iter().any(|mark| mark.cut() == cut)
+    }
+
     pub fn read_cut(&self, cut: CutId, from: u64, max_bytes: usize) -> Option<CutPage> {
         Some(self.marks.iter().find(|mark| mark.cut() == cut)?.page(self, from, max_bytes))
     }

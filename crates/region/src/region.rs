@@ -11,7 +11,7 @@ use crate::{
     arrival::{Arrivals, Duplicates},
     batch_reader::BatchReader,
     commit::Commit,
-    cut::Mark,
+    cut_step,
     exchange::Exchange,
     expiry::{Passers, Uptime},
     forest::Forest,
@@ -239,7 +239,9 @@ impl Region {
     /// All that a copy holds which is damaged, or which a forced recovery has passed over.
     pub fn into_remains(mut self) -> Remains {
         self.old.take().into_iter().for_each(|old| self.upgrade(old));
-        salvage::remains(&self.forest, &self.exchange, &self.rulebook, self.site())
+        let (land, parcels) = (&self.land, self.rulebook.parcels());
+        let site = Site { rules: Rules::Current, here: self.id, stamp: self.stamp, land, parcels };
+        salvage::remains(&self.forest, &self.exchange, &self.rulebook, site)
     }
 
     /// Panics unless its records make whole groups that belong here.
@@ -280,7 +282,11 @@ fn carry_out(command: Command, commit: &mut Commit<impl Effects>, duplicates: &m
             call.count(commit);
             HolderCheck::start_all(commit);
         }
-        Command::Elapse { ms, was_broken } => commit.uptime.advance(ms, was_broken),
+        Command::Elapse { ms, was_broken } => {
+            commit.uptime.advance(ms, was_broken);
+            cut_step::age(commit.forest.marks_mut(), ms);
+        }
+        Command::Cut(cut, step) => step.take(cut, commit),
         Command::RollCall { roll, checks_holders } => {
             roll.count(commit);
             if checks_holders {
@@ -304,23 +310,11 @@ fn carry_out(command: Command, commit: &mut Commit<impl Effects>, duplicates: &m
     }
 }
 
-/// An owner's [marks](crate::cut).
+/// Its [marks](crate::cut).
 impl Region {
     /// False while a census has yet to say which of its records are its own.
     pub fn can_be_marked(&self) -> bool {
-        !self.exchange.is_missing_records() && self.exchange.doubtful().groups().next().is_none()
-    }
-
-    /// Keeps the present state readable as a part of `cut`, until that is forgotten.
-    pub fn mark(&mut self, cut: CutId) {
-        assert!(self.old.is_none() && self.can_be_marked(), "the records are all in the forest");
-        let mark = Mark::new(cut, &self.forest, &self.exchange, &self.rulebook, self.site());
-        self.forest.marks_mut().push(mark);
-    }
-
-    fn site(&self) -> Site<'_> {
-        let (land, parcels) = (&self.land, self.rulebook.parcels());
-        Site { rules: Rules::Current, here: self.id, stamp: self.stamp, land, parcels }
+        self.exchange.is_sure_of_its_records()
     }
 
     /// A page of about `max_bytes`, if the region is marked for `cut`.
@@ -328,9 +322,9 @@ impl Region {
         self.forest.table().read_cut(cut, from, max_bytes)
     }
 
-    /// Drops the marks for some cuts.
-    pub fn forget_cuts(&mut self, is_meant: impl Fn(CutId) -> bool) {
-        self.forest.marks_mut().retain(|mark| !is_meant(mark.cut()));
+    /// Whether it is marked for `cut`.
+    pub fn has_mark(&self, cut: CutId) -> bool {
+        self.forest.table().has_mark(cut)
     }
 }
 

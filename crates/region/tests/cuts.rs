@@ -3,8 +3,19 @@
 mod kit;
 
 use kit::{stage::*, *};
+use meridian_region::{Command, CutStep, Entry, Region, Unheard};
 use meridian_world::{CutId, Edit, ObjectId, Patch};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
+
+const TAKEN: [CutStep; 2] = [CutStep::Mark, CutStep::Seal(0)];
+
+fn apply(region: &mut Region, command: Command) {
+    region.apply(&Entry::encode(region.stamp(), &command.encode()), &mut Unheard);
+}
+
+fn take(region: &mut Region, cut: CutId, steps: &[CutStep]) {
+    steps.iter().for_each(|&step| apply(region, Command::Cut(cut, step)));
+}
 
 fn stir(stage: &mut Stage, dice: &mut SmallRng, changes: usize) {
     for _ in 0..changes {
@@ -27,7 +38,7 @@ fn pages_have_whole_groups_as_they_were_at_the_mark_though_all_changes_between_t
     for cut in (0..100).map(CutId) {
         stir(&mut stage, &mut dice, 20);
         let mut expected = scan(&stage.regions[B.index()]).owned;
-        stage.regions[B.index()].mark(cut);
+        take(&mut stage.regions[B.index()], cut, &TAKEN);
         let (mut read, mut next) = (Vec::new(), Some(0));
         while let Some(from) = next {
             stir(&mut stage, &mut dice, 5);
@@ -44,8 +55,35 @@ fn pages_have_whole_groups_as_they_were_at_the_mark_though_all_changes_between_t
         read.sort_by_key(|object| object.id);
         expected.sort_by_key(|object| object.id);
         assert_eq!(read, expected);
-        stage.regions[B.index()].forget_cuts(|other| other != cut);
+        take(&mut stage.regions[B.index()], CutId(cut.0.wrapping_sub(1)), &[CutStep::Release]);
     }
     assert!(children > 50);
     assert_eq!(stage.regions[B.index()].read_cut(CutId(0), 0, 100), None);
+}
+
+#[test]
+fn marks_are_kept_while_they_are_renewed_and_only_a_few_at_once() {
+    let region = &mut Stage::new().regions.remove(0);
+    let kept_after = |region: &mut Region, s: u32| {
+        apply(region, Command::Elapse { ms: 1000 * s, was_broken: false });
+        Vec::from_iter((1..=5).filter(|&cut| region.has_mark(CutId(cut))))
+    };
+    (1..=5).for_each(|cut| take(region, CutId(cut), &TAKEN));
+    assert_eq!(kept_after(region, 30), [2, 3, 4, 5]);
+    take(region, CutId(2), &[CutStep::Renew]);
+    take(region, CutId(4), &[CutStep::Release]);
+    assert_eq!(kept_after(region, 0), [2, 3, 5]);
+    assert_eq!(kept_after(region, 31), [2]);
+    assert_eq!(kept_after(region, 30), [0; 0]);
+}
+
+#[test]
+fn a_mark_counts_only_if_the_next_entry_seals_it_in_its_epoch() {
+    let (region, cut) = (&mut Stage::new().regions.remove(0), CutId(1));
+    take(region, cut, &[CutStep::Mark, CutStep::Seal(1)]);
+    assert!(!region.has_mark(cut));
+    take(region, cut, &[CutStep::Mark]);
+    apply(region, Command::Elapse { ms: 0, was_broken: true });
+    take(region, cut, &[CutStep::Seal(0)]);
+    assert!(!region.has_mark(cut));
 }

@@ -2,6 +2,7 @@
 //!
 //! Two programs wrote folders of format 4, and two of format 5. Only the format of the folder's ledger tells
 //! them apart, and joining converts that. So the answer is kept as an empty file, for as long as the log is.
+//! Release 0.1.0 converted the ledger and kept no answer. Then [the log's bytes](Marks::or_as_found) must tell.
 
 use std::path::Path;
 

@@ -21,14 +21,14 @@ use meridian_backup::Backup;
 use meridian_client::{Client, Config, Error};
 use meridian_launcher::{ClusterPlan, LocalCluster};
 use meridian_world::{
-    Change, Data, Edit, Layer, ObjectId, Offset, Patch, Place, Pose, Refusal, Rotation, World,
-    world_pose,
+    Change, CutAnswer, CutRequest, Data, Edit, Layer, ObjectId, Offset, Patch, Place, Pose,
+    Refusal, Rotation, World, world_pose,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
-use crate::stage::{MERIDIAN, output_of};
+use crate::stage::{Stage, Traffic, eventually};
 
 /// More regions than an export reads at once.
 const CITY: &str = "name = 'city'\nregions = [7, 7]\nregion_side_m = 100\nthreshold = 0.02\n";
@@ -223,4 +223,32 @@ async fn check_and_delete(client: &Client, backup: &Backup) {
         assert_eq!(root.unwrap().data.extras().layer, item.layer);
     }
     try_join_all(backup.items.keys().map(|&id| client.delete(id))).await.unwrap();
+}
+
+#[test]
+fn a_cut_is_read_as_it_was_though_one_of_its_owners_has_died() {
+    let mut stage = Stage::new(3);
+    stage.settle();
+    let (client, traffic) = (stage.connect(), Traffic::start(&stage));
+    let ask = |stage: &Stage, region, request| stage.runtime.block_on(client.cut(region, request));
+    let mut cut = None;
+    eventually("a cut", || {
+        let answer =
+            ask(&stage, CutRequest::COORDINATOR, cut.map_or(CutRequest::Take, CutRequest::Poll));
+        match answer {
+            Ok(Some(CutAnswer::Done)) => return true,
+            Ok(Some(CutAnswer::Pending(id))) => cut = Some(id),
+            _ => cut = None,
+        }
+        false
+    });
+    let (cut, land) = (cut.unwrap(), client.world().land);
+    let read = |stage: &Stage| {
+        ask(stage, CutRequest::COORDINATOR, CutRequest::Renew(cut)).unwrap();
+        Vec::from_iter(land.regions().map(|it| ask(stage, it, CutRequest::Read(cut, 0)).unwrap()))
+    };
+    let pages = read(&stage);
+    stage.cluster.kill(2);
+    assert_eq!(read(&stage), pages);
+    traffic.stop(&stage);
 }

@@ -45,7 +45,7 @@ enum Phase {
     Probing,
     /// With when to tell each owner that hasn't been told, the soonest last.
     Pausing(Vec<(Moment, ServerId)>),
-    Marking,
+    Sealing,
 }
 
 struct Owner {
@@ -72,7 +72,7 @@ impl Coordinator {
 
     /// Names a cut whose instant is yet to come.
     pub fn take(&mut self) -> CutId {
-        if let Some(round) = self.round.as_ref().filter(|it| !matches!(it.phase, Phase::Marking)) {
+        if let Some(round) = self.round.as_ref().filter(|it| !matches!(it.phase, Phase::Sealing)) {
             return round.cut;
         }
         self.is_next_wanted = true;
@@ -125,7 +125,7 @@ impl Coordinator {
                 }
             }
             (Phase::Pausing(_), Done::Paused(pause)) => owner.pause = Some(pause),
-            (Phase::Marking, Done::Marked) => {}
+            (Phase::Sealing, Done::Sealed) => {}
             _ => return,
         }
         round.awaited.remove(&from);
@@ -168,13 +168,13 @@ impl Coordinator {
         match round.phase {
             Phase::Probing => round.phase = Phase::Pausing(round.schedule(now)),
             Phase::Pausing(_) => {
-                round.phase = Phase::Marking;
+                round.phase = Phase::Sealing;
                 for (&to, owner) in &round.owners {
                     let pause = owner.pause.expect("every owner has paused");
-                    self.orders.push_back((to, round.cut, Order::Mark(pause)));
+                    self.orders.push_back((to, round.cut, Order::Seal(pause)));
                 }
             }
-            Phase::Marking => {
+            Phase::Sealing => {
                 self.taken.truncate(REMEMBERED - 1);
                 self.taken.push_front(round.cut);
                 self.margin = timing::CUT_PAUSE_MARGIN;

@@ -148,24 +148,5 @@ fn the_word_to_mark_counts_only_for_the_pause_that_was_reported() {
     let later = Moment(0) + timing::TICK;
     assert!(owner.may_apply(later));
     owner.handle_order(later, CutId(1), pause);
-    assert_eq!(owner.handle_order(later, CutId(1), Order::Mark(first)), Some(Done::Refused));
-}
-
-#[test]
-fn marks_are_kept_while_they_are_renewed_and_only_a_few_at_once() {
-    let (mut owner, at) = (Participant::new(0), |s| Moment(0) + Duration::from_secs(s));
-    for cut in (1..=5).map(CutId) {
-        let pause = owner.handle_order(at(0), cut, Order::Pause(timing::STEP));
-        let Some(Done::Paused(pause)) = pause else { panic!() };
-        owner.handle_order(at(0), cut, Order::Mark(pause));
-    }
-    let forgotten = |owner: &mut Participant, s| {
-        Vec::from_iter(std::iter::from_fn(|| owner.poll_forgotten(at(s))).map(|cut| cut.0))
-    };
-    assert_eq!(forgotten(&mut owner, 0), [1]);
-    owner.handle_order(at(30), CutId(2), Order::Renew);
-    owner.handle_order(at(30), CutId(4), Order::Release);
-    assert_eq!(forgotten(&mut owner, 30), [4]);
-    assert_eq!(forgotten(&mut owner, 60), [3, 5]);
-    assert_eq!(forgotten(&mut owner, 90), [2]);
+    assert_eq!(owner.handle_order(later, CutId(1), Order::Seal(first)), Some(Done::Refused));
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use meridian_region::Answer;
+use meridian_region::{Answer, Command, CutStep};
 use meridian_routing::RoutingTable;
 use meridian_world::{CutAnswer, CutId, CutRequest, RegionId, ServerId, limits};
 
@@ -49,24 +49,33 @@ impl Host {
     }
 
     pub(super) fn obey_cut_order(&mut self, from: ServerId, cut: CutId, order: Order) {
+        match order {
+            Order::Renew => self.tend_marks(cut, CutStep::Renew),
+            Order::Release => self.tend_marks(cut, CutStep::Release),
+            Order::Probe | Order::Pause(_) | Order::Seal(_) => {}
+        }
         let Some(done) = self.cut_participant.handle_order(self.now, cut, order) else { return };
         let regions = self.owned_regions().filter(|region| region.can_be_marked());
-        let regions = Vec::from_iter(regions.map(|region| (region.id(), region.epoch())));
-        if done == Done::Marked {
-            for (id, _) in &regions {
-                self.regions.get_mut(id).expect("it is owned here").mark(cut);
-            }
-        }
+        let mut regions = Vec::from_iter(regions.map(|region| (region.id(), region.epoch())));
+        regions.retain(|&(region, epoch)| match done {
+            Done::Paused(_) => self.propose_alone(region, cut, CutStep::Mark),
+            Done::Sealed => self.propose_alone(region, cut, CutStep::Seal(epoch)),
+            Done::Probed | Done::Refused => true,
+        });
         self.send(from, Message::Host(ForHost::CutReply(Reply { cut, done, regions })));
+    }
+
+    fn tend_marks(&mut self, cut: CutId, step: CutStep) {
+        let marked = self.owned_regions().filter(|region| region.has_mark(cut));
+        for region in Vec::from_iter(marked.map(|region| region.id())) {
+            self.enqueue(region, &Command::Cut(cut, step).encode(), false);
+        }
     }
 
     pub(super) fn tend_cuts(&mut self) {
         self.cut_coordinator.handle_timeout(self.now, || owners(self.router.table()));
         while let Some((to, cut, order)) = self.cut_coordinator.poll_order() {
             self.send(to, Message::Host(ForHost::CutOrder(cut, order)));
-        }
-        while let Some(cut) = self.cut_participant.poll_forgotten(self.now) {
-            self.regions.values_mut().for_each(|region| region.forget_cuts(|it| it == cut));
         }
     }
 }
