@@ -62,6 +62,20 @@ impl Passage {
         self
     }
 
+    /// The same, but `id` goes back only to where it is now, if its player may leave it there.
+    pub fn begun_again(
+        mut self: Box<Self>,
+        id: ObjectId,
+        forest: &Forest,
+        site: Site,
+    ) -> Box<Self> {
+        let is_clear = |at: &Transform| !trespasses(id, at, self.account.as_ref(), forest, site);
+        if let Some(at) = forest.transform(id).filter(is_clear) {
+            self.origin = Spot::of(&at, site.ground());
+        }
+        self
+    }
+
     /// Whether one that has come from another server is safe to work with on `land`.
     pub fn fits(&self, land: &Land) -> bool {
         land.contains(self.origin.place)
@@ -105,6 +119,22 @@ pub(crate) fn settle(root: ObjectId, forest: &mut Forest, site: Site) -> Option<
     })?;
     parts.retain(|&it| forest[it].parent().is_none());
     Some(parts)
+}
+
+/// Gives a passage to each thing in a player's hand that has none, as if it had been picked up now. It may have been
+/// there since a release that kept none, or since a service was logged in as the avatar.
+pub(crate) fn begin_missing(forest: &mut Forest, site: Site) {
+    if !site.rules.are_since_12() || !site.parcels.are_in_use() {
+        return;
+    }
+    let hands = forest.iter().filter(|(_, it)| it.login().is_some_and(|it| it.is_player));
+    let held = hands.flat_map(|(hand, it)| it.children().iter().map(move |&id| (hand, id)));
+    let lacking = held.filter(|&(_, id)| !forest[id].is_avatar() && forest[id].passage().is_none());
+    for (hand, id) in Vec::from_iter(lacking) {
+        let account = forest[hand].saved.account().or(forest[id].rules().owner.as_ref());
+        let origin = forest.last_clear_spot(id, site.ground());
+        forest.set_passage(id, origin.map(|it| Passage::new(account, Some(hand), it)));
+    }
 }
 
 impl Forest {
