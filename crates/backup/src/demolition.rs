@@ -22,8 +22,11 @@ pub(crate) struct Doomed {
 }
 
 pub(crate) enum Method {
-    /// With the doomed objects under it, if it still stands in the area and has no rider.
-    WithParts,
+    /// With the doomed objects under it, if it still stands in the area, and nobody rides a foreign one among them.
+    WithParts {
+        /// Whether the backup lacks it.
+        is_foreign: bool,
+    },
     /// Wherever it is, if it is still like this. Its children are put down.
     Alone(Box<Likeness>),
 }
@@ -61,9 +64,17 @@ impl Demolition {
                     continue;
                 }
                 let (edit, proviso) = match method {
-                    Method::WithParts => {
+                    Method::WithParts { .. } => {
                         let parts = parts.remove(&id).unwrap_or_default();
-                        (Edit::DeleteInArea(self.area), Proviso::Unridden(parts))
+                        let is_foreign = |id: &&ObjectId| {
+                            matches!(
+                                self.doomed[*id].method,
+                                Method::WithParts { is_foreign: true }
+                            )
+                        };
+                        let vehicles =
+                            parts.iter().chain([&id]).filter(is_foreign).copied().collect();
+                        (Edit::DeleteInArea(self.area), Proviso::Unridden { parts, vehicles })
                     }
                     Method::Alone(likeness) => (Edit::Delete, Proviso::Alike(*likeness.clone())),
                 };

@@ -141,9 +141,10 @@ pub(crate) async fn load(
             imported.created += 1;
             on_progress((imported.created + imported.present + imported.avatars) as u64);
         }
-        let Outcome { fallbacks, overtaken, .. } = pipeline.finish().await?;
+        let Outcome { fallbacks, present, overtaken, .. } = pipeline.finish().await?;
         imported.detached += fallbacks;
-        imported.created -= overtaken.len();
+        imported.present += present;
+        imported.created -= present + overtaken.len();
         taken.extend(overtaken);
     }
     Ok(Loaded { imported, taken })
@@ -245,7 +246,9 @@ async fn set_rules(client: &Client, wanted: &Rules, world: &Export) -> Result<()
                 let update = |patch| Change { id, edit: Edit::Update(patch), expected: None };
                 let patch = naming_all_that_is_reserved(saved).to_patch();
                 let in_place = update(Patch { place: None, ..patch.clone() });
-                pipeline.push(update(patch), Some(Proviso::Missing), Some(in_place)).await?;
+                pipeline
+                    .push(update(patch), Some(Proviso::Unruled(saved.lasting)), Some(in_place))
+                    .await?;
             }
             _ => {}
         }

@@ -31,6 +31,8 @@ pub(crate) struct Pipeline<'a> {
 pub(crate) struct Outcome {
     /// How many were made by their fallbacks.
     pub fallbacks: usize,
+    /// How many objects another run of the import had created.
+    pub present: usize,
     /// The objects that somebody else changed or created first.
     pub overtaken: Vec<ObjectId>,
     /// Those of them that were not deleted for the sake of a rider.
@@ -102,6 +104,11 @@ impl<'a> Pipeline<'a> {
         match (answer.await, fallback) {
             (Ok(_), _) => {}
             (Err(Error::Refused(Refusal::UnknownId)), _) if change.edit.is_deletion() => {}
+            (Err(Error::Refused(Refusal::WrongVersion)), _)
+                if proviso == Some(Proviso::Missing) =>
+            {
+                self.outcome.present += 1
+            }
             (
                 Err(Error::Refused(
                     why @ (Refusal::WrongVersion | Refusal::DuplicateId | Refusal::WrongKind),

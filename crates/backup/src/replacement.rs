@@ -75,10 +75,10 @@ impl Replacement {
 
         let doom = |id| {
             let method = match found.get(&id) {
-                Some(it) if is_fetched(&id) || bearers.contains(&id) => {
+                Some(it) if is_fetched(&id) => {
                     Method::Alone(Box::new(Likeness::of(&it.object, it.life)))
                 }
-                _ => Method::WithParts,
+                own => Method::WithParts { is_foreign: own.is_none() },
             };
             (id, Doomed { parent: parents.get(&id).copied(), method })
         };

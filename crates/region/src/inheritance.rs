@@ -1,8 +1,8 @@
 //! What an avatar's next login gets from its last one, and from the services that have updated it in between.
 
 use meridian_world::{
-    Blob, Data, Edit, ExtrasPatch, Land, Layer, Movement, ObjectRules, Outfit, Patch, Place, Pose,
-    Properties, Refusal, Reserved, SavedAvatar,
+    Blob, Data, Edit, ExtrasPatch, Land, Lasting, Layer, Movement, ObjectRules, Outfit, Patch,
+    Place, Pose, Properties, Refusal, Reserved, SavedAvatar,
 };
 use serde::{Deserialize, Serialize};
 
@@ -98,6 +98,17 @@ impl Inheritance {
         unprotected.after(&Patch { data, place, ..self.protected.to_patch() })
     }
 
+    /// The same, as scans and cuts list it.
+    pub fn listed(&self) -> SavedAvatar {
+        let whole = self.whole();
+        SavedAvatar { lasting: Lasting::of(&whole, &self.pending), ..whole }
+    }
+
+    /// The same, in which the `earlier` one's pending values are laid over a backup's.
+    pub fn with_pending(self, of_backup: SavedAvatar, earlier: &Self) -> Self {
+        Self { pending: of_backup.after(&earlier.pending.to_patch()), ..self }
+    }
+
     /// Where its player's login puts the avatar, whatever place or parent that names. A service's login must name a place, so
     /// that doesn't outrank one which was saved for the player.
     pub fn place(&self) -> Option<Place> {
@@ -182,15 +193,23 @@ impl From<Stored> for Inheritance {
     fn from(Stored { protected, pending }: Stored) -> Self {
         let (reserved, movement, place, size_mm, data, properties, outfit) = protected;
         let data = Some(data).filter(|it| !it.is_empty());
-        let protected =
-            SavedAvatar { reserved, movement, place, size_mm, data, properties, outfit };
+        let protected = SavedAvatar {
+            reserved,
+            movement,
+            place,
+            size_mm,
+            data,
+            properties,
+            outfit,
+            lasting: Lasting::default(),
+        };
         Self { protected, pending }
     }
 }
 
 impl From<Inheritance> for Stored {
     fn from(Inheritance { protected, pending }: Inheritance) -> Self {
-        let SavedAvatar { reserved, movement, place, size_mm, data, properties, outfit } =
+        let SavedAvatar { reserved, movement, place, size_mm, data, properties, outfit, .. } =
             protected;
         let data = data.unwrap_or_default();
         Self { protected: (reserved, movement, place, size_mm, data, properties, outfit), pending }

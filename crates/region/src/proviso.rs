@@ -1,13 +1,14 @@
 //! Holding an import's changes to their [provisos](Proviso).
 
 use meridian_world::{
-    Edit, Likeness, Movement, ObjectId, Proviso, Refusal, Reserved, SavedAvatar, Version,
+    Edit, Likeness, Movement, Object, ObjectId, Proviso, Refusal, Reserved, SavedAvatar, Version,
 };
 
 use crate::{
     Submission, absence,
     expiry::Uptime,
     forest::Forest,
+    inheritance::Inheritance,
     permit::{Permit, Site},
     record::Record,
     request::Attempt,
@@ -21,14 +22,19 @@ pub(crate) fn check(
 ) -> Result<(), Refusal> {
     let (id, record) = (attempt.id(), &forest[attempt.id()]);
     let holds = match (proviso, attempt.edit()) {
-        (Proviso::Missing, Edit::Update(_)) => !has_avatars_rules(record),
-        (Proviso::Alike(seen), _) => {
-            !record.is_avatar()
-                && record.object(id).is_none_or(|it| Likeness::of(&it, record.life()) == *seen)
+        (Proviso::Missing, &Edit::Create(pose, ref data)) => {
+            let new = Object { id, version: Version(0), pose, data: data.clone() };
+            !is_like(id, record, &Likeness::of(&new, Version(0)))
         }
-        (Proviso::Unridden(_), &Edit::DeleteInArea(area)) if forest.stands_in(id, area) => {
-            let is_ridden =
-                |forest: &mut Forest| forest.downward(id).any(|it| it.record.is_avatar());
+        (Proviso::Unruled(_), _) => !has_avatars_rules(record),
+        (Proviso::Alike(seen), _) => record.body.is_none() || is_like(id, record, seen),
+        (Proviso::Unridden { vehicles, .. }, &Edit::DeleteInArea(area))
+            if forest.stands_in(id, area) =>
+        {
+            let is_ridden = |forest: &mut Forest| {
+                let riders = forest.downward(id).filter(|it| it.record.is_avatar());
+                riders.flat_map(|rider| forest.upward(rider.id)).any(|it| vehicles.contains(&it.id))
+            };
             if absence::with_stand_ins(forest, &[id], is_ridden) {
                 return Err(Refusal::WrongKind);
             }
@@ -37,6 +43,11 @@ pub(crate) fn check(
         _ => true,
     };
     holds.then_some(()).ok_or(Refusal::WrongVersion)
+}
+
+fn is_like(id: ObjectId, record: &Record, likeness: &Likeness) -> bool {
+    !record.is_avatar()
+        && record.object(id).is_some_and(|it| Likeness::of(&it, record.life()) == *likeness)
 }
 
 fn has_avatars_rules(record: &Record) -> bool {
@@ -49,13 +60,18 @@ fn saved_of(record: &Record) -> Option<SavedAvatar> {
     Some(record.saved.inheritance()?.whole())
 }
 
-/// An import's update of an avatar, without the values that are saved for that already.
+/// An import's update of an avatar, without the values that are saved for that already, or that an earlier
+/// run has delivered.
 #[inline]
 pub(crate) fn trimmed(submission: &Submission, forest: &Forest) -> Option<Box<Submission>> {
     submission.proviso.as_ref()?;
-    let saved = saved_of(forest.get(submission.change.id)?)?;
+    let record = forest.get(submission.change.id)?;
     let mut trimmed = Box::new(submission.clone());
     let Edit::Update(patch) = &mut trimmed.change.edit else { return None };
+    if record.is_imported {
+        *patch = SavedAvatar::default().after(patch).protected().unwrap_or_default().to_patch();
+    }
+    let saved = saved_of(record).unwrap_or_default();
     patch.place.take_if(|_| saved.place.is_some());
     patch.size_mm.take_if(|_| saved.size_mm.is_some());
     patch.data.take_if(|_| saved.data.is_some());
@@ -77,10 +93,23 @@ pub(crate) fn carry_out(
     now: Uptime,
 ) -> Version {
     let (id, proviso) = (attempt.id(), attempt.submission.proviso.as_deref());
-    if let Some(Proviso::Unridden(parts)) = proviso {
-        let_off_all_but(parts, id, forest, site);
-    } else if matches!(attempt.edit(), Edit::Create(..) | Edit::Login(..)) {
-        forest[id].is_imported = proviso.is_some();
+    match (proviso, attempt.edit()) {
+        (Some(Proviso::Unridden { parts, .. }), _) => let_off_all_but(parts, id, forest, site),
+        (Some(Proviso::Unruled(lasting)), Edit::Update(patch)) => {
+            let earlier = Inheritance::of(&forest[id], None, site.rules);
+            let version = permit.carry_out(forest, site, now);
+            let record = &mut forest[id];
+            record.is_imported = true;
+            if record.login().is_none_or(|login| !login.is_player) {
+                let pending = lasting.pending_in(SavedAvatar::default().after(patch));
+                let saved =
+                    Inheritance::of(record, None, site.rules).with_pending(pending, &earlier);
+                record.saved = record.saved.with_inheritance(saved);
+            }
+            return version;
+        }
+        (_, Edit::Create(..)) => forest[id].is_imported = proviso.is_some(),
+        _ => {}
     }
     permit.carry_out(forest, site, now)
 }

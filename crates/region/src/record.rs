@@ -55,7 +55,7 @@ pub(crate) struct Record {
     /// The version at which its object was last created, or 0 if that is not known. It tells a new life from a move.
     #[serde(with = "since_8")]
     pub created: Version,
-    /// That was an import's doing.
+    /// That was an import's doing. For an avatar, through all its logins: an import has delivered what was saved for it.
     #[serde(with = "since_12")]
     pub is_imported: bool,
 }
@@ -194,7 +194,7 @@ impl Record {
     pub fn saved_rule(&self, id: ObjectId) -> Option<SavedRule> {
         self.saved.inheritance()?;
         let pose = self.pose().filter(|_| self.parent().is_none());
-        Some(SavedRule::Avatar(id, Inheritance::of(self, pose, Rules::Current).whole()))
+        Some(SavedRule::Avatar(id, Inheritance::of(self, pose, Rules::Current).listed()))
     }
 
     /// The holder and its term, if the object has a holder.

@@ -19,6 +19,7 @@ mod fuzz;
 mod group;
 mod hashing;
 mod land;
+mod lasting;
 mod layer;
 pub mod limits;
 mod lineage;
@@ -55,6 +56,7 @@ pub use group::{
 };
 pub use hashing::{HashMap, HashSet, Hashing};
 pub use land::{Land, MAX_HEIGHT_MM, RegionId, ServerId};
+pub use lasting::Lasting;
 pub use layer::{Access, Layer, Layers, MAX_LAYERS, MAX_REVOCATIONS};
 pub use lineage::LOSSES_IN_LINEAGE;
 pub use object::{MAX_SIZE_MM, Object, ObjectId, Pose, Rotation, Version};

@@ -6,18 +6,25 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Blob, Edit, MAX_DATA_BYTES, MAX_GROUP_OBJECTS, Object, ObjectId, SavedAvatar, Version,
+    Account, Blob, Edit, Lasting, MAX_DATA_BYTES, MAX_GROUP_OBJECTS, Object, ObjectId, SavedAvatar,
+    Version,
 };
 
 /// Says that a service's change is an import's.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Proviso {
-    /// A creation goes on with a life from a backup. An avatar's update is made only if that has no rules, and
-    /// leaves the values that are saved for its next login.
+    /// A creation goes on with a life from a backup, unless another import has done that.
     Missing,
-    /// A deletion in an area is made only if nobody rides the object. It takes just these parts along, and puts
-    /// down whatever else hangs there.
-    Unridden(Vec<ObjectId>),
+    /// An avatar's update is made only if that has no rules, and leaves the values that are saved for its next login.
+    /// Of the values that it protects, only these outlast their rules.
+    Unruled(Lasting),
+    /// A deletion in an area is made only if nobody rides any of some objects.
+    Unridden {
+        /// All that it takes along. It puts down whatever else hangs there.
+        parts: Vec<ObjectId>,
+        /// Those objects, which may be the deleted one or its parts.
+        vehicles: Vec<ObjectId>,
+    },
     /// A deletion is made only if the object is still like this.
     Alike(Likeness),
 }
@@ -46,8 +53,10 @@ impl Proviso {
     pub fn suits(&self, edit: &Edit) -> bool {
         match (self, edit) {
             (Self::Missing, Edit::Create(..)) => true,
-            (Self::Missing, Edit::Update(patch)) => SavedAvatar::takes(patch),
-            (Self::Unridden(parts), Edit::DeleteInArea(_)) => parts.len() < MAX_GROUP_OBJECTS,
+            (Self::Unruled(_), Edit::Update(patch)) => SavedAvatar::takes(patch),
+            (Self::Unridden { parts, vehicles }, Edit::DeleteInArea(_)) => {
+                vehicles.len() <= 1 + parts.len() && parts.len() < MAX_GROUP_OBJECTS
+            }
             (Self::Alike(it), Edit::Delete) => {
                 it.data.len() <= MAX_DATA_BYTES && it.owner.iter().all(|it| it.validate().is_ok())
             }
@@ -58,8 +67,10 @@ impl Proviso {
     /// About what it adds to a change on the wire.
     pub fn size_bytes(&self) -> usize {
         match self {
-            Self::Missing => 0,
-            Self::Unridden(parts) => size_of_val(&parts[..]),
+            Self::Missing | Self::Unruled(_) => 0,
+            Self::Unridden { parts, vehicles } => {
+                size_of_val(&parts[..]) + size_of_val(&vehicles[..])
+            }
             Self::Alike(it) => it.data.len() + it.owner.as_ref().map_or(0, |it| it.as_str().len()),
         }
     }

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attachment, Blob, Data, Extras, ExtrasPatch, Garment, MAX_GARMENTS, MAX_PROPERTIES, Movement,
-    Outfit, Patch, Place, Pose, Properties, Reserved, RulesPatch,
+    Attachment, Blob, Data, Extras, ExtrasPatch, Garment, Lasting, MAX_GARMENTS, MAX_PROPERTIES,
+    Movement, Outfit, Patch, Place, Pose, Properties, Reserved, RulesPatch,
 };
 
 /// An avatar's rules, and the values that take the place of whatever its player's next login names. Those are the
@@ -22,6 +22,8 @@ pub struct SavedAvatar {
     pub properties: Properties,
     /// As in an update, a garment may stand for taking one off.
     pub outfit: Outfit,
+    /// A region stores those values apart, and sets this only for scans and cuts.
+    pub lasting: Lasting,
 }
 
 impl SavedAvatar {
@@ -36,6 +38,7 @@ impl SavedAvatar {
             data: Some(data.bytes().clone()),
             properties: properties.clone(),
             outfit: outfit.clone(),
+            lasting: Lasting::default(),
         };
         (*is_avatar && !rules.is_empty()).then(whole)?.protected()
     }
@@ -71,7 +74,8 @@ impl SavedAvatar {
 
     /// The update that gives all this to an avatar that has no rules.
     pub fn to_patch(&self) -> Patch {
-        let Self { reserved, movement, place, size_mm, data, properties, outfit } = self.clone();
+        let Self { reserved, movement, place, size_mm, data, properties, outfit, .. } =
+            self.clone();
         let data = data.or(reserved.data.then(Blob::default));
         let (reserved, movement) = (Some(reserved), Some(movement));
         let rules = RulesPatch { owner: None, reserved, movement, is_for_avatar: true };
@@ -124,6 +128,7 @@ impl SavedAvatar {
             outfit: if reserved.outfit { self.outfit } else { Outfit::NONE },
             reserved,
             movement,
+            lasting: Lasting::default(),
         })
     }
 

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use meridian_world::{
-    Account, Area, Ban, Change, Edit, Garment, Land, Movement, ObjectId, Offset, Outfit, Parcel,
-    Place, Refusal, Reserved, Ruling, SavedAvatar, SavedRule,
+    Account, Area, Ban, Change, Edit, Garment, Land, Lasting, Movement, ObjectId, Offset, Outfit,
+    Parcel, Place, Refusal, Reserved, Ruling, SavedAvatar, SavedRule,
 };
 use serde::{Deserialize, Serialize};
 
@@ -58,6 +58,8 @@ pub(crate) struct AvatarFields {
     properties: BTreeMap<u8, String>,
     #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
     outfit: OutfitFields,
+    #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    lasting: LastingFields,
 }
 
 impl From<&SavedRule> for RuleLine {
@@ -79,6 +81,7 @@ impl From<&SavedRule> for RuleLine {
                 data: saved.data.map(|it| BASE64_STANDARD.encode(&*it)),
                 properties: encode_properties(&saved.properties),
                 outfit: (&saved.outfit).into(),
+                lasting: saved.lasting.into(),
             }),
         }
     }
@@ -103,6 +106,7 @@ impl RuleLine {
                     data: it.data.as_deref().map(decode_data).transpose()?,
                     properties: decode_properties(it.properties)?,
                     outfit: it.outfit.try_into()?,
+                    lasting: it.lasting.try_into()?,
                 };
                 SavedRule::Avatar(ObjectId(it.id.0), saved)
             }
@@ -131,9 +135,8 @@ pub(super) struct ReservedFields {
 }
 
 impl From<Reserved> for ReservedFields {
-    fn from(reserved @ Reserved { data, size, outfit, .. }: Reserved) -> Self {
-        let properties = (0..u64::BITS as u8).filter(|&it| reserved.has_property(it));
-        Self { data, size, outfit, properties: properties.map(Whole).collect() }
+    fn from(Reserved { data, size, outfit, properties }: Reserved) -> Self {
+        Self { data, size, outfit, properties: numbers(properties) }
     }
 }
 
@@ -143,15 +146,49 @@ impl TryFrom<ReservedFields> for Reserved {
     fn try_from(
         ReservedFields { data, size, outfit, properties }: ReservedFields,
     ) -> Result<Self, String> {
-        let add = |bits, Whole(number): Whole<u8>| Some(bits | 1_u64.checked_shl(number.into())?);
-        let properties = properties.into_iter().try_fold(0, add);
-        Ok(Self {
-            data,
-            size,
-            outfit,
-            properties: properties.ok_or_else(|| Refusal::BadProperty.to_string())?,
-        })
+        Ok(Self { data, size, outfit, properties: bits(properties, Refusal::BadProperty)? })
     }
+}
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct LastingFields {
+    #[serde(deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    place: bool,
+    #[serde(deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    size: bool,
+    #[serde(deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    data: bool,
+    #[serde(deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    properties: Vec<Whole<u8>>,
+    #[serde(deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    outfit: Vec<Whole<u8>>,
+}
+
+impl From<Lasting> for LastingFields {
+    fn from(Lasting { place, size, data, properties, outfit }: Lasting) -> Self {
+        Self { place, size, data, properties: numbers(properties), outfit: numbers(outfit) }
+    }
+}
+
+impl TryFrom<LastingFields> for Lasting {
+    type Error = String;
+
+    fn try_from(
+        LastingFields { place, size, data, properties, outfit }: LastingFields,
+    ) -> Result<Self, String> {
+        let properties = bits(properties, Refusal::BadProperty)?;
+        Ok(Self { place, size, data, properties, outfit: bits(outfit, Refusal::BadOutfit)? })
+    }
+}
+
+fn numbers(bits: u64) -> Vec<Whole<u8>> {
+    (0..u64::BITS as u8).filter(|number| bits >> number & 1 == 1).map(Whole).collect()
+}
+
+fn bits(numbers: Vec<Whole<u8>>, if_too_high: Refusal) -> Result<u64, String> {
+    let add = |bits, Whole(number): Whole<u8>| Some(bits | 1_u64.checked_shl(number.into())?);
+    numbers.into_iter().try_fold(0, add).ok_or_else(|| if_too_high.to_string())
 }
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]

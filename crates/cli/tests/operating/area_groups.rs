@@ -1,6 +1,6 @@
 //! What putting an area back does to groups: each ends whole, and all that stays is named.
 
-use meridian_backup::{Export, Replaced, Replacement};
+use meridian_backup::{Export, Import, Replaced, Replacement};
 use meridian_client::Client;
 use meridian_world::{Area, ObjectId, Offset, Patch, Pose, Rotation};
 
@@ -195,4 +195,65 @@ fn a_lookalike_that_is_made_meanwhile_stays_and_what_was_restored_once_is_fetche
         assert_eq!(replace(client, &export, reuse).await.taken, [chest]);
         assert_eq!(client.read(chest).await.unwrap().pose, at(70));
     });
+}
+
+#[test]
+fn two_runs_of_one_import_that_overlap_take_nothing_apart() {
+    let (old, new) = (Stage::new(1), Stage::new(1));
+    let (source, client) = (&old.connect(), &new.connect());
+    let export = old.runtime.block_on(export_tram(source));
+    new.runtime.block_on(async {
+        let second = Import::plan(client, &export).await.unwrap();
+        // The first gets no farther than the roots.
+        meridian_backup::import(client, &export, |_| ()).await.unwrap();
+        client.delete_with_children(ObjectId(2)).await.unwrap();
+        let done = second.carry_out(client, |_| ()).await.unwrap();
+        assert_eq!((done.present, done.created), (1, 2));
+        assert_eq!(states(client).await, states(source).await);
+    });
+}
+
+#[test]
+fn a_house_that_somebody_sits_on_comes_back_with_a_balcony_beyond_the_edge() {
+    let (stage, [house, balcony, junk, guest]) = (Stage::new(1), [1, 2, 8, 9].map(ObjectId));
+    let client = &stage.connect();
+    stage.runtime.block_on(async {
+        client.create(house, at(28), b"").await.unwrap();
+        client.create_child(balcony, house, beside(5), b"").await.unwrap();
+        let export = Export::take(client, |_| ()).await.unwrap();
+        let _guest = Client::log_in(stage.config(), guest, at(28), b"").await.unwrap();
+        client.update(guest, Patch::attach(house)).await.unwrap();
+        client.create_child(junk, house, beside(6), b"").await.unwrap();
+        client.move_to(house, at(29).place).await.unwrap();
+        assert_eq!(replace(client, &export, async || ()).await.taken, []);
+        assert_eq!(parents(client).await, [(1, None), (2, Some(1)), (9, None)]);
+    });
+}
+
+/// Whether a wall outlasts the restore of its area, if its builder sits on it.
+fn does_a_ridden_wall_stay(is_unseated: bool) -> bool {
+    let (stage, [wall, griefer]) = (Stage::new(1), [8, 9].map(ObjectId));
+    let client = &stage.connect();
+    stage.runtime.block_on(async {
+        let export = Export::take(client, |_| ()).await.unwrap();
+        let _griefer = Client::log_in(stage.config(), griefer, at(20), b"").await.unwrap();
+        client.create(wall, at(20), b"wall").await.unwrap();
+        client.update(griefer, Patch::attach(wall)).await.unwrap();
+        if is_unseated {
+            client.delete(griefer).await.unwrap();
+        }
+        replace(client, &export, async || ()).await;
+        client.read(wall).await.is_ok()
+    })
+}
+
+#[test]
+fn a_griefers_wall_goes_once_his_avatar_has() {
+    assert!(!does_a_ridden_wall_stay(true));
+}
+
+#[test]
+#[should_panic(expected = "known issue L38")]
+fn a_griefers_wall_goes_though_he_sits_on_it() {
+    assert!(!does_a_ridden_wall_stay(false), "known issue L38");
 }

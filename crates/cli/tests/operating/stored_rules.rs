@@ -3,7 +3,7 @@
 use std::fs;
 
 use meridian_backup::{Backup, Export, Import};
-use meridian_client::Client;
+use meridian_client::{Client, Config};
 use meridian_world::{
     Access, Area, Ban, Data, Extras, ExtrasPatch, Garment, Layer, ObjectId, Outfit, Parcel, Patch,
     Reserved, RulesPatch, Ruling, SavedRule,
@@ -181,9 +181,10 @@ fn a_player_who_is_back_before_the_import_keeps_nothing_in_a_reserved_field() {
     let file = old.runtime.block_on(Export::take(&source, |_| ())).unwrap();
 
     let named = Extras { outfit: wearing(0), properties: gold(200).properties, ..Extras::NONE };
-    let log_in = Client::log_in_with(new.config(), ADA, at(20), Data::default().with_extras(named));
+    let log_in = Client::log_in_with(as_ada(&new), ADA, at(20), Data::default().with_extras(named));
     let _ada = new.runtime.block_on(log_in).unwrap();
     new.runtime.block_on(meridian_backup::import(&client, &file, |_| ())).unwrap();
+    let _in_the_old_world = log_in_as_ada(&old);
     assert_eq!(export(&new).rules, export(&old).rules);
 }
 
@@ -212,8 +213,7 @@ fn a_repeated_import_brings_back_no_ruling_that_is_lifted_while_it_runs() {
 fn an_avatar_that_is_paid_while_an_import_runs_keeps_that_and_gets_its_rules() {
     let (old, new) = (Stage::new(1), Stage::new(1));
     let (source, client) = (old.connect(), new.connect());
-    let rules = RulesPatch { is_for_avatar: true, ..Default::default() };
-    let payment = Patch::from(ExtrasPatch { rules, ..gold(99) });
+    let payment = for_avatar(gold(99), None);
     old.runtime.block_on(decree(&source, 1));
     let file = old.runtime.block_on(Export::take(&source, |_| ())).unwrap();
     old.runtime.block_on(source.update(ADA, payment.clone())).unwrap();
@@ -253,4 +253,67 @@ fn salvage_prefers_an_object_that_has_come_back_to_the_one_whose_departure_is_lo
     let log = stage.cluster.data_dir(0).join("log/0000000000000001.raftlog");
     crate::damage::flip(&log, b"<leaves>", 0b11);
     assert_eq!(salvage(&mut stage, 0), truth);
+}
+
+fn for_avatar(values: ExtrasPatch, reserved: Option<Reserved>) -> Patch {
+    let rules = RulesPatch { reserved, is_for_avatar: true, ..Default::default() };
+    ExtrasPatch { rules, ..values }.into()
+}
+
+fn as_ada(stage: &Stage) -> Config {
+    let token = format!(r#"{{"sub":"ada","role":"player","avatar":{ADA}}}"#);
+    Config { token, ..stage.config() }
+}
+
+/// Logs Ada in as a player who claims 200 gold.
+fn log_in_as_ada(stage: &Stage) -> Client {
+    let data =
+        Data::default().with_extras(Extras { properties: gold(200).properties, ..Extras::NONE });
+    stage.runtime.block_on(Client::log_in_with(as_ada(stage), ADA, at(20), data)).unwrap()
+}
+
+fn gold_of(stage: &Stage, ada: &Client) -> u8 {
+    stage.runtime.block_on(ada.read(ADA)).unwrap().data.extras().properties.get(0)[0]
+}
+
+#[test]
+fn a_repeated_import_delivers_no_saved_update_again() {
+    let (old, new) = (Stage::new(1), Stage::new(1));
+    let (source, client) = (old.connect(), new.connect());
+    old.runtime.block_on(source.update(ADA, for_avatar(gold(9), None))).unwrap();
+    let file = old.runtime.block_on(Export::take(&source, |_| ())).unwrap();
+    let import = || new.runtime.block_on(meridian_backup::import(&client, &file, |_| ())).unwrap();
+    import();
+    let ada = log_in_as_ada(&new);
+    assert_eq!(gold_of(&new, &ada), 9);
+    new.runtime.block_on(ada.update(ADA, gold(1).into())).unwrap();
+    import();
+    assert_eq!(gold_of(&new, &ada), 1);
+    new.runtime.block_on(ada.log_out()).unwrap();
+    import();
+    assert_eq!(gold_of(&new, &log_in_as_ada(&new)), 200);
+}
+
+#[test]
+fn an_imported_value_outlasts_its_rule_only_if_it_was_set_after_the_logout() {
+    for (is_paid_while_away, expected) in [(false, 200), (true, 7)] {
+        let (old, new) = (Stage::new(1), Stage::new(1));
+        let (source, client, ada) = (old.connect(), new.connect(), log_in_as_ada(&old));
+        old.runtime.block_on(async {
+            source.update(ADA, reserving(gold(9)).into()).await.unwrap();
+            ada.log_out().await.unwrap();
+            if is_paid_while_away {
+                source.update(ADA, for_avatar(gold(7), None)).await.unwrap();
+            }
+        });
+        let mut file = Vec::new();
+        export(&old).write(&source.world(), &mut file).unwrap();
+        let file = Export::read(&file[..], &source.world().land).unwrap();
+        new.runtime.block_on(meridian_backup::import(&client, &file, |_| ())).unwrap();
+        for (stage, client) in [(&old, &source), (&new, &client)] {
+            let lifting = for_avatar(ExtrasPatch::default(), Some(Reserved::NONE));
+            stage.runtime.block_on(client.update(ADA, lifting)).unwrap();
+            assert_eq!(gold_of(stage, &log_in_as_ada(stage)), expected);
+        }
+    }
 }

@@ -11,8 +11,11 @@ impl From<&Proviso> for wire::Proviso {
     fn from(proviso: &Proviso) -> Self {
         let kind = match proviso {
             Proviso::Missing => Kind::Missing(proviso::Missing {}),
-            Proviso::Unridden(parts) => {
-                Kind::Unridden(proviso::Unridden { parts: parts.iter().map(|id| id.0).collect() })
+            &Proviso::Unruled(lasting) => Kind::Unruled(lasting.into()),
+            Proviso::Unridden { parts, vehicles } => {
+                let [parts, vehicles] =
+                    [parts, vehicles].map(|it| it.iter().map(|id| id.0).collect());
+                Kind::Unridden(proviso::Unridden { parts, vehicles })
             }
             Proviso::Alike(it) => Kind::Alike(proviso::Likeness {
                 life: it.life.0,
@@ -30,7 +33,12 @@ impl wire::Proviso {
     pub(crate) fn of(self, edit: &Edit) -> Result<Proviso, Malformed> {
         let proviso = match self.kind.ok_or("a proviso is empty, or of an unknown kind")? {
             Kind::Missing(_) => Proviso::Missing,
-            Kind::Unridden(it) => Proviso::Unridden(it.parts.into_iter().map(ObjectId).collect()),
+            Kind::Unruled(lasting) => Proviso::Unruled(lasting.into()),
+            Kind::Unridden(it) => {
+                let [parts, vehicles] =
+                    [it.parts, it.vehicles].map(|it| it.into_iter().map(ObjectId).collect());
+                Proviso::Unridden { parts, vehicles }
+            }
             Kind::Alike(it) => Proviso::Alike(Likeness {
                 life: Version(it.life),
                 size_mm: it.size_mm,

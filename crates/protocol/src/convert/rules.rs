@@ -1,8 +1,8 @@
 //! Between the world's types and the schema's, for outfits and a game's own rules.
 
 use meridian_world::{
-    Account, Ban, Edit, Extras, ExtrasPatch, Garment, Movement, ObjectId, ObjectRules, Outfit,
-    Parcel, Reserved, RulesPatch, Ruling, SavedAvatar, SavedRule, SharedRules, Version,
+    Account, Ban, Edit, Extras, ExtrasPatch, Garment, Lasting, Movement, ObjectId, ObjectRules,
+    Outfit, Parcel, Reserved, RulesPatch, Ruling, SavedAvatar, SavedRule, SharedRules, Version,
 };
 
 use super::{gather, list};
@@ -143,6 +143,18 @@ impl From<wire::Movement> for Movement {
     }
 }
 
+impl From<Lasting> for wire::Lasting {
+    fn from(Lasting { place, size, data, properties, outfit }: Lasting) -> Self {
+        Self { place, size, data, properties, outfit }
+    }
+}
+
+impl From<wire::Lasting> for Lasting {
+    fn from(wire::Lasting { place, size, data, properties, outfit }: wire::Lasting) -> Self {
+        Self { place, size, data, properties, outfit }
+    }
+}
+
 impl From<&SavedRule> for wire::Rule {
     fn from(rule: &SavedRule) -> Self {
         let kind = match rule {
@@ -167,6 +179,7 @@ impl From<&SavedRule> for wire::Rule {
                 data: saved.data.as_ref().map(|it| it.to_vec()),
                 properties: list(&saved.properties),
                 outfit: garments(&saved.outfit),
+                lasting: (saved.lasting != Lasting::default()).then(|| saved.lasting.into()),
             }),
         };
         Self { kind: Some(kind) }
@@ -196,6 +209,7 @@ impl TryFrom<wire::Rule> for SavedRule {
                     data: it.data.map(|it| it[..].into()),
                     properties: gather(&it.properties),
                     outfit: outfit(&it.outfit),
+                    lasting: it.lasting.unwrap_or_default().into(),
                 };
                 Self::Avatar(ObjectId(it.id), saved)
             }

@@ -1,0 +1,52 @@
+//! Which of a saved avatar's protected values would outlast their rule.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Reserved, SavedAvatar};
+
+/// The protected fields that services have set since the logout. The player's next login gets those even if the rule
+/// has been lifted by then.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each stands for the field of its name")]
+pub struct Lasting {
+    pub place: bool,
+    pub size: bool,
+    pub data: bool,
+    /// Bit `n` stands for the property with the number `n`.
+    pub properties: u64,
+    /// Bit `n` stands for the slot `n`.
+    pub outfit: u64,
+}
+
+impl Lasting {
+    /// Those fields of `whole` that its rules protect, and that are `pending` too.
+    pub fn of(whole: &SavedAvatar, pending: &SavedAvatar) -> Self {
+        let Reserved { data, size, outfit, properties } = whole.reserved;
+        Self {
+            place: pending.place.is_some() && !whole.movement.may_teleport(),
+            size: pending.size_mm.is_some() && size,
+            data: pending.data.is_some() && data,
+            properties: pending.properties.iter().map(|it| bit(it.0) & properties).sum(),
+            outfit: pending.outfit.iter().filter(|_| outfit).map(|it| bit(it.0)).sum(),
+        }
+    }
+
+    /// The values of `whole` that depend on no rule: these, and the unprotected ones.
+    pub fn pending_in(self, whole: SavedAvatar) -> SavedAvatar {
+        let Reserved { data, size, outfit, properties } = whole.reserved;
+        let numbers = self.properties | !properties;
+        let garments = whole.outfit.iter().filter(|it| !outfit || self.outfit & bit(it.0) != 0);
+        SavedAvatar {
+            place: whole.place.filter(|_| self.place || whole.movement.may_teleport()),
+            size_mm: whole.size_mm.filter(|_| self.size || !size),
+            data: whole.data.filter(|_| self.data || !data),
+            properties: whole.properties.iter().filter(|it| numbers & bit(it.0) != 0).collect(),
+            outfit: garments.map(|(slot, garment)| (slot, garment.clone())).collect(),
+            ..SavedAvatar::default()
+        }
+    }
+}
+
+fn bit(number: u8) -> u64 {
+    1_u64.unbounded_shl(number.into())
+}
