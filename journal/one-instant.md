@@ -47,4 +47,4 @@ With 13 or 14 exports and about 40 killed ones in each run, it missed 0, 27 and 
 
 - The simulator takes no cuts.
 - On a starved machine, at a load of 400, regions stopped and an export gave up after its half minute. The margin of 40 ms [now grows](breaking-logs-upgrades-and-exports.md#a-cut-on-an-uneven-cluster), but a stopped region still fails it. An import takes a cut too, to find the ids that are taken.
-- In a cluster where some region changes owner every few seconds, no large export would end. Followers could mark at the same entry.
+- In a cluster where some region changes owner every few seconds, no large export would end. Marks [have since moved into the log](bugs/d26-export-never-ends.md).

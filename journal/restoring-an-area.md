@@ -13,5 +13,5 @@ A car that was only passing through was deleted under its driver.
 The last had been turned down as a new kind of change for one command. It took one verb and one check in the region, and the command lost its reads and retries.
 It is a verb and not a field, since a server that didn't know the field would delete without the condition.
 
-One of the file's own objects that is outside the area is read again, and deleted at that version, to be created again. If it has changed in between ten times, it is left and named. Children used to go before their parents, which [took vehicles apart](bugs/l38-area-restore-takes-groups-apart.md).
-A group that the file lacks and somebody rides is left alone, and named too. A griefer can keep things in these two ways until it is banned.
+One of the file's own objects that is outside the area is deleted if the region finds it [still the same thing](bugs/l41-replace-deletes-a-lookalike.md), to be created again. Children used to go before their parents, which [took vehicles apart](bugs/l38-area-restore-takes-groups-apart.md).
+A group that the file lacks and somebody rides is left alone, and named too. A griefer can keep things in this way until it is banned.

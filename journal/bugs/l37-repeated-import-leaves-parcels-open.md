@@ -12,4 +12,4 @@
 
 **Test.** `an_import_completes_a_parcel_that_only_some_of_its_regions_have`, in `crates/cli/tests/sdk/imported_rules.rs`. Its first draft passed without the fix, because it made the parcel just after killing the servers, before the region had stopped.
 
-**Cost.** A repeated import sends all its rulings again. So an import can now undo a change that is made, while it runs, to a ruling that the world already had. Before, that could befall only those that it lacked (L42, which is open).
+**Cost.** A repeated import sends all its rulings again. That widened [L42](l42-import-undoes-acknowledged-rules.md), until that was fixed.

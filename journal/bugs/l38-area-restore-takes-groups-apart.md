@@ -1,6 +1,6 @@
 # L38. Restoring an area takes groups apart
 
-**State:** fixed. A group that somebody rides still stays, as the guide promises, and is now named in full.
+**State:** fixed, but for a griefer who sits on his walls. A group that somebody rides still stays, as the guide promises, and is now named in full.
 
 **Found by** a model tester of the operator's tools, on real processes. The last three rows were leads from reading, which the tests then showed.
 
@@ -12,7 +12,14 @@
 | The command stopped after its deletions if somebody had created one of the ids meanwhile | `DUPLICATE_ID` counted as an interruption | The id is named, its parts are put down, and all else is loaded. A plain import does the same, and then fails |
 | It stopped if a parent had been deleted meanwhile | So did `UNKNOWN_PARENT` | The part is put down |
 
-**Not done.** A griefer who sits on his own walls keeps them until he is banned. Nothing tells those walls from a visitor's parked bus, which the guide promises to spare, and a deletion can't be undone.
+**Still open.** A griefer who sits on his own walls keeps them until he is banned and his avatar has gone. `a_griefers_wall_goes_though_he_sits_on_it` shows it.
+No rule can delete those and keep the promise to riders. A griefer can send the very requests that an honest rider does, and only the opaque data says whether they built a wall or a bus. These were weighed on paper:
+
+| rule | why not |
+| --- | --- |
+| Spare only what was created outside the area | It deletes, for good, a car that its driver summoned there. The griefer builds a metre outside, and drives in |
+| Spare only what has moved, or what is small | It deletes a parked bus. The griefer moves a millimetre |
+| Tow ridden groups out of the area | It moves honest riders, and puts the walls on the neighbours |
 
 **Tests.** `crates/cli/tests/operating/area_groups.rs` has one for each row.
 

@@ -23,7 +23,7 @@ pub(crate) struct Cut<'a> {
 
 /// Why a cut wasn't read to its end.
 pub(crate) enum CutError {
-    /// A region has stopped or changed owner, so another cut may do better.
+    /// A region has stopped, or its new owner lacks the cut, so another cut may do better.
     Lost,
     Failed(ExportError),
 }

@@ -39,7 +39,7 @@ pub enum ExportError {
 }
 
 impl Export {
-    /// Reads the world as it was at one instant after this call. It starts again if a region changes owner.
+    /// Reads the world as it was at one instant after this call. It starts again if a region's new owner lacks that.
     ///
     /// `on_progress` is told how many regions have been read.
     pub async fn take(client: &Client, on_progress: impl Fn(u64)) -> Result<Self, ExportError> {

@@ -20,7 +20,7 @@ use self::rules::{MovementFields, OutfitFields, ReservedFields};
 use crate::Item;
 
 /// The format that this release writes, and the newest that it reads. Format 1 has no outfits and no rules,
-/// and format 2 has no `created` and no `put_back`.
+/// and format 2 has no `created`, `lasting` or `put_back`.
 pub const FORMAT: u32 = 3;
 
 /// What a line says, once it has been checked.

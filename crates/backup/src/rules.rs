@@ -42,10 +42,10 @@ impl Rules {
     /// Adds those of an item, if it is an avatar that has any. If a service is logged in as it, its region may
     /// have listed them already, with the values that await its player.
     pub(crate) fn note(&mut self, Item { object, world, .. }: &Item) {
-        if let Some(saved) = SavedAvatar::of(*world, &object.data)
-            && !self.has_avatar(object.id)
-        {
-            self.insert(SavedRule::Avatar(object.id, saved));
+        let Some(live) = SavedAvatar::of(*world, &object.data) else { return };
+        match self.0.get_mut(&Subject::Avatar(object.id)) {
+            Some(SavedRule::Avatar(_, listed)) => listed.place = listed.place.or(live.place),
+            _ => _ = self.insert(SavedRule::Avatar(object.id, live)),
         }
     }
 

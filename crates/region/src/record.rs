@@ -192,9 +192,13 @@ impl Record {
 
     /// What is saved for its player's next login, if it is an avatar that the player has logged out of.
     pub fn saved_rule(&self, id: ObjectId) -> Option<SavedRule> {
-        self.saved.inheritance()?;
-        let pose = self.pose().filter(|_| self.parent().is_none());
-        Some(SavedRule::Avatar(id, Inheritance::of(self, pose, Rules::Current).listed()))
+        let saved_place = self.saved.inheritance()?.place();
+        let mut listed = Inheritance::of(self, self.pose(), Rules::Current).listed();
+        if self.parent().is_some() {
+            // A service has seated it, so its own place is only an offset.
+            listed.place = saved_place;
+        }
+        Some(SavedRule::Avatar(id, listed))
     }
 
     /// The holder and its term, if the object has a holder.

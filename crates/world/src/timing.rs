@@ -180,7 +180,7 @@ pub const CUT_PAUSE_MARGIN: Duration = times(2, STEP);
 pub const REST_AFTER_CUT: Duration = DEADLINE;
 /// An attempt is given up once no owner has replied for this long. No pause lasts longer.
 pub const CUT_REPLY_TIMEOUT: Duration = RECOVERY;
-/// Owners forget a cut that nobody has renewed for this long.
+/// Regions forget a cut that nobody has renewed for this long.
 pub const CUT_KEPT_FOR: Duration = ms(60_000);
 
 // Giving up on a client or a view.

@@ -28,7 +28,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
-use crate::stage::{Stage, Traffic, eventually};
+use crate::stage::{MERIDIAN, Stage, Traffic, eventually, output_of};
 
 /// More regions than an export reads at once.
 const CITY: &str = "name = 'city'\nregions = [7, 7]\nregion_side_m = 100\nthreshold = 0.02\n";

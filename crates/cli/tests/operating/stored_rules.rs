@@ -234,6 +234,9 @@ fn what_awaits_a_player_is_exported_and_salvaged_while_a_service_is_its_avatar()
     stage.runtime.block_on(client.update(ADA, letter)).unwrap();
     let truth = export(&stage).rules;
     let _bot = stage.runtime.block_on(Client::log_in(stage.config(), ADA, at(20), b"")).unwrap();
+    assert_eq!(export(&stage).rules, truth);
+    stage.runtime.block_on(client.create(ObjectId(1), at(20), b"chair")).unwrap();
+    stage.runtime.block_on(client.update(ADA, Patch::attach(ObjectId(1)))).unwrap();
     assert_eq!([export(&stage).rules, salvage(&mut stage, 0).rules], [truth.clone(), truth]);
 }
 
