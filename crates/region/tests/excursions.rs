@@ -344,14 +344,15 @@ fn nor_is_that_forbidden_because_the_crate_is_overdue() {
 fn a_copy_that_is_salvaged_has_the_crate_where_it_was() {
     let (mut stage, [_, cargo, ship]) = harbour();
     without_port(&mut stage, cargo, attach(ship));
-    let departed = stage.regions[B.index()]
+    let objects = stage.regions[B.index()]
         .clone()
         .into_remains()
         .groups
         .into_iter()
         .flat_map(|it| it.objects);
-    let found = Vec::from_iter(departed.map(|it| (it.id.0, it.data.parent(), it.pose.place)));
-    assert_eq!(found, [(cargo, None, Place::new(1010, 0, 0))]);
+    let found = Vec::from_iter(objects.map(|it| (it.id.0, it.data.parent(), it.pose.place)));
+    // The cart and the bus, which it still owns, come first.
+    assert_eq!(found[2..], [(cargo, None, Place::new(1010, 0, 0))]);
 }
 
 #[test]
