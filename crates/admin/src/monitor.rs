@@ -7,7 +7,7 @@ use meridian_node::{FrontCounters, HostCounters, ViewsCounters};
 use meridian_placement::{Map, Standing};
 use meridian_replication::{Counters, Role, Status};
 use meridian_server::{Rounds, Server, Tracer};
-use meridian_world::{HashMap, HashSet, RegionId, ServerId};
+use meridian_world::{Ban, HashMap, HashSet, RegionId, ServerId};
 
 use crate::recovery;
 
@@ -73,7 +73,7 @@ impl Monitor {
             return None;
         }
         let servers = map.members.len();
-        let (replicas, work, counts, (conditions, kept, affected)) =
+        let (replicas, work, counts, (conditions, kept, affected), (unreached, is_map_short)) =
             server.probe().with_host(move |host| {
                 let in_flight = host.owned_regions().map(|region| region.departed().count()).sum();
                 let counts = (host.counters(), host.replicas().counters(), in_flight);
@@ -83,13 +83,22 @@ impl Monitor {
                     recovery::kept_copies(host),
                     recovery::affected(host, servers),
                 );
-                (Vec::from_iter(host.replicas().status()), work, counts, recovered)
+                let peers =
+                    (host.unreached().collect(), host.replicas().unlisted_newcomer().is_some());
+                (Vec::from_iter(host.replicas().status()), work, counts, recovered, peers)
             })?;
         let (host, replication, handoffs_in_flight) = counts;
-        let (front, regions_heard, is_open, is_settled) = server.probe().with_front(|front| {
-            let heard = HashSet::from_iter(front.owners().map(|(region, _)| region));
-            (front.counters(), heard, front.is_open(), front.is_ready())
-        })?;
+        let (front, regions_heard, is_open, is_settled, awaits_bans) =
+            server.probe().with_front(|front| {
+                let heard = HashSet::from_iter(front.owners().map(|(region, _)| region));
+                (
+                    front.counters(),
+                    heard,
+                    front.is_open(),
+                    front.is_ready(),
+                    front.sessions().awaits_bans(),
+                )
+            })?;
         let (views, stopped) = server.probe().with_views(|views| {
             (views.counters(), Vec::from_iter(views.server().mirror().stopped_regions()))
         })?;
@@ -103,18 +112,25 @@ impl Monitor {
         let is_serving = map.members[&self.me].standing == Standing::Serving;
         let is_ready = regions_unheard == 0
             && votes.count() == placed().count()
-            && (is_settled || !is_serving);
+            && ((is_settled && !awaits_bans) || !is_serving);
         // After a power cut some regions may wait for an operator, and the rest must be served.
         let is_excused = |it: &Status| it.leader.is_none() && stopped.contains(&it.region);
         let mut own = replicas.iter().filter(|it| is_placed_here(it.region));
+        let keepers = Ban::keepers(&map.world.land);
         let serves_the_rest = (1..map.world.land.region_count()).contains(&stopped.len())
             && regions_unheard == stopped.len()
+            && !(awaits_bans && keepers.iter().any(|it| regions_heard.contains(it)))
             && own.all(|it| it.role != Role::Learner || is_excused(it));
-        self.takes_clients =
-            is_serving && is_open && (self.takes_clients || is_ready || serves_the_rest);
+        // Regions that look stopped from here may run on a server that an old map lacks.
+        let is_left_behind = is_map_short && regions_unheard > 0;
+        self.takes_clients = is_serving
+            && is_open
+            && !is_left_behind
+            && (self.takes_clients || is_ready || serves_the_rest);
         let health = Health {
             revision: map.revision,
             is_ready,
+            unreached,
             clients: front.sessions.connections,
             clock_error_s: host.clock_error_s,
             slow_for: host.slow_for,

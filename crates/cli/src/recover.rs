@@ -6,8 +6,8 @@ mod plan;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use meridian_directory::{ORDERS_LAPSE_AFTER, Order, Recovery, Status};
-use meridian_world::{RegionId, ServerId};
+use meridian_directory::{ORDERS_LAPSE_AFTER, Order, Phase, Recovery, Status};
+use meridian_world::RegionId;
 
 use self::plan::Plan;
 use crate::console::{self, Console};
@@ -43,13 +43,22 @@ pub fn run(args: Args) -> Result<()> {
     }
     let is_meant = |region: &RegionId| args.regions.is_empty() || args.regions.contains(&region.0);
     let status = status_to_plan_by(status, || console.status(), is_meant)?;
+    let named = Vec::from_iter(args.regions.iter().copied().map(RegionId));
+    let status = match args.accept_loss && is_any_deserted(&status, &named) {
+        true => status_to_plan_by(
+            place_anew(&console, &status, &named)?,
+            || console.status(),
+            is_meant,
+        )?,
+        false => status,
+    };
     let stopped: Vec<_> = stopped_regions(&status).filter(is_meant).collect();
     if stopped.is_empty() {
         aftermath::print(&status);
         bail!("no such region is stopped, so there is nothing to recover");
     }
     let plan = Plan::explain(&status, &stopped, !args.regions.is_empty());
-    ensure!(!plan.orders().is_empty(), "no running server has a copy to recover from");
+    ensure!(!plan.is_empty(), "no running server has a copy to recover from");
     plan.print_verdict();
     let is_agreed = args.accept_loss || (args.if_safe && plan.is_safe());
     if !is_agreed {
@@ -57,6 +66,28 @@ pub fn run(args: Args) -> Result<()> {
         bail!("nothing was changed; to go ahead, repeat the command with {flag}");
     }
     carry_out(&console, &plan, status.epoch())
+}
+
+fn is_any_deserted(status: &Status, named: &[RegionId]) -> bool {
+    stopped_regions(status).any(|it| named.contains(&it) && plan::is_deserted(status, it))
+}
+
+/// A region can be started empty only on one of its own servers. This gives up the silent ones, and
+/// waits until the `named` regions have been placed on others, which have looked for copies.
+fn place_anew(console: &Console, status: &Status, named: &[RegionId]) -> Result<Status> {
+    let (running, silent): (Vec<_>, Vec<_>) =
+        status.servers.iter().partition(|server| server.health.is_some());
+    ensure!(
+        running.iter().any(|server| server.phase != Phase::Draining),
+        "nothing was changed, since no running server takes work; start one under the name of a \
+         missing one, or run `meridian drain --undo`"
+    );
+    console.give(&Order::GiveUp(silent.iter().map(|it| it.profile.name.clone()).collect()))?;
+    let problem = "the silent servers are now lost, but no other has taken their regions; see `meridian status`";
+    wait_for(console, problem, |status| {
+        let is_pending = |it| named.contains(&it) && plan::may_be_electing(status, it);
+        !is_any_deserted(status, named) && !stopped_regions(status).any(is_pending)
+    })
 }
 
 /// This `status` or a later one, in which the servers that offer copies hear all that run and may have others.
@@ -153,15 +184,10 @@ fn stopped_regions(status: &Status) -> impl Iterator<Item = RegionId> {
     status.regions.iter().filter(|region| region.owner.is_none()).map(|region| region.region)
 }
 
-fn name(status: &Status, id: ServerId) -> String {
-    let server = status.servers.iter().find(|server| server.id == id);
-    server.map_or_else(|| format!("server {id}"), |server| server.profile.name.clone())
-}
-
 #[cfg(test)]
 mod tests {
-    use meridian_directory::{Health, Phase, Profile, RegionStatus, Risk, ServerStatus, Stopped};
-    use meridian_world::World;
+    use meridian_directory::{Health, Profile, RegionStatus, Risk, ServerStatus, Stopped};
+    use meridian_world::{ServerId, World};
 
     use super::*;
 
@@ -174,6 +200,8 @@ mod tests {
             id: ServerId(0),
             profile: Profile { name, peer_address, client_url, admin_url, domain },
             phase: Phase::Serving,
+            is_empty: false,
+            is_starting: false,
             incarnation: Some(1),
             uptime_ms: 0,
             halted: None,

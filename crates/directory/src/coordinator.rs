@@ -15,13 +15,13 @@ use meridian_placement::Servers;
 use meridian_world::{Moment, RegionId, ServerId};
 pub(crate) use restarts::Restarts;
 
-use crate::{Ledger, Listing, Phase, Report, store::Revision};
+use crate::{Ledger, Listing, Phase, Report, reach::Reach, store::Revision};
 
 /// A server that has reported this lately is alive.
 const ALIVE_WITHIN: Duration = Duration::from_secs(4);
 /// Long enough for a restart, and short enough to have three copies again within a minute.
 const LOST_AFTER: Duration = Duration::from_secs(30);
-/// A server that isn't ready by now is probably waiting for a stopped region, as are all others.
+/// A server that has been at work for this long has had time to become ready.
 const READY_WITHIN_MS: u64 = 15_000;
 
 /// What one coordinator has learned during its time in office.
@@ -56,6 +56,8 @@ struct Survey<'a> {
     alive: BTreeMap<&'a str, &'a Report>,
     /// For each region, who votes in it, if a live server owns it.
     voters: Vec<Option<&'a Servers>>,
+    /// Whether any server that takes its share is ready. None is while a region has stopped.
+    is_any_ready: bool,
 }
 
 /// For each server that isn't alive, its report's revision and how long that has stood still.
@@ -92,7 +94,8 @@ impl Coordinator {
         let elapsed = self.reviewed_at.map(|last| now - last).filter(|it| *it < ALIVE_WITHIN);
         self.take_pulses(now, ledger, reports);
         let survey = self.survey(now, ledger, reports);
-        self.restarts.review(elapsed.unwrap_or_default(), ledger, &survey.alive);
+        self.restarts.review(elapsed.unwrap_or_default(), ledger, &survey);
+        self.excuse_absences_if_most_are_absent(now, ledger, &survey);
         self.balance.measure(ledger, survey.alive.values().flat_map(|report| &report.health.owned));
 
         let mut next = ledger.clone();
@@ -102,6 +105,7 @@ impl Coordinator {
             next.replan(&self.balance.loads());
         }
         next.count_copies(&survey.voters);
+        Self::note_empty(&mut next, &survey);
         self.forget_drained(now, &mut next, &survey);
         let is_calm = next == *ledger && survey.is_settled(ledger);
         if is_calm {
@@ -160,7 +164,8 @@ impl Coordinator {
         ledger: &Ledger,
         reports: &[&'a (Report, Revision)],
     ) -> Survey<'a> {
-        let mut survey = Survey { alive: BTreeMap::new(), voters: vec![None; ledger.plan().len()] };
+        let voters = vec![None; ledger.plan().len()];
+        let mut survey = Survey { alive: BTreeMap::new(), voters, is_any_ready: false };
         for (report, _) in reports {
             let name = report.profile.name.as_str();
             if self.pulses[name].has_beaten && self.silence(now, name) < ALIVE_WITHIN {
@@ -172,7 +177,10 @@ impl Coordinator {
                 }
             }
         }
-        survey
+        let is_any_ready = survey
+            .at_work(ledger)
+            .any(|(_, phase, it)| phase == Phase::Serving && it.health.is_ready);
+        Survey { is_any_ready, ..survey }
     }
 
     /// Takes in what listed servers say of themselves, and lists the others.
@@ -202,32 +210,57 @@ impl Coordinator {
             ledger.history.note_all_lineages();
             ledger.unheard.clear();
         }
-        let is_current = survey.all_regions_run()
-            || (ledger.is_vouched_for(|name| survey.alive.contains_key(name))
-                && ledger.unheard.is_subset(&ledger.given_up));
+        let is_current = survey.knows_every_id(ledger);
         for report in unlisted {
             match report.belongs_to {
                 // The directory has lost its listing, and it may hold any region's best copy.
                 Some(_) => _ = ledger.admit(report, Phase::Serving),
-                None if is_current => _ = ledger.admit(report, Phase::Joining),
+                None if is_current => {
+                    let id = ledger.admit(report, Phase::Joining);
+                    ledger.empty.insert(id);
+                }
                 None => {}
             }
         }
     }
 
+    /// When most are absent, the likelier fault is the way to the directory, or a power cut. So each
+    /// server has its full time to return once most are back.
+    fn excuse_absences_if_most_are_absent(
+        &mut self,
+        now: Moment,
+        ledger: &Ledger,
+        survey: &Survey,
+    ) {
+        // A new coordinator has yet to see the others' reports change.
+        let may_be_at_work = |name: &str| match survey.alive.get(name) {
+            Some(report) => !report.is_starting,
+            None => self.silence(now, name) < ALIVE_WITHIN,
+        };
+        if are_most(ledger, may_be_at_work) {
+            return;
+        }
+        self.restarts = Restarts::default();
+        for listing in ledger.listings.values().filter(|it| it.phase != Phase::Draining) {
+            if let Some(pulse) = self.pulses.get_mut(&listing.profile.name) {
+                (pulse.before, pulse.since) = (pulse.silence(now).min(ALIVE_WITHIN), now);
+            }
+        }
+    }
+
     fn advance_phases(&self, now: Moment, ledger: &mut Ledger, survey: &Survey) {
-        let listings = || ledger.listings.values();
         // Servers that start together get their shares in one plan.
-        let awaits_others = listings()
+        let awaits_others = (ledger.listings.values())
             .filter(|listing| listing.phase == Phase::Joining)
             .filter_map(|listing| survey.alive.get(listing.profile.name.as_str()))
-            .any(|report| !report.health.is_ready && !is_overdue(report));
-        // When most are silent, the likelier fault is the way to the directory.
-        let silent = listings()
-            .filter(|listing| listing.phase == Phase::Serving)
-            .filter(|listing| !survey.alive.contains_key(listing.profile.name.as_str()));
-        let heard = survey.alive.keys().filter(|name| ledger.id_of(name).is_some());
-        let trusts_silence = silent.count() < heard.count();
+            .any(|report| !report.health.is_ready && report.uptime_ms < READY_WITHIN_MS);
+        let trusts_silence =
+            are_most(ledger, |name| survey.alive.get(name).is_some_and(|it| !it.is_starting));
+        let workers = survey.at_work(ledger).filter(|(_, phase, _)| phase.keeps_copies());
+        let reach = Reach::among(workers.map(|(id, _, report)| (id, &report.health)));
+        let is_fit = |report: &Report| {
+            survey.is_as_ready_as_any(report) && reach.missed_by(&report.health).is_empty()
+        };
 
         for listing in ledger.listings.values_mut() {
             let name = listing.profile.name.as_str();
@@ -239,38 +272,86 @@ impl Coordinator {
                 (phase, Some(report)) if report.is_leaving => phase,
                 (Phase::Lost, Some(_)) if self.restarts.is_failing(name) => Phase::Lost,
                 (Phase::Lost, Some(_)) => Phase::Joining,
-                (_, Some(report)) if is_overdue(report) => Phase::Serving,
-                (Phase::Joining, Some(_)) if !awaits_others => Phase::Serving,
-                (Phase::Restarting, Some(report)) if report.health.is_ready => Phase::Serving,
+                (Phase::Joining, Some(report)) if !awaits_others && is_fit(report) => {
+                    Phase::Serving
+                }
+                (Phase::Restarting, Some(it)) if it.health.is_ready || is_fit(it) => Phase::Serving,
                 (phase, _) => phase,
             };
         }
     }
 
-    /// A server's address is kept for as long as any region might need its vote.
+    /// Only regions that run can show that they are done with a server, so the ledger remembers it.
+    fn note_empty(ledger: &mut Ledger, survey: &Survey) {
+        let copies = ledger.plan().iter().chain(survey.voters.iter().flatten().copied());
+        let mut needed = BTreeSet::from_iter(copies.flatten().copied());
+        needed.extend(ledger.available().map(|(id, _)| id));
+        needed
+            .extend(survey.at_work(ledger).filter(|(.., it)| it.health.copies > 0).map(|it| it.0));
+        if survey.all_regions_run() {
+            let draining = ledger.listings.iter().filter(|(_, it)| it.phase == Phase::Draining);
+            ledger.empty.extend(draining.map(|(id, _)| *id));
+        }
+        ledger.empty.retain(|id| !needed.contains(id));
+    }
+
+    /// A server's address is kept for as long as any region might need its vote. A region that must
+    /// hear from every server can't restart until a drained one is forgotten, and so cuts the wait short.
     fn forget_drained(&self, now: Moment, ledger: &mut Ledger, survey: &Survey) {
-        let is_needed = |id: &ServerId| {
-            ledger.plan().iter().any(|servers| servers.contains(id))
-                || survey.voters.iter().any(|voters| voters.is_none_or(|known| known.contains(id)))
+        let stopped = || survey.alive.values().flat_map(|report| &report.health.stopped);
+        let is_gone = |id: &ServerId| {
+            let is_awaited = stopped().any(|region| region.missing.contains(id));
+            let patience = if is_awaited { ALIVE_WITHIN } else { LOST_AFTER };
+            // A restored ledger may not know that the drain was taken back.
+            !ledger.unheard.contains(id)
+                && ledger.listings.get(id).is_some_and(|it| {
+                    it.phase == Phase::Draining && self.silence(now, &it.profile.name) >= patience
+                })
         };
-        let gone: Vec<ServerId> = (ledger.listings.iter())
-            .filter(|(_, listing)| listing.phase == Phase::Draining)
-            .filter(|(id, listing)| {
-                self.silence(now, &listing.profile.name) >= LOST_AFTER && !is_needed(id)
-            })
-            .map(|(&id, _)| id)
-            .collect();
+        let gone = Vec::from_iter(ledger.empty.iter().copied().filter(is_gone));
         gone.into_iter().for_each(|id| ledger.forget(id));
     }
 }
 
-fn is_overdue(report: &Report) -> bool {
-    report.uptime_ms >= READY_WITHIN_MS
+/// Whether the servers that are `at_work` outnumber those that keep copies and are not.
+fn are_most(ledger: &Ledger, at_work: impl Fn(&str) -> bool) -> bool {
+    let (present, absent): (Vec<_>, Vec<_>) =
+        ledger.listings.iter().partition(|(_, listing)| at_work(&listing.profile.name));
+    let missed =
+        absent.iter().filter(|(id, it)| it.phase.keeps_copies() && !ledger.given_up.contains(id));
+    missed.count() < present.len()
 }
 
-impl Survey<'_> {
+fn has_stayed_up(report: &Report) -> bool {
+    report.uptime_ms.saturating_sub(report.start_ms) >= READY_WITHIN_MS
+}
+
+impl<'a> Survey<'a> {
     fn all_regions_run(&self) -> bool {
         self.voters.iter().all(Option::is_some)
+    }
+
+    /// The listed servers that are alive, and have got past their start.
+    fn at_work(&self, ledger: &Ledger) -> impl Iterator<Item = (ServerId, Phase, &'a Report)> {
+        ledger.listings.iter().filter_map(|(id, listing)| {
+            let report = *self.alive.get(listing.profile.name.as_str())?;
+            (!report.is_starting).then_some((*id, listing.phase, report))
+        })
+    }
+
+    /// Whether a server is ready, or only waits for whatever all the others do.
+    fn is_as_ready_as_any(&self, report: &Report) -> bool {
+        report.health.is_ready || (!self.is_any_ready && has_stayed_up(report))
+    }
+
+    /// Whether a newcomer's id is sure to be free. After a power cut the ledger may be an old one,
+    /// and most of its servers may have left long ago. Then only a silent one knows who came later.
+    fn knows_every_id(&self, ledger: &Ledger) -> bool {
+        let has_seen_world_run =
+            |name: &str| self.alive.get(name).is_some_and(|it| it.has_been_ready);
+        let is_vouched_for = ledger.is_vouched_for(has_seen_world_run)
+            || ledger.are_all_heard(|name| self.alive.contains_key(name));
+        self.all_regions_run() || (is_vouched_for && ledger.unheard.is_subset(&ledger.given_up))
     }
 
     /// A server at a new address, unless most are still at theirs. The whole cluster has then moved,

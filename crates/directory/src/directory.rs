@@ -19,6 +19,7 @@ use crate::{
 pub(crate) const LEDGER: &str = "ledger";
 pub(crate) const COORDINATOR: &str = "coordinator";
 pub(crate) const REPORTS: &str = "reports/";
+const PROBE: &str = "probe";
 
 pub(crate) const POLL: Duration = Duration::from_millis(100);
 
@@ -84,7 +85,7 @@ impl Directory {
         refuse_if_taken()?;
         let has_world = |report: &Report| report.belongs_to.is_some();
         let live =
-            self.live_reports(wait, |live| live.len() >= servers || live.values().any(has_world))?;
+            self.roll_call(wait, |live| live.len() >= servers || live.values().any(has_world))?;
         refuse_if_taken()?;
         if let Some(report) = live.values().find(|report| has_world(report)) {
             return Err(Error::LedgerLost { server: report.name().to_owned() });
@@ -101,6 +102,33 @@ impl Directory {
             stored if stored.cluster == ledger.cluster => Ok(stored),
             other => Err(Error::WorldExists(other.world.name)),
         }
+    }
+
+    /// Waits until `enough` processes are alive together: once that many have reported, they must all report again.
+    fn roll_call(
+        &self,
+        wait: Duration,
+        enough: impl Fn(&BTreeMap<String, Report>) -> bool,
+    ) -> Result<BTreeMap<String, Report>, Error> {
+        let deadline = Instant::now() + wait;
+        loop {
+            let mut live = self.live_reports(WAIT.min(wait), &enough)?;
+            if enough(&live) {
+                let first = live;
+                live =
+                    self.live_reports(WAIT, |it| first.keys().all(|name| it.contains_key(name)))?;
+                live.retain(|name, _| first.contains_key(name));
+            }
+            if enough(&live) || Instant::now() >= deadline {
+                return Ok(live);
+            }
+        }
+    }
+
+    /// Fails if the directory takes no writes. One that is full still answers reads.
+    pub(crate) fn check_writes(&self) -> Result<(), Error> {
+        let (guards, key, value) = (Vec::new(), PROBE.to_owned(), Some(String::new()));
+        self.store.commit(Commit { guards, key, value, is_durable: false }).map(drop)
     }
 
     /// Gathers reports by name until they are `enough`, or for `wait` at most.

@@ -60,6 +60,9 @@ pub struct Ledger {
     /// The data folder that has each server's name and id.
     #[serde(default)]
     pub(crate) tenures: BTreeMap<ServerId, Tenure>,
+    /// The servers that no region needs: they are new and have had no work, or their drains have ended.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(crate) empty: BTreeSet<ServerId>,
     /// The servers that were drained and then forgotten.
     #[serde(default)]
     forgotten: BTreeSet<ServerId>,
@@ -113,7 +116,7 @@ pub enum Phase {
 }
 
 impl Phase {
-    fn keeps_copies(self) -> bool {
+    pub(crate) fn keeps_copies(self) -> bool {
         matches!(self, Self::Serving | Self::Restarting)
     }
 }
@@ -140,6 +143,7 @@ impl Ledger {
             ordered_in_format_1: BTreeSet::new(),
             given_up: BTreeSet::new(),
             tenures: BTreeMap::new(),
+            empty: BTreeSet::new(),
             forgotten: BTreeSet::new(),
             dropped_copies: Vec::new(),
             plan: Vec::new(),
@@ -342,6 +346,28 @@ impl Ledger {
         Ok(())
     }
 
+    /// Whether this ledger is from before `own` took the name of a server that had been drained and
+    /// forgotten. One folder's word isn't enough: another server must have seen its id given out.
+    pub(crate) fn lists_predecessor_of(&self, own: &Cache) -> bool {
+        self.namesake_of(own).is_some_and(|id| own.ledger.forgotten.contains(&id))
+            && own.id < self.next_id
+            && !self.listings.contains_key(&own.id)
+            && !self.forgotten.contains(&own.id)
+    }
+
+    /// Forgets that predecessor again, and gives `own` its place.
+    pub(crate) fn replace_predecessor(&mut self, own: &Cache) {
+        let Some(old) = self.namesake_of(own) else { return };
+        self.listings.insert(own.id, own.ledger.listings[&own.id].clone());
+        self.plan.iter_mut().flatten().filter(|id| **id == old).for_each(|id| *id = own.id);
+        self.founders.clear();
+        self.forget(old);
+    }
+
+    fn namesake_of(&self, own: &Cache) -> Option<ServerId> {
+        self.id_of(&own.ledger.listings[&own.id].profile.name)
+    }
+
     /// Lists `orders` as carried out, under a new identity.
     pub(crate) fn record_recovery(
         &mut self,
@@ -410,6 +436,16 @@ impl Ledger {
         Ok(())
     }
 
+    /// Takes an operator's word that a silent server is gone, however many others are silent too.
+    pub(crate) fn give_up(&mut self, server: &str) -> Result<(), Error> {
+        let id = self.find(server)?;
+        if let Some(listing) = self.listings.get_mut(&id).filter(|it| it.phase != Phase::Draining) {
+            listing.phase = Phase::Lost;
+        }
+        self.given_up.insert(id);
+        Ok(())
+    }
+
     /// Lists a server under the id that it had before, or under one that none ever had. One that
     /// was drained comes back draining, since its operator may stop it for good at any moment.
     pub(crate) fn admit(&mut self, report: &Report, phase: Phase) -> ServerId {
@@ -424,8 +460,16 @@ impl Ledger {
         id
     }
 
-    /// Whether most of the servers that keep copies `report`. Only then can this ledger be trusted
-    /// to know which ids are in use.
+    /// Whether every server that is known to have joined `reports`, unless it was drained or given up.
+    pub(crate) fn are_all_heard(&self, reports: impl Fn(&str) -> bool) -> bool {
+        (0..self.next_id.0).map(ServerId).all(|id| {
+            self.forgotten.contains(&id)
+                || self.given_up.contains(&id)
+                || self.listings.get(&id).is_some_and(|listing| reports(&listing.profile.name))
+        })
+    }
+
+    /// Whether most of the servers that keep copies `report`.
     pub(crate) fn is_vouched_for(&self, reports: impl Fn(&str) -> bool) -> bool {
         let expected = self.available().filter(|(id, _)| !self.given_up.contains(id));
         let (heard, silent): (Vec<_>, Vec<_>) =
@@ -438,6 +482,7 @@ impl Ledger {
         self.tenures.remove(&id);
         self.given_up.remove(&id);
         self.unheard.remove(&id);
+        self.empty.remove(&id);
         self.forgotten.insert(id);
     }
 

@@ -100,6 +100,10 @@ impl Member {
                 owned.last_recovery = 0;
             }
         }
+        if state.examined_at.is_none() {
+            state.report.start_ms = (now - Moment(0)).as_millis() as u64;
+        }
+        state.report.has_been_ready |= health.is_ready;
         (state.report.health, state.examined_at) = (health, Some(now));
     }
 
@@ -279,6 +283,9 @@ impl Member {
         silent_at: Revision,
     ) -> Result<(), Error> {
         let former = self.state.lock().cache.clone();
+        if let Some(own) = former.as_ref().filter(|own| ledger.lists_predecessor_of(own)) {
+            ledger.replace_predecessor(own);
+        }
         let (id, profile) = (ledger.find(&self.name)?, self.state.lock().report.profile.clone());
         ledger.replace_folder(id, self.folder, former.as_ref())?;
         // Or the others would dial the old process's address until the coordinator's next round.
@@ -334,7 +341,7 @@ impl Member {
         let is_witness = state.contact.was_confirmed() && !state.is_halted();
         let cache = state.cache.clone();
         drop(state);
-        if let Some(Cache { id, ledger: ours }) = cache {
+        if let Some(own @ Cache { id, ledger: ours }) = &cache {
             ours.check_same_world(theirs)?;
             if !theirs.history.includes(ours.history.identity()) {
                 if is_witness && ours.history.includes(theirs.history.identity()) {
@@ -346,9 +353,11 @@ impl Member {
             }
             if is_witness && ours.progress() > theirs.progress() {
                 tracing::warn!(ours.revision, "the directory has lost edits; putting them back");
-                return Ok(Some(ours.put_back(theirs.revision)));
+                return Ok(Some(ours.clone().put_back(theirs.revision)));
             }
-            if theirs.id_of(&self.name) != theirs.listings.contains_key(&id).then_some(id) {
+            if theirs.id_of(&self.name) != theirs.listings.contains_key(id).then_some(*id)
+                && !theirs.lists_predecessor_of(own)
+            {
                 self.halt(Halt::IdTaken);
                 return Ok(None);
             }
@@ -399,6 +408,7 @@ impl Member {
         let (listed_id, address) = (ledger.id_of(&self.name), &state.report.profile.peer_address);
         let standing = match listed_id {
             None => Standing::Unlisted,
+            Some(id) if state.cache.as_ref().is_some_and(|own| own.id != id) => Standing::Displaced,
             Some(id) if ledger.folder_of(id) != Some(self.folder) => Standing::Displaced,
             Some(id) if ledger.listings[&id].profile.peer_address != *address => Standing::Moved,
             Some(_) => Standing::Listed,

@@ -13,6 +13,8 @@ pub enum Order {
     Drain(Vec<String>),
     /// Give them work again.
     Undrain(Vec<String>),
+    /// Declare these silent servers lost, so that regions are placed on those that run.
+    GiveUp(Vec<String>),
     /// Restart stopped regions from one copy each.
     Recover(Vec<Recovery>),
     /// Delete copies that recoveries have set aside, which ends the last recovery.
@@ -25,6 +27,7 @@ impl Directory {
         self.edit(|ledger| match order {
             Order::Drain(servers) => servers.iter().try_for_each(|server| ledger.drain(server)),
             Order::Undrain(servers) => servers.iter().try_for_each(|server| ledger.undrain(server)),
+            Order::GiveUp(servers) => servers.iter().try_for_each(|server| ledger.give_up(server)),
             Order::Recover(recoveries) => {
                 ledger.recoveries = recoveries.iter().map(Recovery::abridged).collect();
                 ledger.dropped_copies.clear();

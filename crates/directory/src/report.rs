@@ -1,5 +1,7 @@
 //! What a server says about itself.
 
+use std::collections::BTreeSet;
+
 use meridian_placement::Servers;
 use meridian_world::{Cause, RegionId, ServerId};
 use serde::{Deserialize, Serialize};
@@ -40,6 +42,15 @@ pub struct Report {
     pub pid: u32,
     /// How long the process has run.
     pub uptime_ms: u64,
+    /// Whether it has yet to give its health: it waits to be admitted, or reads its log.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_starting: bool,
+    /// How much of its uptime that has taken.
+    #[serde(default)]
+    pub(crate) start_ms: u64,
+    /// Whether this process has ever been ready, and so has seen every region run.
+    #[serde(default)]
+    pub(crate) has_been_ready: bool,
     /// How far the ledgers went that it has seen.
     #[serde(default)]
     pub(crate) seen: Progress,
@@ -77,6 +88,9 @@ impl Report {
             incarnation,
             pid: std::process::id(),
             uptime_ms: 0,
+            is_starting: false,
+            start_ms: 0,
+            has_been_ready: false,
             seen: Progress::default(),
             steady_ms: 0,
             halted: None,
@@ -94,6 +108,9 @@ pub struct Health {
     pub revision: u64,
     /// Whether it hears from every region, and has caught up on those that it holds.
     pub is_ready: bool,
+    /// The other servers in that map that it doesn't hear, not even through a third.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub unreached: BTreeSet<ServerId>,
     /// Its clients, viewers or not.
     pub clients: usize,
     /// How far its wall clock is ahead of most others', or 0 if it is right.

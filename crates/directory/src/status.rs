@@ -1,6 +1,7 @@
 //! The cluster at a glance: the ledger's wishes beside the servers' reports.
 
 mod slowness;
+mod waits;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -56,6 +57,12 @@ pub struct ServerStatus {
     pub profile: Profile,
     /// What the ledger says of it.
     pub phase: Phase,
+    /// Whether the ledger has noted that no region needs it.
+    #[serde(default)]
+    pub is_empty: bool,
+    /// Whether its process has yet to get to work, as while it reads its log.
+    #[serde(default)]
+    pub is_starting: bool,
     /// Its process's random number. `None` if it is silent.
     pub incarnation: Option<u64>,
     /// How long that process has run.
@@ -113,7 +120,14 @@ impl Directory {
         let live = self.live_reports(WAIT, |live| {
             listings.values().all(|listing| live.contains_key(&listing.profile.name))
         })?;
-        Ok(Status::new(&self.ledger()?, self.with_aftermaths(live)?, self.coordinator()?))
+        let mut status =
+            Status::new(&self.ledger()?, self.with_aftermaths(live)?, self.coordinator()?);
+        if status.servers.iter().any(|server| server.health.is_none())
+            && let Err(error) = self.check_writes()
+        {
+            status.problems = vec![format!("no server can report, since writes fail: {error}")];
+        }
+        Ok(status)
     }
 }
 
@@ -129,7 +143,8 @@ impl Status {
             .map(|(&id, listing)| {
                 let name = &listing.profile.name;
                 let outsider = outsiders.iter().find(|it| it.name() == name);
-                ServerStatus::new(id, listing, live.remove(name), outsider)
+                let server = ServerStatus::new(id, listing, live.remove(name), outsider);
+                ServerStatus { is_empty: ledger.empty.contains(&id), ..server }
             })
             .collect();
         let doubts = find_doubts(ledger, &servers);
@@ -149,9 +164,7 @@ impl Status {
         };
         status.problems.extend(outsiders.iter().filter_map(|it| why_outside(ledger, it)));
         status.problems.extend(status.find_problems(planned_copies));
-        if status.regions.iter().any(|region| region.owner.is_none())
-            && status.servers.iter().any(|server| server.health.is_none())
-        {
+        if status.regions.iter().any(|region| region.owner.is_none()) {
             let waits = |name| {
                 format!(
                     "{name} waits to be admitted, since regions are stopped and servers are silent"
@@ -184,6 +197,19 @@ impl Status {
         healths.flat_map(|health| &health.stopped).any(|it| it.risk == Risk::OutOfStep)
     }
 
+    /// The servers that don't report, though some that do can hear them.
+    pub fn cut_off_from_directory(&self) -> impl Iterator<Item = &ServerStatus> {
+        let healths = self.servers.iter().filter_map(ServerStatus::health_at_work);
+        let silent = self.servers.iter().filter(|server| server.health.is_none());
+        silent.filter(move |server| healths.clone().any(|it| !it.unreached.contains(&server.id)))
+    }
+
+    /// The name of server `id`, which the ledger may no longer list.
+    pub fn name_of(&self, id: ServerId) -> String {
+        let server = self.servers.iter().find(|server| server.id == id);
+        server.map_or_else(|| format!("server {id}"), |server| server.profile.name.clone())
+    }
+
     /// The copies that running servers have set aside after forced recoveries.
     pub fn kept_copies(&self) -> impl Iterator<Item = (ServerId, KeptCopy)> {
         self.servers.iter().flat_map(|server| {
@@ -204,8 +230,10 @@ impl Status {
         // A copy is dismissed only once the other disks know that it left. Until then, a
         // recovery would wait for it.
         let copies = live().map(|health| health.copies).max().unwrap_or(0);
+        // Until the ledger has noted it, a region that stopped would wait for them.
+        let is_unnoted = named().any(|server| !server.is_empty);
         Remainder {
-            regions: regions.count().max(copies),
+            regions: regions.count().max(copies).max(is_unnoted.into()),
             clients: live().map(|it| it.clients).sum(),
         }
     }
@@ -271,6 +299,7 @@ impl Status {
         if self.is_out_of_step() {
             problems.push(OUT_OF_STEP.into());
         }
+        problems.extend(waits::problems(self));
         problems.extend(self.servers.iter().filter_map(wrong_clock));
         problems.extend(slowness::problems(&self.servers));
         problems
@@ -309,6 +338,10 @@ fn find_doubts(ledger: &Ledger, servers: &[ServerStatus]) -> Vec<String> {
 }
 
 impl ServerStatus {
+    fn health_at_work(&self) -> Option<&Health> {
+        self.health.as_ref().filter(|_| !self.is_starting)
+    }
+
     fn new(
         id: ServerId,
         listing: &Listing,
@@ -323,6 +356,8 @@ impl ServerStatus {
             id,
             profile: listing.profile.clone(),
             phase: listing.phase,
+            is_empty: false,
+            is_starting: report.as_ref().is_some_and(|report| report.is_starting),
             incarnation: report.as_ref().map(|report| report.incarnation),
             uptime_ms: report.as_ref().map_or(0, |report| report.uptime_ms),
             halted,

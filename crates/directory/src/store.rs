@@ -3,6 +3,7 @@
 //! There are no leases. Whoever must notice a silence watches a revision stand still, on its own
 //! steady clock.
 
+mod alarm;
 mod channel;
 mod embedded;
 mod etcd;

@@ -202,3 +202,38 @@ fn a_directory_that_is_put_back_gives_out_no_note_again() {
         assert_eq!(start_and_take(), None);
     });
 }
+
+#[test]
+fn a_world_is_founded_only_on_servers_that_still_run() {
+    on_both(|stage, servers| {
+        drop(servers);
+        stage.start_empty_directory();
+        let client = stage.directory.client();
+        let creation = thread::spawn(move || client.create(&town(), 2, PATIENCE));
+        let false_start = stage.join("x", "x").unwrap();
+        for _ in 0..3 {
+            stage.directory.client().live_reports(PATIENCE, |live| live.contains_key("x")).unwrap();
+        }
+        drop(false_start);
+        let _founders = ["y", "z"].map(|name| stage.join(name, name).unwrap());
+        assert_eq!(creation.join().unwrap().unwrap().id_of("x"), None);
+    });
+}
+
+#[test]
+fn a_directory_that_cannot_save_says_so_until_it_can() {
+    let folder = TempDir::new().unwrap();
+    let plan = DirectoryPlan::Embedded { port: None };
+    let directory = LocalDirectory::start(folder.path(), plan, None).unwrap();
+    let [disk, away] = ["directory", "away"].map(|it| folder.path().join(it));
+    let (client, stage) = (directory.client(), Stage { directory, folder });
+    let founder = stage.join("a", "a").unwrap();
+    client.create(&town(), 1, PATIENCE).unwrap();
+    fs::rename(&disk, &away).unwrap();
+    let newcomer = stage.join("b", "b").unwrap();
+    eventually(|| !founder.is_directory_reachable());
+    eventually(|| client.status().unwrap().problems[0].contains("can't save"));
+    fs::rename(&away, &disk).unwrap();
+    assert_eq!(first_map(&newcomer).0, ServerId(1));
+    eventually(|| founder.is_directory_reachable());
+}

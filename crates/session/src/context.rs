@@ -180,6 +180,11 @@ impl Shared {
         Ok(self.authenticator.authenticate((cx.real_now, cx.wall_clock), token, avatar)?)
     }
 
+    /// Whether players are turned away, since any of them may be banned.
+    pub fn awaits_bans(&self) -> bool {
+        !self.bans.is_ready() && self.authenticator.has_keys()
+    }
+
     /// Fails if the client is a player that is or may be banned. Only one that `knows_rules` understands that reason.
     #[inline]
     pub fn check_ban(
@@ -188,7 +193,7 @@ impl Shared {
         who: &Identity,
         knows_rules: bool,
     ) -> Result<(), Farewell> {
-        if !self.bans.is_ready() && who.is_player() && self.authenticator.has_keys() {
+        if self.awaits_bans() && who.is_player() {
             let problem = "the server has yet to learn who is banned; try another";
             return Err(Farewell::new(Reason::Unavailable, problem));
         }

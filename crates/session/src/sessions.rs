@@ -327,6 +327,11 @@ impl<O: Outlet> Sessions<O> {
         self.shared.attendance.tidy(now, 2 * Duration::from_millis(world.avatar_grace_ms.into()));
     }
 
+    /// Whether players are turned away until the bans have been read.
+    pub fn awaits_bans(&self) -> bool {
+        self.shared.awaits_bans()
+    }
+
     /// Later Hellos and Renews are judged by these keys.
     pub fn set_token_keys(&mut self, keys: Vec<TokenKey>) {
         self.shared.authenticator.set_keys(keys);

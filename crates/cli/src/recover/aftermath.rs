@@ -4,8 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_directory::{Affected, Ids, Status};
 
-use super::name;
-
 pub fn print(status: &Status) {
     if status.has_recovered && status.is_reconciled() {
         print_ids(status);
@@ -15,7 +13,7 @@ pub fn print(status: &Status) {
         kept.entry(server).or_default().push(copy.region.0);
     }
     for (server, regions) in &kept {
-        println!("{} keeps old copies of regions {regions:?}.", name(status, *server));
+        println!("{} keeps old copies of regions {regions:?}.", status.name_of(*server));
     }
     if !kept.is_empty() {
         println!("`meridian salvage` reads them, and `recover --drop-old-copies` deletes them.");

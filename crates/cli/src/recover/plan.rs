@@ -3,7 +3,10 @@
 use meridian_directory::{Recovery, Risk, ServerStatus, Status, Stopped};
 use meridian_world::{RegionId, ServerId};
 
-use super::{name, stopped_regions};
+use super::stopped_regions;
+
+const NO_COPY: &str = "no running server has a copy.";
+const ALL_IS_LOST: &str = "It WILL LOSE all its objects.";
 
 const NOTHING_CAN_BE_LOST: &str = "\
 Nothing can be lost, as long as none of the running servers has had its disk put back to an
@@ -35,18 +38,27 @@ pub struct Plan {
     orders: Vec<Recovery>,
     leaves_some_stopped: bool,
     is_in_doubt: bool,
+    /// Whether a region is to start empty that must first be placed on a running server.
+    has_deserted: bool,
 }
 
 impl Plan {
     /// Finds the copy to restart each of `regions` from, and says what it found. A region is
     /// restarted empty only if it was `named`.
     pub fn explain(status: &Status, regions: &[RegionId], are_named: bool) -> Self {
-        let mut orders = Vec::new();
+        let (mut orders, mut has_deserted) = (Vec::new(), false);
         for &region in regions {
             match best_copy(status, region) {
-                Some((_, order)) if order.stopped.risk == Risk::NoCopy && !are_named => println!(
-                    "Region {region}: no running server has a copy. Name it to start it empty."
-                ),
+                Some((_, order)) if order.stopped.risk == Risk::NoCopy && !are_named => {
+                    println!("Region {region}: {NO_COPY} Name it to start it empty.")
+                }
+                None if is_deserted(status, region) && !are_named => {
+                    println!("Region {region}: {NO_COPY} Name it to start it empty.");
+                }
+                None if is_deserted(status, region) => {
+                    println!("Region {region}: {NO_COPY} {ALL_IS_LOST}");
+                    has_deserted = true;
+                }
                 Some((survivor, order)) => {
                     println!("Region {region}: {}", describe(status, survivor, &order.stopped));
                     orders.push(order);
@@ -57,8 +69,13 @@ impl Plan {
             }
         }
         status.doubts.iter().for_each(|doubt| println!("! {doubt}."));
-        let leaves_some_stopped = orders.len() < stopped_regions(status).count();
-        Self { orders, leaves_some_stopped, is_in_doubt: !status.doubts.is_empty() }
+        let deserted = regions.iter().filter(|it| are_named && is_deserted(status, **it));
+        let leaves_some_stopped = orders.len() + deserted.count() < stopped_regions(status).count();
+        Self { orders, leaves_some_stopped, is_in_doubt: !status.doubts.is_empty(), has_deserted }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.orders.is_empty() && !self.has_deserted
     }
 
     pub fn print_verdict(&self) {
@@ -86,6 +103,7 @@ impl Plan {
 
     pub fn is_safe(&self) -> bool {
         !self.is_in_doubt
+            && !self.has_deserted
             && self.orders.iter().all(|order| order.stopped.risk == Risk::MinorityAbsent)
     }
 
@@ -103,11 +121,22 @@ impl Plan {
 /// Those may have a better copy, and may restart the region from it at any moment. The recovery
 /// would then throw away what they acknowledge, even after it was ordered.
 pub fn objection(status: &Status, region: RegionId) -> Option<String> {
-    let (survivor, order) = best_copy(status, region)?;
+    let best = best_copy(status, region);
+    // A server with no copy asks only those that the region is placed on.
+    let starts_empty = is_deserted(status, region)
+        || best.as_ref().is_some_and(|(_, order)| order.stopped.risk == Risk::NoCopy);
+    if starts_empty && let Some(server) = status.cut_off_from_directory().next() {
+        return Some(format!(
+            "{} runs and may hold region {region}, but doesn't report. Mend its way to the \
+             directory, or stop it",
+            server.profile.name
+        ));
+    }
+    let (survivor, order) = best?;
     let is_overlooked =
         |it: &&ServerStatus| it.health.is_some() && order.stopped.unheard.contains(&it.id);
     let running = status.servers.iter().filter(is_overlooked).map(|it| it.profile.name.as_str());
-    let (survivor, running) = (name(status, survivor), Vec::from_iter(running).join(", "));
+    let (survivor, running) = (status.name_of(survivor), Vec::from_iter(running).join(", "));
     (!running.is_empty()).then(|| {
         format!(
             "{survivor} offers a copy of region {region}, but can't hear servers that are running and \
@@ -118,9 +147,17 @@ pub fn objection(status: &Status, region: RegionId) -> Option<String> {
 
 /// Whether one of the servers of this ownerless `region` runs, and none has found it stopped.
 pub fn may_be_electing(status: &Status, region: RegionId) -> bool {
+    best_copy(status, region).is_none() && has_running_server(status, region)
+}
+
+/// Whether none of the servers of this ownerless `region` runs, and no other offers a copy.
+pub fn is_deserted(status: &Status, region: RegionId) -> bool {
+    !has_running_server(status, region) && best_copy(status, region).is_none()
+}
+
+fn has_running_server(status: &Status, region: RegionId) -> bool {
     let placement = &status.regions[region.index()].placement;
-    best_copy(status, region).is_none()
-        && status.servers.iter().any(|it| it.health.is_some() && placement.contains(&it.id))
+    status.servers.iter().any(|it| it.health.is_some() && placement.contains(&it.id))
 }
 
 /// The orders for those of `regions` whose only risk is that they are out of step.
@@ -161,11 +198,11 @@ fn describe(status: &Status, survivor: ServerId, stopped: &Stopped) -> String {
             "It CAN LOSE acknowledged changes: the regions were put back to different moments."
         }
         Risk::NoCopy => {
-            return "no running server has a copy. It WILL LOSE all its objects.".into();
+            return format!("{NO_COPY} {ALL_IS_LOST}");
         }
     };
-    let missing = Vec::from_iter(stopped.missing.iter().map(|&id| name(status, id))).join(", ");
+    let missing = Vec::from_iter(stopped.missing.iter().map(|&id| status.name_of(id))).join(", ");
     let missing = if missing.is_empty() { missing } else { format!(" Missing: {missing}.") };
-    let (survivor, last) = (name(status, survivor), stopped.last_entry);
+    let (survivor, last) = (status.name_of(survivor), stopped.last_entry);
     format!("{survivor} has its log up to entry {last}.{missing}\n  {verdict}")
 }

@@ -16,3 +16,4 @@ mod recovery;
 mod stage;
 mod up;
 mod upgrade;
+mod waits;

@@ -145,6 +145,9 @@ impl State {
     pub fn current_report(&self, now: Moment) -> Option<Report> {
         let uptime_ms = (now - Moment(0)).as_millis() as u64;
         let mut report = Report { uptime_ms, ..self.report.clone() };
+        if self.examined_at.is_none() {
+            (report.is_starting, report.start_ms) = (true, uptime_ms);
+        }
         match &self.life {
             Life::Halted(why) | Life::Cleared(why) => {
                 report.profile.name.push_str(HALTED);

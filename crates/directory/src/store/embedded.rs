@@ -8,7 +8,9 @@ use std::{
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 
-use super::{Commit, Entry, FORMER, Revision, Store, WAIT, last_reports::LastReports};
+use super::{
+    Commit, Entry, FORMER, Revision, Store, WAIT, alarm::Alarm, last_reports::LastReports,
+};
 use crate::{Error, directory::REPORTS, document::STORE_FORMAT, folder};
 
 pub(crate) struct Embedded {
@@ -16,6 +18,7 @@ pub(crate) struct Embedded {
     table: Mutex<Table>,
     saved: Condvar,
     last_reports: LastReports,
+    alarm: Alarm,
 }
 
 struct Table {
@@ -46,7 +49,7 @@ impl Embedded {
         let former = former.into_iter().map(|(key, value)| (format!("{FORMER}{key}"), value));
         let entries = durable.values.clone().into_iter().chain(former).map(entry).collect();
         let table = Mutex::new(Table { entries, durable, last });
-        Ok(Self { path, table, saved: Condvar::new(), last_reports })
+        Ok(Self { path, table, saved: Condvar::new(), last_reports, alarm: Alarm::new(folder) })
     }
 
     fn reports(&self) -> BTreeMap<String, String> {
@@ -73,6 +76,7 @@ impl Store for Embedded {
 
     fn commit(&self, commit: Commit) -> Result<Option<Revision>, Error> {
         let Commit { guards, key, value, is_durable } = commit;
+        self.alarm.check()?;
         let mut table = self.table.lock();
         if guards.iter().any(|(key, revision)| table.revision(key) != *revision) {
             return Ok(None);
@@ -81,7 +85,7 @@ impl Store for Embedded {
             let mut durable = table.durable.clone();
             durable.values.remove(&key);
             durable.values.extend(value.clone().map(|value| (key.clone(), value)));
-            folder::save_in(STORE_FORMAT, &self.path, &durable)?;
+            self.alarm.save(&self.path, &durable)?;
             table.durable = durable;
             self.saved.notify_all();
         }
@@ -93,7 +97,7 @@ impl Store for Embedded {
             None => table.entries.remove(&key),
         };
         drop(table);
-        self.last_reports.save_if_due(|| self.reports());
+        self.last_reports.save_if_due(&self.alarm, || self.reports());
         Ok(Some(revision))
     }
 

@@ -11,7 +11,8 @@ use std::{
 
 use parking_lot::Mutex;
 
-use crate::{document::STORE_FORMAT, folder};
+use super::alarm::Alarm;
+use crate::folder;
 
 const SAVE_EVERY: Duration = Duration::from_secs(5);
 
@@ -31,13 +32,11 @@ impl LastReports {
     }
 
     /// Only one caller waits for the disk.
-    pub fn save_if_due(&self, reports: impl FnOnce() -> BTreeMap<String, String>) {
+    pub fn save_if_due(&self, alarm: &Alarm, reports: impl FnOnce() -> BTreeMap<String, String>) {
         if let Some(mut saved_at) = self.saved_at.try_lock()
             && saved_at.elapsed() >= SAVE_EVERY
         {
-            if let Err(error) = folder::save_in(STORE_FORMAT, &self.path, &reports()) {
-                tracing::warn!("{error}");
-            }
+            _ = alarm.save(&self.path, &reports());
             *saved_at = Instant::now();
         }
     }

@@ -31,6 +31,9 @@ const MAX_CONNECTIONS: usize = 4096;
 /// How many of those may have yet to show that they hold the secret, and for how long.
 const MAX_STRANGERS: usize = 256;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(4);
+/// The store ends a connection that has been idle for this long, since a machine that loses power closes nothing.
+const IDLE_TIME: Duration = Duration::from_secs(60);
+const CHECK_DISK: &str = "it runs, but can't save; make room on its disk, or mend that";
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -42,6 +45,18 @@ pub(crate) enum Request {
 struct Connection(BufReader<Channel>);
 
 impl Connection {
+    fn tcp(&self) -> &TcpStream {
+        self.0.get_ref().tcp()
+    }
+
+    /// Whether the other end has neither closed it nor said anything unasked.
+    fn is_quiet(&self) -> bool {
+        let tcp = self.tcp();
+        let peeked = tcp.set_nonblocking(true).and_then(|()| tcp.peek(&mut [0]));
+        peeked.is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock)
+            && tcp.set_nonblocking(false).is_ok()
+    }
+
     fn send(&mut self, body: &impl Serialize) -> io::Result<()> {
         self.0.get_mut().send((document::encode_in(document::STORE_FORMAT, body) + "\n").as_bytes())
     }
@@ -151,7 +166,9 @@ impl Caller {
                     return drop(channel.tcp().shutdown(Shutdown::Both));
                 }
                 is_known.store(true, Ordering::SeqCst);
-                _ = answer(channel, &store);
+                let mut connection = Connection(BufReader::new(channel));
+                _ = answer(&mut connection, &store);
+                _ = connection.tcp().shutdown(Shutdown::Both);
             }
         })?;
         Ok(Self { tcp, is_known, thread })
@@ -164,13 +181,11 @@ impl Drop for Caller {
     }
 }
 
-fn answer(channel: Channel, store: &Embedded) -> io::Result<()> {
+fn answer(connection: &mut Connection, store: &Embedded) -> io::Result<()> {
     fn told<T>(result: Result<T, Error>) -> Result<T, String> {
         result.map_err(|error| error.to_string())
     }
-    // A machine that loses power closes nothing.
-    channel.tcp().set_read_timeout(Some(12 * WAIT))?;
-    let mut connection = Connection(BufReader::new(channel));
+    connection.tcp().set_read_timeout(Some(IDLE_TIME))?;
     loop {
         match connection.receive()? {
             Request::Read(prefix) => connection.send(&told(store.read(&prefix)))?,
@@ -184,7 +199,8 @@ fn answer(channel: Channel, store: &Embedded) -> io::Result<()> {
 pub(crate) struct Remote {
     address: String,
     tls: Option<ClientTls>,
-    idle: Mutex<Vec<Connection>>,
+    /// Each with the time of its last use.
+    idle: Mutex<Vec<(Connection, Instant)>>,
 }
 
 impl Remote {
@@ -204,23 +220,33 @@ impl Remote {
         Ok(Connection(BufReader::new(Channel::dialled(stream, self.tls.as_ref())?)))
     }
 
+    fn take_idle(&self) -> Option<Connection> {
+        let mut idle = self.idle.lock();
+        idle.retain(|(it, used_at)| used_at.elapsed() < IDLE_TIME / 2 && it.is_quiet());
+        idle.pop().map(|(connection, _)| connection)
+    }
+
     fn ask<T: DeserializeOwned>(&self, request: &Request) -> Result<T, Error> {
         let exchange = || {
-            let idle = self.idle.lock().pop();
-            let mut connection = idle.map_or_else(|| self.connect(), Ok)?;
+            let mut connection = self.take_idle().map_or_else(|| self.connect(), Ok)?;
             let waits = matches!(request, Request::Wait(..));
             let timeout = if waits { WAIT + PATIENCE } else { PATIENCE };
-            connection.0.get_ref().tcp().set_read_timeout(Some(timeout))?;
+            connection.tcp().set_read_timeout(Some(timeout))?;
             connection.send(request)?;
             let answer: Result<T, String> = connection.receive()?;
-            self.idle.lock().push(connection);
-            answer.map_err(io::Error::other)
+            self.idle.lock().push((connection, Instant::now()));
+            Ok(answer)
         };
-        exchange().map_err(|problem| {
-            self.idle.lock().clear();
-            let (address, advice) = (self.address.clone(), self.advice(&problem));
-            Error::Unreachable { address, problem: problem.to_string(), advice }
-        })
+        let (problem, advice) = match exchange() {
+            Ok(Ok(answer)) => return Ok(answer),
+            Ok(Err(refusal)) => (refusal, CHECK_DISK),
+            Err(problem) => {
+                self.idle.lock().clear();
+                let advice = self.advice(&problem);
+                (problem.to_string(), advice)
+            }
+        };
+        Err(Error::Unreachable { address: self.address.clone(), problem, advice })
     }
 
     fn advice(&self, problem: &io::Error) -> &'static str {
@@ -266,6 +292,21 @@ mod tests {
         let start = || EmbeddedService::start(folder.path(), "127.0.0.1:0".parse().unwrap(), None);
         let _shared = start().unwrap().lock.try_clone().unwrap();
         start().unwrap();
+    }
+
+    #[test]
+    fn a_connection_that_the_store_has_ended_does_not_make_it_look_down() {
+        let folder = tempfile::tempdir().unwrap();
+        let start =
+            |address| EmbeddedService::start(folder.path(), address, Some(&SECRET)).unwrap();
+        // No other test takes ports at this address.
+        let service = start("127.0.0.98:0".parse().unwrap());
+        let address = service.address();
+        let member = Remote::new(&address.to_string(), Some(&SECRET));
+        member.read("").unwrap();
+        drop(service);
+        let _service = start(address);
+        member.read("").unwrap();
     }
 
     #[test]

@@ -48,6 +48,12 @@ impl Host {
             && self.owned.is_empty()
     }
 
+    /// The other servers in the map that this one doesn't hear.
+    pub fn unreached(&self) -> impl Iterator<Item = ServerId> {
+        let others = self.map.members.keys().copied().filter(|id| *id != self.settings.me);
+        others.filter(|id| !self.reachable.contains(id))
+    }
+
     pub(super) fn follow_map(&mut self) {
         let (map, members) = (&self.map, &self.map.members);
         self.mesh.set_members(&members.keys().copied().collect());

@@ -10,8 +10,8 @@ use tempfile::TempDir;
 
 use super::store::Memory;
 use crate::{
-    Directory, Error, Health, IfMissing, Ledger, Order, Owned, Permit, Profile, Recovery, Report,
-    Risk, Status, Stopped,
+    Directory, Error, Health, IfMissing, Ledger, Order, Owned, Permit, Phase, Profile, Recovery,
+    Report, Risk, Status, Stopped,
     coordinator::tests::{profile, town},
     directory::LEDGER,
     document,
@@ -46,6 +46,10 @@ pub struct Process {
     pub server: usize,
     pub map: Option<(ServerId, Arc<Map>)>,
     pub is_paused: bool,
+    /// Whether it is still reading its log, and so says nothing of its health.
+    pub is_starting: bool,
+    /// Whether it has lost its way to the directory, though it runs.
+    pub is_cut_off: bool,
     /// What it says of itself once it has a map.
     pub health: Health,
     pub started: Moment,
@@ -112,6 +116,8 @@ impl Cluster {
                     server,
                     map: None,
                     is_paused: false,
+                    is_starting: false,
+                    is_cut_off: false,
                     health: Health { is_ready: true, copies: 1, ..Health::default() },
                     started: self.now,
                     has_halted: false,
@@ -156,6 +162,10 @@ impl Cluster {
         self.directory.ledger().unwrap()
     }
 
+    pub fn phase(&self, server: u32) -> Phase {
+        self.ledger().listings[&ServerId(server)].phase
+    }
+
     pub fn own_all_regions(&mut self, machine: usize) {
         let owned = |region| Owned { region, ..Owned::default() };
         self.process(machine).health.owned = town().land.regions().map(owned).collect();
@@ -188,7 +198,7 @@ impl Cluster {
     pub fn run(&mut self, seconds: u64) {
         for _ in 0..2 * seconds {
             self.now = self.now + STEP;
-            let awake = self.processes.iter().filter(|(_, process)| !process.is_paused);
+            let awake = self.processes.iter().filter(|(_, it)| !it.is_paused && !it.is_cut_off);
             let mut machines = Vec::from_iter(awake.map(|(&machine, _)| machine));
             machines.shuffle(&mut self.rng);
             for machine in machines {
@@ -308,7 +318,7 @@ impl Process {
         if !self.has_halted {
             self.map = self.member.next_map(Duration::ZERO)?.or(self.map.take());
         }
-        if self.map.is_some() {
+        if self.map.is_some() && !self.is_starting {
             self.member.set_health(uptime, self.health.clone());
         }
         Ok(())

@@ -5,5 +5,6 @@ mod drills;
 mod faults;
 mod names;
 mod orders;
+mod phases;
 mod sizes;
 mod store;

@@ -16,10 +16,6 @@ fn replace_hung(cluster: &mut Cluster, server: usize, machine: usize) {
     assert_eq!(cluster.id_on(machine), Some(server as u32));
 }
 
-fn phase(cluster: &Cluster, server: u32) -> Phase {
-    cluster.ledger().listings[&ServerId(server)].phase
-}
-
 #[test]
 fn a_hung_server_that_wakes_gives_way_to_its_replacement() {
     in_any_order(|cluster| {
@@ -208,7 +204,7 @@ fn a_drained_server_that_was_forgotten_comes_back_draining() {
             assert!(cluster.process(3).member.next_map(Default::default()).unwrap().is_none());
         }
         cluster.run(20);
-        assert_eq!((phase(&cluster, 3), cluster.id_on(3)), (Phase::Draining, Some(3)));
+        assert_eq!((cluster.phase(3), cluster.id_on(3)), (Phase::Draining, Some(3)));
     }
 }
 
@@ -217,7 +213,7 @@ fn servers_that_were_stopped_in_order_take_work_with_the_directory_down() {
     in_any_order(|cluster| {
         (0..3).for_each(|server| cluster.process(server).member.leave());
         cluster.run(2);
-        assert_eq!(phase(cluster, 0), Phase::Restarting);
+        assert_eq!(cluster.phase(0), Phase::Restarting);
         cluster.set_directory_down(true);
         (0..3).for_each(|server| cluster.start(server));
         cluster.run(1);
@@ -234,16 +230,16 @@ fn a_server_that_keeps_starting_and_never_works_is_lost_until_it_stays_up() {
     let mut edits = Vec::new();
     for _ in 0..30 {
         cluster.start(3);
-        cluster.process(3).health.is_ready = phase(&cluster, 3) == Phase::Lost;
+        cluster.process(3).health.is_ready = cluster.phase(3) == Phase::Lost;
         cluster.run(1);
         cluster.kill(&[3]);
         cluster.run(2);
         edits.push(cluster.ledger().revision);
     }
-    assert_eq!((phase(&cluster, 3), edits[15]), (Phase::Lost, edits[29]));
+    assert_eq!((cluster.phase(3), edits[15]), (Phase::Lost, edits[29]));
     cluster.start(3);
     cluster.run(20);
-    assert_eq!(phase(&cluster, 3), Phase::Serving);
+    assert_eq!(cluster.phase(3), Phase::Serving);
 }
 
 #[test]
@@ -356,7 +352,7 @@ fn a_backup_from_before_folders_had_ids_is_the_same_folder() {
 /// Servers 0 and 1 have taken in server 5 while 2, 3 and 4 were off. After a power cut those three
 /// start first, with a newcomer, and with a directory that is empty or as old as they are.
 #[test]
-fn a_stale_majority_that_runs_no_region_can_cost_a_server_its_id_only_with_a_directory_as_old() {
+fn a_stale_majority_that_runs_no_region_costs_no_server_its_id() {
     for is_restored in [false, true] {
         let mut cluster = Cluster::found(1, 5);
         let backup = is_restored.then(|| cluster.back_directory_up());
@@ -367,12 +363,58 @@ fn a_stale_majority_that_runs_no_region_can_cost_a_server_its_id_only_with_a_dir
         cluster.processes.clear();
         cluster.restore_directory(backup.unwrap_or_default());
         for servers in [&[2, 3, 4, 6][..], &[0, 1, 5]] {
-            servers.iter().for_each(|&server| cluster.start(server));
+            for &server in servers {
+                cluster.start(server);
+                cluster.process(server).health.is_ready = false;
+            }
             _ = cluster.restore(IfMissing::Proceed);
-            cluster.run(10);
+            cluster.run(60);
         }
-        assert_eq!([0, 1].map(|it| cluster.id_on(it)), [0, 1].map(Some));
-        assert_eq!(cluster.id_on(5), (!is_restored).then_some(5));
-        assert_eq!(cluster.id_on(6), Some(if is_restored { 5 } else { 6 }));
+        assert_eq!([0, 1, 5, 6].map(|it| cluster.id_on(it)), [0, 1, 5, 6].map(Some));
     }
+}
+
+/// Drains server 3, lets it be forgotten, and starts machine 13 under its name.
+fn reuse_a_name(cluster: &mut Cluster) {
+    cluster.own_all_regions(0);
+    cluster.directory.give(&Order::Drain(vec!["s3".into()])).unwrap();
+    cluster.kill(&[3]);
+    cluster.run(40);
+    cluster.start_as(13, 3);
+    cluster.run(5);
+    assert_eq!(cluster.id_on(13), Some(4));
+}
+
+#[test]
+fn an_old_directory_takes_back_a_server_whose_name_it_gives_to_one_that_was_drained_since() {
+    for seed in 0..20 {
+        let cluster = &mut Cluster::found(seed, 4);
+        let backup = cluster.back_directory_up();
+        reuse_a_name(cluster);
+        cluster.start_over(backup, &[]);
+        cluster.start_as(13, 3);
+        (0..3).for_each(|server| cluster.start(server));
+        cluster.run(20);
+        assert_eq!((cluster.id_on(13), cluster.ledger().listings.len()), (Some(4), 4));
+        cluster.start(3);
+        cluster.run(10);
+        assert_eq!([3, 13].map(|machine| cluster.id_on(machine)), [None, Some(4)]);
+    }
+}
+
+#[test]
+fn but_not_if_only_that_server_remembers_the_drain() {
+    let cluster = &mut Cluster::found(1, 4);
+    let backup = cluster.back_directory_up();
+    let folders = [0, 1, 2].map(|it| (it, fs::read(cluster.cache_file(it)).unwrap()));
+    reuse_a_name(cluster);
+    for (machine, folder) in folders {
+        fs::write(cluster.cache_file(machine), folder).unwrap();
+    }
+    cluster.start_over(backup, &[0, 1, 2]);
+    for machine in [13, 3] {
+        cluster.start_as(machine, 3);
+        cluster.run(10);
+    }
+    assert_eq!([3, 13].map(|machine| cluster.id_on(machine)), [Some(3), None]);
 }
