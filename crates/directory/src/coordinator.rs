@@ -262,12 +262,15 @@ impl Coordinator {
             survey.is_as_ready_as_any(report) && reach.missed_by(&report.health).is_empty()
         };
 
-        for listing in ledger.listings.values_mut() {
+        for (id, listing) in &mut ledger.listings {
             let name = listing.profile.name.as_str();
+            // Only once the recovery is over, since a new plan would void its other orders.
+            let is_given_up = ledger.given_up.contains(id) && survey.all_regions_run();
             listing.phase = match (listing.phase, survey.alive.get(name)) {
                 (Phase::Draining, _) => Phase::Draining,
                 _ if trusts_silence && self.restarts.is_failing(name) => Phase::Lost,
                 (_, None) if trusts_silence && self.silence(now, name) >= LOST_AFTER => Phase::Lost,
+                (_, None) if is_given_up && self.silence(now, name) >= ALIVE_WITHIN => Phase::Lost,
                 (Phase::Serving, Some(report)) if report.is_leaving => Phase::Restarting,
                 (phase, Some(report)) if report.is_leaving => phase,
                 (Phase::Lost, Some(_)) if self.restarts.is_failing(name) => Phase::Lost,

@@ -6,7 +6,7 @@ use meridian_protocol::{
     PROTOCOL, split_message,
     wire::{self, Notice, request::Kind},
 };
-use meridian_world::ServerId;
+use meridian_world::{ObjectId, ServerId, Version};
 use prost::Message as _;
 use tokio_tungstenite::tungstenite::{self, Message};
 
@@ -61,5 +61,7 @@ fn a_region_whose_servers_have_all_gone_is_started_empty_on_another_if_it_is_nam
     assert_says(&stage.run("status").unwrap(), "run `meridian recover` if they are gone");
     assert_eq!(stage.cluster.map().unwrap().placement, placement);
     stage.run(&format!("{recover} --accept-loss")).unwrap();
-    Traffic::start(&stage).stop(&stage);
+    let client = stage.connect();
+    let create = |id| client.create(id, Traffic::pose(id, Version(1)), b"");
+    stage.runtime.block_on(try_join_all(Traffic::IDS.map(ObjectId).map(create))).unwrap();
 }

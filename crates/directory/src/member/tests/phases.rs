@@ -138,6 +138,9 @@ fn the_servers_that_a_recovery_went_ahead_without_are_lost_though_they_are_most(
     cluster.kill(&[3, 4, 5, 6]);
     cluster.run(10);
     cluster.force_recovery(0, &[3, 4]);
+    cluster.own_all_regions(0);
+    cluster.run(2);
+    assert_eq!([4, 5].map(|it| cluster.phase(it)), [Phase::Lost, Phase::Serving]);
     cluster.run(35);
     assert!((3..7).all(|server| cluster.phase(server) == Phase::Lost));
 }
