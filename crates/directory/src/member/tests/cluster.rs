@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use super::store::Memory;
+use super::store::{Faulty, seeds};
 use crate::{
     Directory, Error, Health, IfMissing, Ledger, Order, Owned, Permit, Phase, Profile, Recovery,
     Report, Risk, Status, Stopped,
@@ -26,7 +26,7 @@ pub const REGION: RegionId = RegionId(0);
 
 pub struct Cluster {
     pub now: Moment,
-    pub store: Arc<Memory>,
+    pub store: Arc<Faulty>,
     pub directory: Directory,
     /// By machine. Each has one data folder.
     pub processes: BTreeMap<usize, Process>,
@@ -48,8 +48,6 @@ pub struct Process {
     pub is_paused: bool,
     /// Whether it is still reading its log, and so says nothing of its health.
     pub is_starting: bool,
-    /// Whether it has lost its way to the directory, though it runs.
-    pub is_cut_off: bool,
     /// What it says of itself once it has a map.
     pub health: Health,
     pub started: Moment,
@@ -61,7 +59,8 @@ pub struct Process {
 
 impl Cluster {
     pub fn new(seed: u64) -> Self {
-        let store = Arc::new(Memory::default());
+        let folder = temporary_folder();
+        let store = Arc::new(Faulty::for_seed(seed, folder.path()));
         Self {
             site: "live",
             now: Moment(0),
@@ -71,8 +70,7 @@ impl Cluster {
             exits: BTreeMap::new(),
             permits: Vec::new(),
             rng: SmallRng::seed_from_u64(seed),
-            // Every new ledger is synced to every folder, which is quicker in memory.
-            folder: TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap(),
+            folder,
         }
     }
 
@@ -117,7 +115,7 @@ impl Cluster {
                     map: None,
                     is_paused: false,
                     is_starting: false,
-                    is_cut_off: false,
+
                     health: Health { is_ready: true, copies: 1, ..Health::default() },
                     started: self.now,
                     has_halted: false,
@@ -144,18 +142,15 @@ impl Cluster {
     }
 
     pub fn set_directory_down(&self, is_down: bool) {
-        self.store.0.lock().is_down = is_down;
+        self.store.faults.lock().is_down = is_down;
     }
 
     pub fn back_directory_up(&self) -> BTreeMap<String, Entry> {
-        self.store.0.lock().entries.clone()
+        self.store.back_up()
     }
 
     pub fn restore_directory(&self, backup: BTreeMap<String, Entry>) {
-        let mut table = self.store.0.lock();
-        // No real store gives a revision that one of its keys has already.
-        table.last = backup.values().map(|entry| entry.revision.0).fold(table.last, u64::max);
-        table.entries = backup;
+        self.store.put_back(backup);
     }
 
     pub fn ledger(&self) -> Ledger {
@@ -198,7 +193,7 @@ impl Cluster {
     pub fn run(&mut self, seconds: u64) {
         for _ in 0..2 * seconds {
             self.now = self.now + STEP;
-            let awake = self.processes.iter().filter(|(_, it)| !it.is_paused && !it.is_cut_off);
+            let awake = self.processes.iter().filter(|(_, process)| !process.is_paused);
             let mut machines = Vec::from_iter(awake.map(|(&machine, _)| machine));
             machines.shuffle(&mut self.rng);
             for machine in machines {
@@ -333,7 +328,12 @@ enum Thread {
     Serve,
 }
 
+/// Every new ledger is synced to every folder, which is quicker in memory.
+pub fn temporary_folder() -> TempDir {
+    TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap()
+}
+
 /// Plays `story` on three servers, with their threads in many different orders.
 pub fn in_any_order(story: impl Fn(&mut Cluster)) {
-    (0..20).for_each(|seed| story(&mut Cluster::found(seed, 3)));
+    seeds(20).for_each(|seed| story(&mut Cluster::found(seed, 3)));
 }

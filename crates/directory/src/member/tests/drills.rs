@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, fs, path::Path};
 use meridian_placement::{Contact, Halt};
 use rand::{RngExt, seq::IndexedRandom};
 
-use super::cluster::{Cluster, REGION, in_any_order};
+use super::{
+    cluster::{Cluster, REGION, in_any_order},
+    store::seeds_of_play,
+};
 use crate::{Error, IfMissing};
 
 const ALL: [usize; 3] = [0, 1, 2];
@@ -289,8 +292,7 @@ fn start_and_take_out(live: &mut Cluster, server: usize, old: &[u8], is_stray: b
 /// `SEEDS=10000` plays more of them.
 #[test]
 fn whatever_drills_do_only_their_folders_halt_and_only_the_live_recoveries_count() {
-    let seeds = std::env::var("SEEDS").map_or(100, |seeds| seeds.parse().unwrap());
-    (0..seeds).for_each(play);
+    seeds_of_play().for_each(play);
 }
 
 #[test]

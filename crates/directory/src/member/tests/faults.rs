@@ -4,7 +4,10 @@ use std::{collections::BTreeSet, fs};
 
 use rand::{RngExt, seq::IndexedRandom};
 
-use super::cluster::{Cluster, Process, REGION};
+use super::{
+    cluster::{Cluster, Process, REGION},
+    store::seeds_of_play,
+};
 use crate::{Error, IfMissing};
 
 /// Machine `n` runs server `n % NAMES`, so there are two machines for each name.
@@ -95,6 +98,5 @@ fn check_the_end(seed: u64, cluster: &mut Cluster) {
 
 #[test]
 fn whatever_comes_back_old_each_name_and_id_ends_with_one_process() {
-    let seeds = std::env::var("SEEDS").map_or(100, |seeds| seeds.parse().unwrap());
-    (0..seeds).for_each(play);
+    seeds_of_play().for_each(play);
 }

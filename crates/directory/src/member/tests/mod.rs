@@ -2,8 +2,11 @@
 
 mod cluster;
 mod drills;
+mod etcd;
 mod faults;
+mod memory;
 mod names;
+mod operators;
 mod orders;
 mod phases;
 mod sizes;

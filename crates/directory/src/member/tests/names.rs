@@ -149,7 +149,7 @@ fn a_dead_predecessors_late_report_turns_nobody_out() {
         in_any_order(|cluster| {
             cluster.set_directory_down(true);
             cluster.run(10);
-            let mut late = std::mem::take(&mut cluster.store.0.lock().held_up);
+            let mut late = std::mem::take(&mut cluster.store.faults.lock().held_up);
             assert_eq!(late.len(), 3);
             late.iter_mut().for_each(|commit| commit.guards.retain(|_| is_guarded));
             (0..3).for_each(|server| cluster.start(server));

@@ -29,7 +29,7 @@ fn an_order_is_carried_out_though_the_answer_to_its_claim_is_lost() {
         cluster.kill(&[1, 2]);
         let order = cluster.offer(0, &[1, 2]).unwrap();
         cluster.directory.give(&order).unwrap();
-        cluster.store.0.lock().loses_an_answer = true;
+        cluster.store.faults.lock().loses_an_answer = true;
         cluster.run(3);
         assert_eq!(cluster.permits.len(), 1);
     });

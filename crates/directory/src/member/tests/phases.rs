@@ -36,7 +36,7 @@ fn a_newcomer_that_no_peer_can_dial_gets_no_work_even_while_regions_are_stopped(
 #[test]
 fn nor_does_one_that_hears_every_region_while_a_running_server_does_not_know_it() {
     let cluster = &mut Cluster::found(1, 4);
-    cluster.process(0).is_cut_off = true;
+    cluster.process(0).is_paused = true;
     cluster.start(4);
     lose_touch(cluster, 4, &[0]);
     cluster.run(100);
@@ -123,7 +123,7 @@ fn those_that_are_heard_last_after_most_were_cut_off_have_their_full_time() {
         for (servers, is_cut_off, seconds) in
             [(1..7, true, 60), (1..5, false, 20), (5..6, false, 2)]
         {
-            servers.for_each(|server| cluster.process(server).is_cut_off = is_cut_off);
+            servers.for_each(|server| cluster.process(server).is_paused = is_cut_off);
             cluster.run(seconds);
         }
         assert_eq!(cluster.ledger(), before);

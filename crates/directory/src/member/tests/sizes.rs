@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use meridian_world::{Moment, ServerId, World};
 
-use super::store::Memory;
+use super::memory::Memory;
 use crate::{
-    Directory, Ledger, Profile, Report, election::Candidate, store::Revision,
+    Directory, Ledger, Profile, Report,
+    election::Candidate,
+    store::{Revision, Store},
     unused_recoveries::Unused,
 };
 
@@ -45,7 +47,8 @@ fn each_fits_etcd_with_1000_silent_servers_after_five_recoveries_of_every_region
     for second in [0, 3, 6, 9] {
         candidate.take_turn(Moment(second * 1_000_000)).unwrap();
     }
-    for (key, entry) in &store.0.lock().entries {
+    for entry in store.read("").unwrap() {
+        let key = &entry.key;
         println!("{key}: {} bytes", entry.value.len());
         assert!(entry.value.len() < MAX_VALUE_BYTES * 3 / 4, "{key}");
     }

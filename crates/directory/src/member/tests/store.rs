@@ -1,32 +1,73 @@
-//! A store in memory, which can be down, emptied, or put back to an earlier state.
+//! Any store, made so that it can be down, emptied, or put back to an earlier state.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, path::Path};
 
 use parking_lot::Mutex;
 
+use super::{etcd, memory::Memory};
 use crate::{
     Error,
     directory::LEDGER,
-    store::{Commit, Entry, Revision, Store},
+    store::{Commit, Embedded, Entry, Revision, Store},
 };
 
-#[derive(Default)]
-pub struct Memory(pub Mutex<Table>);
+const FIRST_EMBEDDED_SEED: u64 = 1_000_000_000;
+const FIRST_ETCD_SEED: u64 = 2_000_000_000;
+
+/// So many seeds on a store in memory, and a few more on each real one, which is slower.
+pub fn seeds(count: u64) -> impl Iterator<Item = u64> {
+    let real = move |first| first..first + count.div_ceil(25);
+    (0..count).chain(real(FIRST_EMBEDDED_SEED)).chain(real(FIRST_ETCD_SEED))
+}
+
+/// The seeds of a random play. `SEEDS=10000` gives more of them.
+pub fn seeds_of_play() -> impl Iterator<Item = u64> {
+    seeds(std::env::var("SEEDS").map_or(100, |seeds| seeds.parse().unwrap()))
+}
+
+pub struct Faulty {
+    pub faults: Mutex<Faults>,
+    memory: Memory,
+    /// It takes the place of the one in memory.
+    real: Option<Box<dyn Store>>,
+}
 
 #[derive(Default)]
-pub struct Table {
-    pub entries: BTreeMap<String, Entry>,
+pub struct Faults {
     pub is_down: bool,
     /// The writes that were tried while it was down. A paused etcd makes them when it wakes.
     pub held_up: Vec<Commit>,
     /// Whether the next write of the ledger is made, and its answer lost.
     pub loses_an_answer: bool,
-    pub last: u64,
 }
 
-impl Table {
-    fn reach(&self) -> Result<(), Error> {
-        if self.is_down { Err(unreachable()) } else { Ok(()) }
+impl Faulty {
+    pub fn for_seed(seed: u64, folder: &Path) -> Self {
+        let real: Option<Box<dyn Store>> = match seed - seed % FIRST_EMBEDDED_SEED {
+            FIRST_EMBEDDED_SEED => Some(Box::new(Embedded::open(folder).unwrap())),
+            FIRST_ETCD_SEED => Some(Box::new(etcd::empty_store())),
+            _ => None,
+        };
+        Self { faults: Mutex::default(), memory: Memory::default(), real }
+    }
+
+    pub fn back_up(&self) -> BTreeMap<String, Entry> {
+        self.inner().read("").unwrap().into_iter().map(|it| (it.key.clone(), it)).collect()
+    }
+
+    /// Only the store in memory goes back in its revisions too.
+    pub fn put_back(&self, mut backup: BTreeMap<String, Entry>) {
+        let Some(real) = &self.real else { return self.memory.put_back(backup) };
+        let mut all = self.back_up();
+        all.extend(backup.clone());
+        for key in all.into_keys() {
+            let value = backup.remove(&key).map(|entry| entry.value);
+            real.commit(Commit { guards: Vec::new(), key, value, is_durable: false }).unwrap();
+        }
+    }
+
+    fn inner(&self) -> &dyn Store {
+        self.real.as_deref().unwrap_or(&self.memory)
     }
 }
 
@@ -34,29 +75,24 @@ fn unreachable() -> Error {
     Error::Unreachable { address: "memory".into(), problem: "it is down".into(), advice: "" }
 }
 
-impl Store for Memory {
+impl Store for Faulty {
     fn read(&self, prefix: &str) -> Result<Vec<Entry>, Error> {
-        let table = self.0.lock();
-        table.reach()?;
-        Ok(table.entries.values().filter(|it| it.key.starts_with(prefix)).cloned().collect())
+        if self.faults.lock().is_down { Err(unreachable()) } else { self.inner().read(prefix) }
     }
 
     fn commit(&self, commit: Commit) -> Result<Option<Revision>, Error> {
-        let mut table = self.0.lock();
-        table.reach().inspect_err(|_| table.held_up.push(commit.clone()))?;
-        let Commit { guards, key, value, .. } = commit;
-        let revision_of = |key| table.entries.get(key).map_or(Revision::ABSENT, |it| it.revision);
-        if guards.iter().any(|(key, revision)| revision_of(key) != *revision) {
-            return Ok(None);
+        let mut faults = self.faults.lock();
+        if faults.is_down {
+            faults.held_up.push(commit);
+            return Err(unreachable());
         }
-        table.last += 1;
-        let revision = Revision(table.last);
-        let is_answer_lost = key == LEDGER && std::mem::take(&mut table.loses_an_answer);
-        match value {
-            Some(value) => table.entries.insert(key.clone(), Entry { key, value, revision }),
-            None => table.entries.remove(&key),
-        };
-        if is_answer_lost { Err(unreachable()) } else { Ok(Some(revision)) }
+        let is_ledger = commit.key == LEDGER;
+        match self.inner().commit(commit)? {
+            Some(_) if is_ledger && std::mem::take(&mut faults.loses_an_answer) => {
+                Err(unreachable())
+            }
+            written => Ok(written),
+        }
     }
 
     fn wait(&self, key: &str, seen: Revision) -> Result<bool, Error> {
