@@ -3,9 +3,9 @@
 mod kit;
 
 use kit::{stage::*, town::*, *};
-use meridian_region::Lead;
+use meridian_region::{Answer, Lead, Operation};
 use meridian_world::{
-    ControlChange, Data, Edit, Movement, ObjectId, Patch, Pose, Refusal, Rotation, Tenure,
+    ControlChange, Data, Edit, Layer, Movement, ObjectId, Patch, Pose, Refusal, Rotation, Tenure,
 };
 
 const CART: u64 = ADA + 1;
@@ -203,4 +203,76 @@ fn a_vehicle_that_is_sold_on_its_buyers_parcel_stays_there() {
         town.by(ADA, ADA, step_off()).unwrap();
         assert_eq!(town.x_m(CART), x_m);
     }
+}
+
+#[test]
+fn what_a_player_holds_without_having_picked_it_up_is_not_left_on_the_first_parcel() {
+    let town = &mut Town::new();
+    town.service(ADA, login(100));
+    town.service(GEM, hang(ADA, 0));
+    town.by(ADA, ADA, login(100)).unwrap();
+    town.give_bob(110);
+    town.by(ADA, ADA, go(120)).and(town.by(ADA, ADA, Edit::Delete)).unwrap();
+    assert_eq!(town.x_m(GEM), 100);
+}
+
+#[test]
+fn a_part_that_falls_off_a_hidden_thing_stays_out_of_its_sellers_reach() {
+    let take_back = ControlChange::Set { holder: None, is_claimable: false };
+    for is_lent in [false, true] {
+        let (town, bell) = (&mut town_with_riders(&[]), ADA + 3);
+        town.by(ADA, bell, create(100)).and(town.by(ADA, bell, hang(POLE, 0))).unwrap();
+        town.by(ADA, POLE, hang(CART, 0)).unwrap();
+        for edit in [sell_to(Some("bob")), extras(|it| it.layer = Some(Layer(7))), go(2500)] {
+            town.service(CART, edit);
+        }
+        if is_lent {
+            town.service(POLE, lend_to(BOB));
+            town.service(POLE, extras(|it| it.control = Some(take_back)));
+        } else {
+            town.by(BOB, CART, Edit::Delete).unwrap();
+        }
+        // Her session gives her another's object only if she sees it.
+        let owner_for = |town: &mut Town, writer, id| {
+            let answer = serve(&mut town.stage.regions, writer, Operation::Read(ObjectId(id)));
+            let Answer::Read(Some(found)) = answer else { panic!("{answer:?}") };
+            found.object.data.extras().rules.owner.clone()
+        };
+        for id in [POLE, bell] {
+            assert_eq!([1, 2].map(|it| owner_for(town, it, id)), [Some("bob".into()), None]);
+            assert_eq!(town.by(ADA, id, hang(ADA, 0)), Err(Refusal::NotOwner));
+        }
+        town.service(POLE, extras(|it| it.layer = Some(Layer::PUBLIC)));
+        assert_eq!(owner_for(town, 1, POLE), None);
+        town.by(ADA, POLE, Edit::DeleteWithChildren).unwrap();
+    }
+}
+
+#[test]
+fn a_driver_that_sits_on_a_guest_moves_no_halted_vehicle() {
+    let town = &mut town_with_riders(&[BOB]);
+    town.service(ADA, hang(BOB, 0));
+    town.service(CART, limit(Movement { forbids_teleports: true, ..HALTED }));
+    assert_eq!(town.by(ADA, CART, go(150)), Err(Refusal::TooFast));
+}
+
+#[test]
+fn a_slow_part_goes_back_no_farther_than_where_a_service_hung_it_or_slowed_it() {
+    for edits in [[limit(WALKING), hang(POLE, 0)], [hang(POLE, 0), limit(WALKING)]] {
+        let town = &mut Town { has_caps: false, ..town_with_riders(&[]) };
+        town.give_bob(501);
+        town.by(ADA, POLE, hang(ADA, 0)).and(town.by(ADA, ADA, go(500))).unwrap();
+        edits.into_iter().for_each(|it| town.service(GEM, it));
+        town.by(ADA, ADA, go(502)).and(town.by(ADA, ADA, Edit::Delete)).unwrap();
+        assert_eq!(town.x_m(POLE), 500);
+    }
+}
+
+#[test]
+fn a_thing_that_is_put_at_the_edge_takes_no_slow_part_along() {
+    let town = &mut Town { has_caps: false, ..town_with_riders(&[]) };
+    town.by(ADA, POLE, hang(ADA, -110)).unwrap();
+    [hang(POLE, 110), limit(WALKING)].into_iter().for_each(|it| town.service(GEM, it));
+    town.by(ADA, ADA, Edit::Delete).unwrap();
+    assert_eq!([POLE, GEM].map(|it| town.x_m(it)), [0, 100]);
 }
