@@ -221,7 +221,10 @@ fn stand_by(membership: &Membership, admin: &Admin, stop: &StopRequest) -> Resul
         }
     }
     tracing::info!("the directory accepts this data folder; starting again");
-    let problem = Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec();
+    // If the program's file has been replaced, the kernel still has the one that runs.
+    let program = std::env::current_exe().ok().filter(|path| path.exists());
+    let program = program.unwrap_or_else(|| "/proc/self/exe".into());
+    let problem = Command::new(program).args(std::env::args_os().skip(1)).exec();
     Err(problem).context("this server can't restart itself; start it again")
 }
 

@@ -14,3 +14,19 @@ pub static TEXT: LazyLock<String> = LazyLock::new(|| {
         meridian_backup::FORMAT,
     )
 });
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Those of the data folder, the links and the directory.
+    const LAST_RELEASED_FORMATS: (u32, u32, u32) = (11, 20, 6);
+
+    /// Only the directory's format makes a server wait for its cluster before it converts its folder.
+    #[test]
+    fn the_directorys_format_rises_with_that_of_the_folder_or_the_links() {
+        let (folder, links, directory) = LAST_RELEASED_FORMATS;
+        let are_unchanged = (FOLDER_FORMAT, LINK_FORMAT) == (folder, links);
+        assert!(are_unchanged || meridian_directory::FORMAT > directory);
+    }
+}

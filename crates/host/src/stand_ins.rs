@@ -58,6 +58,13 @@ impl StandIns {
             || (has_stand_ins && (&before.0, &before.1) != (&self.slow, &self.healthy))
     }
 
+    /// A slow server that has left the cluster will never say that it has recovered.
+    pub fn forget_unlisted(&mut self, map: &Map) {
+        for servers in [&mut self.slow, &mut self.lately_slow, &mut self.shedding] {
+            servers.retain(|server| map.members.contains_key(server));
+        }
+    }
+
     /// The slow servers, if there are enough of them to be some region's majority.
     pub fn slow_together(&self) -> impl Iterator<Item = ServerId> {
         self.slow.iter().copied().filter(|_| self.slow.len() > 1)
@@ -133,11 +140,13 @@ mod tests {
         let world = "name = ''\nregions = [1, 1]\nregion_side_m = 100\nthreshold = 0.02";
         let members = ids().zip(servers.chars().map(member)).collect();
         let map = Map::found(1, World::from_toml(world).unwrap(), members, Default::default());
-        let map = Map { placement: vec![ids().take(3).collect()], ..map };
+        let mut map = Map { placement: vec![ids().take(3).collect()], ..map };
         let health =
             |letter: char| if letter.is_uppercase() { Health::Slow } else { Health::Healthy };
         let mut stand_ins = StandIns::default();
         for stage in stages.split(' ') {
+            map.members.retain(|id, _| (id.0 as usize) < stage.len());
+            stand_ins.forget_unlisted(&map);
             let crawling = ids().zip(stage.chars()).filter(|(_, it)| ('X'..='Z').contains(it));
             let heard = Vec::from_iter(ids().zip(stage.chars().map(health)));
             stand_ins.review(ServerId(2), &heard, &Vec::from_iter(crawling.map(|(id, _)| id)));
@@ -165,6 +174,11 @@ mod tests {
         check("Xbcb", [0, 1, 2]);
         check("XbcD", [0, 1, 2]);
         check("Xbcd xbcd", [0, 1, 2]);
+    }
+
+    #[test]
+    fn a_slow_server_that_was_removed_makes_no_later_one_give_way() {
+        check("abcdE abcd Abcd abcd aBcd", [0, 1, 2]);
     }
 
     #[test]

@@ -145,7 +145,7 @@ fn a_folder_from_another_server_world_or_format_is_refused() {
         for copy in ["b/membership.json", "b/membership.json.spare"] {
             let cache = stage.folder.path().join(copy);
             let text = fs::read_to_string(&cache).unwrap();
-            fs::write(&cache, text.replacen(r#""format":6"#, r#""format":9"#, 1)).unwrap();
+            fs::write(&cache, text.replacen(r#""format":7"#, r#""format":9"#, 1)).unwrap();
         }
         assert!(matches!(stage.join("b", "b"), Err(Error::UnknownFormat { found: 9, .. })));
 

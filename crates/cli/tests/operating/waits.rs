@@ -1,18 +1,22 @@
 //! What a cluster waits for, and what ends each wait.
 
+use std::fs;
+
 use futures_util::future::try_join_all;
-use meridian_launcher::ServerPlan;
+use meridian_launcher::{ClusterPlan, LocalCluster, ServerPlan};
 use meridian_protocol::{
     PROTOCOL, split_message,
     wire::{self, Notice, request::Kind},
 };
-use meridian_world::{ObjectId, ServerId, Version};
+use meridian_world::{ObjectId, ServerId, Version, World};
 use prost::Message as _;
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
 use tokio_tungstenite::tungstenite::{self, Message};
 
 use crate::{
     monitoring::get,
-    stage::{Stage, Traffic, assert_says, eventually},
+    stage::{MERIDIAN, Stage, TOWN, Traffic, assert_says, eventually},
 };
 
 /// The answer to one Hello. An SDK would try again.
@@ -64,4 +68,37 @@ fn a_region_whose_servers_have_all_gone_is_started_empty_on_another_if_it_is_nam
     let client = stage.connect();
     let create = |id| client.create(id, Traffic::pose(id, Version(1)), b"");
     stage.runtime.block_on(try_join_all(Traffic::IDS.map(ObjectId).map(create))).unwrap();
+}
+
+#[test]
+fn a_halted_server_starts_again_by_itself_though_its_programs_file_has_been_replaced() {
+    let folder = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let [program, directory, backup] =
+        ["meridian", "directory", "backup"].map(|name| folder.path().join(name));
+    fs::hard_link(MERIDIAN, &program).unwrap();
+    let plan = ClusterPlan::new(&program, folder.path(), World::from_toml(TOWN).unwrap(), 1);
+    let cluster = LocalCluster::start(plan).unwrap();
+    let mut stage = Stage { cluster, folder, runtime: Runtime::new().unwrap() };
+    let restore =
+        |stage: &mut Stage| eventually("a restore", || stage.run("restore-directory").is_ok());
+
+    stage.cluster.directory().kill_all();
+    fs::rename(&directory, &backup).unwrap();
+    stage.cluster.directory().restart_all().unwrap();
+    restore(&mut stage);
+    stage.settle();
+    stage.cluster.kill(0);
+    stage.cluster.directory().kill_all();
+    fs::remove_dir_all(&directory).unwrap();
+    fs::rename(&backup, &directory).unwrap();
+    stage.cluster.directory().restart_all().unwrap();
+    stage.cluster.restart(0).unwrap();
+    eventually("its halt", || stage.run("status").unwrap().contains("server-0 has halted"));
+
+    fs::remove_file(&program).unwrap();
+    restore(&mut stage);
+    eventually("its readiness", || {
+        stage.cluster.check().unwrap();
+        get(&stage, 0, "/ready").is_ok()
+    });
 }

@@ -1,7 +1,7 @@
 //! The store in etcd, through the JSON gateway that every etcd from 3.4 on serves.
 
 use std::{
-    io::{BufRead, BufReader, ErrorKind},
+    io::{BufRead, BufReader, ErrorKind, Read},
     path::PathBuf,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::Duration,
@@ -22,6 +22,9 @@ const CHECK_CERTIFICATES: &str = "it accepts connections, so check the certifica
 const OUT_OF_RESOURCES: u16 = 429;
 const CHECK_SPACE: &str = "it is full or overloaded; if `etcdctl alarm list` shows NOSPACE, compact \
     and defragment it, and disarm the alarm";
+/// etcd takes 1.5 MiB at most. A report or an order that lists thousands of regions is longer, but repeats itself.
+const COMPRESS_FROM_BYTES: usize = 1 << 20;
+const ZSTD_MAGIC: [u8; 4] = [0x28, 0xB5, 0x2F, 0xFD];
 
 /// The PEM files for an etcd that is reached over TLS.
 #[derive(Clone, Debug)]
@@ -39,6 +42,12 @@ pub(crate) struct Etcd {
     turn: AtomicUsize,
     /// Keeps this cluster's keys apart from others' in the same etcd.
     namespace: String,
+}
+
+struct Reply {
+    body: Body,
+    /// Whether a member that failed to answer may have carried the request out.
+    may_be_repeat: bool,
 }
 
 impl Etcd {
@@ -66,13 +75,15 @@ impl Etcd {
     }
 
     /// Tries each member once. Every request here is a read, is guarded, or may be made twice.
-    fn post(&self, path: &str, request: &Value, timeout: Duration) -> Result<Body, Error> {
-        let (mut problem, mut advice) = (String::new(), IS_IT_RUNNING);
+    fn post(&self, path: &str, request: &Value, timeout: Duration) -> Result<Reply, Error> {
+        let (mut problem, mut advice, mut may_be_repeat) = (String::new(), IS_IT_RUNNING, false);
         for _ in &self.urls {
             let turn = self.turn.load(Relaxed);
             let post = self.agent.post(format!("{}/v3/{path}", self.urls[turn % self.urls.len()]));
-            match post.config().timeout_global(Some(timeout)).build().send_json(request) {
-                Ok(response) => return Ok(response.into_body()),
+            let outcome = post.config().timeout_global(Some(timeout)).build().send_json(request);
+            may_be_repeat |= outcome.as_ref().is_err_and(|error| !is_never_sent(error));
+            match outcome {
+                Ok(response) => return Ok(Reply { body: response.into_body(), may_be_repeat }),
                 // A member that turns us away says more than one that is down.
                 Err(error) if is_turned_away(&error) => {
                     (problem, advice) = (error.to_string(), CHECK_CERTIFICATES);
@@ -89,7 +100,11 @@ impl Etcd {
     }
 
     fn ask(&self, path: &str, request: &Value) -> Result<Value, Error> {
-        let answer = self.post(path, request, PATIENCE)?.into_with_config();
+        self.parse(self.post(path, request, PATIENCE)?.body)
+    }
+
+    fn parse(&self, body: Body) -> Result<Value, Error> {
+        let answer = body.into_with_config();
         answer.limit(MAX_ANSWER_BYTES).read_json().map_err(|error| self.unreachable(error))
     }
 
@@ -126,11 +141,17 @@ impl Store for Etcd {
     fn commit(&self, commit: Commit) -> Result<Option<Revision>, Error> {
         let guards: Vec<_> = commit.guards.iter().map(|(key, at)| self.guard(key, *at)).collect();
         let key = self.key(&commit.key);
-        let write = match commit.value.map(|value| BASE64_STANDARD.encode(value)) {
+        let write = match commit.value.map(pack) {
             Some(value) => json!({"request_put": {"key": key, "value": value}}),
             None => json!({"request_delete_range": {"key": key}}),
         };
-        let answer = self.ask("kv/txn", &json!({"compare": guards, "success": [write]}))?;
+        let request = json!({"compare": guards, "success": [write]});
+        let Reply { body, may_be_repeat } = self.post("kv/txn", &request, PATIENCE)?;
+        let answer = self.parse(body)?;
+        if answer["succeeded"] != true && may_be_repeat {
+            let problem = "a member failed during a write, which may or may not have been made";
+            return Err(self.unreachable(problem));
+        }
         Ok((answer["succeeded"] == true).then(|| Revision(revision(&answer))))
     }
 
@@ -141,7 +162,8 @@ impl Store for Etcd {
             return Ok(true);
         }
         let watch = json!({"key": self.key(key), "start_revision": revision(&answer) + 1});
-        let stream = self.post("watch", &json!({"create_request": watch}), WAIT)?.into_reader();
+        let stream =
+            self.post("watch", &json!({"create_request": watch}), WAIT)?.body.into_reader();
         let lines = BufReader::new(stream).lines().map_while(Result::ok);
         let mut messages = lines.filter_map(|line| serde_json::from_str::<Value>(&line).ok());
         Ok(messages.any(|message| message["result"]["events"].is_array()))
@@ -161,6 +183,10 @@ impl Store for Etcd {
     fn compact(&self, before: Revision) -> Result<(), Error> {
         self.ask("kv/compaction", &json!({"revision": before.0})).map(drop)
     }
+}
+
+fn is_never_sent(error: &ureq::Error) -> bool {
+    matches!(error, ureq::Error::Io(cause) if cause.kind() == ErrorKind::ConnectionRefused)
 }
 
 /// Whether a member took the connection and then ended it. An end that refuses a certificate says
@@ -206,8 +232,19 @@ fn read_pem(path: &PathBuf) -> Result<Pem, Error> {
     Ok((certificates, key))
 }
 
+fn pack(value: String) -> String {
+    if value.len() < COMPRESS_FROM_BYTES {
+        return BASE64_STANDARD.encode(value);
+    }
+    BASE64_STANDARD.encode(zstd::encode_all(value.as_bytes(), 1).expect("it is all in memory"))
+}
+
 fn text(field: &Value) -> Option<String> {
-    String::from_utf8(BASE64_STANDARD.decode(field.as_str()?).ok()?).ok()
+    let bytes = BASE64_STANDARD.decode(field.as_str()?).ok()?;
+    if !bytes.starts_with(&ZSTD_MAGIC) {
+        return String::from_utf8(bytes).ok();
+    }
+    std::io::read_to_string(zstd::Decoder::new(&bytes[..]).ok()?.take(MAX_ANSWER_BYTES)).ok()
 }
 
 /// The gateway writes 64-bit numbers as strings.

@@ -56,6 +56,7 @@ impl Host {
 
     pub(super) fn follow_map(&mut self) {
         let (map, members) = (&self.map, &self.map.members);
+        self.stand_ins.forget_unlisted(map);
         self.mesh.set_members(&members.keys().copied().collect());
         self.mesh.set_revision(map.revision);
         self.replicas.set_map_revision(map.revision);

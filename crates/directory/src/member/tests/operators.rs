@@ -172,7 +172,7 @@ impl Play {
             return give(Order::GiveUp(silent));
         }
         for name in silent {
-            let is_named = says(&format!("{name} is ")) || says(&format!("on {name}"));
+            let is_named = says(&format!("{name} is "));
             let is_lost = says(&format!("{name} is lost: start it, or drain it"));
             let drain = || self.cluster.directory.give(&Order::Drain(vec![name.clone()]));
             if is_named && !(is_lost && drain().is_ok()) {

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use super::{etcd, memory::Memory};
 use crate::{
     Error,
-    directory::LEDGER,
+    directory::{LEDGER, REPORTS},
     store::{Commit, Embedded, Entry, Revision, Store},
 };
 
@@ -55,9 +55,11 @@ impl Faulty {
         self.inner().read("").unwrap().into_iter().map(|it| (it.key.clone(), it)).collect()
     }
 
-    /// Only the store in memory goes back in its revisions too.
+    /// Only the store in memory goes back in its revisions too. A real one gets no reports back, since
+    /// under new revisions they would be signs of life.
     pub fn put_back(&self, mut backup: BTreeMap<String, Entry>) {
         let Some(real) = &self.real else { return self.memory.put_back(backup) };
+        backup.retain(|key, _| !key.starts_with(REPORTS));
         let mut all = self.back_up();
         all.extend(backup.clone());
         for key in all.into_keys() {
