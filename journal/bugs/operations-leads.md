@@ -1,4 +1,4 @@
-# Five smaller faults of operation
+# Six smaller faults of operation
 
 **State:** fixed.
 
@@ -11,5 +11,6 @@
 | A server with 16,384 regions could not report to etcd. | The report passed etcd's limit of 1.5 MiB. | Any value of 1 MiB or more is compressed, so a long order to recover is covered too. `etcdctl` shows such a value as zstd. | The same file |
 | A halted server that the directory let in again exited, if its program's file had been replaced. | It started itself again by that file's name. | It falls back on the running program. | `crates/cli/tests/operating/waits.rs` |
 | After a slow server was removed, a single slow one lost its copies as if it were one of two. | Only a server's own word ended its slowness. | Servers that leave the map are forgotten. | `crates/host/src/stand_ins.rs` |
+| With one server dead, SIGTERM took 20 s. | The server waited for the dead one to take its regions. | It stops once all that is left is meant for silent servers. Those regions elect an owner, as they did after the wait. | `crates/cli/tests/operating/waits.rs` |
 
 **Cost.** Operators' commands must be upgraded with the servers.

@@ -1,8 +1,11 @@
 //! Taking a running server's health.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
-use meridian_directory::{Affected, Health, Owned};
+use meridian_directory::{Affected, Health, KeptCopy, Owned};
 use meridian_node::{FrontCounters, HostCounters, ViewsCounters};
 use meridian_placement::{Map, Standing};
 use meridian_replication::{Counters, Role, Status};
@@ -55,6 +58,37 @@ struct Condition {
     duplicates: usize,
 }
 
+/// What is read on the host's thread, in one call.
+struct HostFindings {
+    replicas: Vec<Status>,
+    work: HashMap<RegionId, u64>,
+    counters: HostCounters,
+    replication: Counters,
+    handoffs_in_flight: usize,
+    conditions: HashMap<RegionId, Condition>,
+    kept: Vec<KeptCopy>,
+    affected: Vec<Affected>,
+    unreached: BTreeSet<ServerId>,
+    misses_a_newcomer: bool,
+}
+
+impl HostFindings {
+    fn of(host: &meridian_node::Host, servers: usize) -> Self {
+        Self {
+            replicas: host.replicas().status().collect(),
+            work: host.work_by_region().collect(),
+            counters: host.counters(),
+            replication: host.replicas().counters(),
+            handoffs_in_flight: host.owned_regions().map(|region| region.departed().count()).sum(),
+            conditions: conditions(host),
+            kept: recovery::kept_copies(host),
+            affected: recovery::affected(host, servers),
+            unreached: host.unreached().collect(),
+            misses_a_newcomer: host.misses_a_newcomer(),
+        }
+    }
+}
+
 impl Monitor {
     /// A monitor of the server `me`.
     pub fn new(me: ServerId) -> Self {
@@ -73,31 +107,13 @@ impl Monitor {
             return None;
         }
         let servers = map.members.len();
-        let (replicas, work, counts, (conditions, kept, affected), (unreached, is_map_short)) =
-            server.probe().with_host(move |host| {
-                let in_flight = host.owned_regions().map(|region| region.departed().count()).sum();
-                let counts = (host.counters(), host.replicas().counters(), in_flight);
-                let work = HashMap::from_iter(host.work_by_region());
-                let recovered = (
-                    conditions(host),
-                    recovery::kept_copies(host),
-                    recovery::affected(host, servers),
-                );
-                let peers =
-                    (host.unreached().collect(), host.replicas().unlisted_newcomer().is_some());
-                (Vec::from_iter(host.replicas().status()), work, counts, recovered, peers)
-            })?;
-        let (host, replication, handoffs_in_flight) = counts;
-        let (front, regions_heard, is_open, is_settled, awaits_bans) =
+        let found = server.probe().with_host(move |host| HostFindings::of(host, servers))?;
+        let HostFindings { replicas, counters: host, .. } = found;
+        let ((front, regions_heard), (is_open, is_settled, awaits_bans)) =
             server.probe().with_front(|front| {
                 let heard = HashSet::from_iter(front.owners().map(|(region, _)| region));
-                (
-                    front.counters(),
-                    heard,
-                    front.is_open(),
-                    front.is_ready(),
-                    front.sessions().awaits_bans(),
-                )
+                let state = (front.is_open(), front.is_ready(), front.sessions().awaits_bans());
+                ((front.counters(), heard), state)
             })?;
         let (views, stopped) = server.probe().with_views(|views| {
             (views.counters(), Vec::from_iter(views.server().mirror().stopped_regions()))
@@ -122,7 +138,7 @@ impl Monitor {
             && !(awaits_bans && keepers.iter().any(|it| regions_heard.contains(it)))
             && own.all(|it| it.role != Role::Learner || is_excused(it));
         // Regions that look stopped from here may run on a server that an old map lacks.
-        let is_left_behind = is_map_short && regions_unheard > 0;
+        let is_left_behind = found.misses_a_newcomer && regions_unheard > 0;
         self.takes_clients = is_serving
             && is_open
             && !is_left_behind
@@ -130,7 +146,7 @@ impl Monitor {
         let health = Health {
             revision: map.revision,
             is_ready,
-            unreached,
+            unreached: found.unreached,
             clients: front.sessions.connections,
             clock_error_s: host.clock_error_s,
             slow_for: host.slow_for,
@@ -138,22 +154,22 @@ impl Monitor {
             viewers: views.views.views,
             copies: held.len(),
             lacking: placed().filter(|region| !held.contains(region)).collect(),
-            owned: self.owned(&replicas, work, &conditions),
+            owned: self.owned(&replicas, found.work, &found.conditions),
             stopped: replicas.iter().filter_map(recovery::stopped).collect(),
-            kept,
+            kept: found.kept,
             affected: Vec::new(),
         };
         Some(Vitals {
             health,
-            affected,
+            affected: found.affected,
             takes_clients: self.takes_clients,
             front,
             views,
             host,
-            replication,
+            replication: found.replication,
             rounds: server.rounds(),
             tracer: server.probe().tracer().clone(),
-            handoffs_in_flight,
+            handoffs_in_flight: found.handoffs_in_flight,
             regions_unheard,
             regions_under_replicated: replicas.iter().filter(is_unsettled).count(),
         })

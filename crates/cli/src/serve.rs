@@ -317,13 +317,18 @@ impl Running {
         self.server.probe().with_host(|host| host.prepare_to_stop());
         let deadline = Instant::now() + HANDOVER_PATIENCE;
         loop {
-            let left = self.pulse()?.map(|health| (health.owned.len(), health.clients));
+            let health = self.pulse()?;
+            let left = health.as_ref().map(|health| (health.owned.len(), health.clients));
             let is_serving = |id: &ServerId| self.map.members[id].standing == Standing::Serving;
             let obstacle = if left == Some((0, 0)) && !is_serving(&self.id) {
                 tracing::info!("all is handed over");
                 return Ok(());
             } else if !self.do_others_serve() {
                 "no other server takes work"
+            } else if !is_serving(&self.id)
+                && health.is_some_and(|it| self.awaits_only_the_silent(&it))
+            {
+                "the servers that should take the rest are silent"
             } else if !self.membership.is_directory_reachable() {
                 "the directory is down"
             } else if Instant::now() > deadline {
@@ -350,6 +355,14 @@ impl Running {
         {
             std::thread::sleep(PULSE / 25);
         }
+    }
+
+    fn awaits_only_the_silent(&self, health: &Health) -> bool {
+        let is_silent = |id: &ServerId| health.unreached.contains(id);
+        let mut serving =
+            self.map.members.iter().filter(|(_, it)| it.standing == Standing::Serving);
+        health.owned.iter().all(|owned| is_silent(&self.map.servers_of(owned.region)[0]))
+            && (health.clients == 0 || serving.all(|(id, _)| is_silent(id)))
     }
 
     fn do_others_serve(&self) -> bool {

@@ -351,7 +351,7 @@ impl<'a> Survey<'a> {
     /// and most of its servers may have left long ago. Then only a silent one knows who came later.
     fn knows_every_id(&self, ledger: &Ledger) -> bool {
         let has_seen_world_run =
-            |name: &str| self.alive.get(name).is_some_and(|it| it.has_been_ready);
+            |name: &str| self.alive.get(name).is_some_and(|it| it.has_seen_world_run);
         let is_vouched_for = ledger.is_vouched_for(has_seen_world_run)
             || ledger.are_all_heard(|name| self.alive.contains_key(name));
         self.all_regions_run() || (is_vouched_for && ledger.unheard.is_subset(&ledger.given_up))

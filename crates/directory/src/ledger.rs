@@ -241,6 +241,10 @@ impl Ledger {
         }
     }
 
+    pub(crate) fn is_founder(&self, id: ServerId, incarnation: u64) -> bool {
+        self.founders.get(&id) == Some(&incarnation)
+    }
+
     pub(crate) fn progress(&self) -> Progress {
         Progress {
             identity: self.history.identity(),

@@ -103,7 +103,7 @@ impl Member {
         if state.examined_at.is_none() {
             state.report.start_ms = (now - Moment(0)).as_millis() as u64;
         }
-        state.report.has_been_ready |= health.is_ready;
+        state.report.has_seen_world_run |= health.is_ready;
         (state.report.health, state.examined_at) = (health, Some(now));
     }
 

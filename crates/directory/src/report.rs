@@ -48,9 +48,9 @@ pub struct Report {
     /// How much of its uptime that has taken.
     #[serde(default)]
     pub(crate) start_ms: u64,
-    /// Whether this process has ever been ready, and so has seen every region run.
+    /// Whether this process has ever been ready, or founded the world.
     #[serde(default)]
-    pub(crate) has_been_ready: bool,
+    pub(crate) has_seen_world_run: bool,
     /// How far the ledgers went that it has seen.
     #[serde(default)]
     pub(crate) seen: Progress,
@@ -90,7 +90,7 @@ impl Report {
             uptime_ms: 0,
             is_starting: false,
             start_ms: 0,
-            has_been_ready: false,
+            has_seen_world_run: false,
             seen: Progress::default(),
             steady_ms: 0,
             halted: None,

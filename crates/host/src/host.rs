@@ -544,7 +544,9 @@ impl Host {
             self.presence = Presence::default();
         }
         let load = self.lateness.load(self.timeouts.real_now());
-        self.verdict.review((self.now, load), (&self.lateness, &mut self.disk_watch), &self.mesh);
+        let misses_a_newcomer = self.misses_a_newcomer();
+        let gauges = (&self.lateness, &mut self.disk_watch);
+        self.verdict.review((self.now, load), gauges, &self.mesh, misses_a_newcomer);
         let health = self.health();
         let millis = |span: Duration| span.as_millis().try_into().unwrap_or(u16::MAX);
         let host_busy = self.lateness.busy();

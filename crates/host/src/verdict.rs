@@ -7,6 +7,9 @@
 //! A slow server gives away its clients, its views and its regions. Less work can mend a want of CPU, but
 //! not a disk or a network. The copies of such a server go too, since a crash elsewhere would otherwise
 //! leave their regions waiting for it.
+//!
+//! A server that can't learn of a newcomer from the directory gives its work away too. It would never
+//! answer the newcomer, or hear of the newcomer's regions.
 
 use std::time::Duration;
 
@@ -51,6 +54,7 @@ impl Verdict {
         (now, load): (Moment, Load),
         (lateness, disk): (&Lateness, &mut DiskWatch),
         mesh: &Mesh<Message>,
+        misses_a_newcomer: bool,
     ) {
         disk.review(mesh.close().map(|said| Duration::from_millis(said.write_ms.into())));
         let is_resting_far = |it: &&Presence| {
@@ -77,8 +81,12 @@ impl Verdict {
         };
         self.outlier.review(now, own, mesh.heard());
         self.waits_for_cpu = matches!(lateness.waiting(), Some(Waiting::Cpu(_)));
-        let cause = defect.map(Waiting::cause).or(self.cause).or(own.1.map(Waiting::cause));
-        self.set_cause(now, cause.filter(|_| self.outlier.is_slow()));
+        let cause = defect
+            .map(Waiting::cause)
+            .or(self.cause.filter(|it| *it != Cause::Directory))
+            .or(own.1.map(Waiting::cause));
+        let old_map = (misses_a_newcomer && mesh.is_map_behind()).then_some(Cause::Directory);
+        self.set_cause(now, old_map.or(cause.filter(|_| self.outlier.is_slow())));
 
         let rest_left = self.outlier.rest_left(now);
         let sheds_copies =

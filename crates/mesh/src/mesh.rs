@@ -269,6 +269,13 @@ impl<M: Payload> Mesh<M> {
         heard.filter_map(|(&id, peer)| Some((id, self.path(id, peer)?, &peer.beat.presence)))
     }
 
+    /// Whether at least half of the servers that are heard have a newer map than this one.
+    pub fn is_map_behind(&self) -> bool {
+        let heard = self.peers.values().filter(|peer| !peer.is_gone());
+        let ahead = heard.clone().filter(|peer| peer.beat.revision > self.beat.revision).count();
+        ahead > 0 && 2 * ahead >= heard.count()
+    }
+
     /// What each server that is heard has last said.
     pub fn heard(&self) -> impl Iterator<Item = &Presence> {
         self.peers.values().filter(|peer| !peer.is_gone()).map(|peer| &peer.beat.presence)

@@ -14,6 +14,8 @@ pub enum Cause {
     Disk,
     /// Its round trips to other servers are long.
     Network,
+    /// It can't reach the directory, and so can't link with the servers that have joined lately.
+    Directory,
 }
 
 impl fmt::Display for Cause {
@@ -22,6 +24,7 @@ impl fmt::Display for Cause {
             Self::Cpu => "its CPU",
             Self::Disk => "its disk",
             Self::Network => "its network",
+            Self::Directory => "the directory",
         })
     }
 }

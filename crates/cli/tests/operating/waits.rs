@@ -102,3 +102,15 @@ fn a_halted_server_starts_again_by_itself_though_its_programs_file_has_been_repl
         get(&stage, 0, "/ready").is_ok()
     });
 }
+
+#[test]
+fn a_server_that_is_asked_to_stop_does_not_wait_to_hand_regions_to_a_dead_one() {
+    let mut stage = Stage::new(3);
+    stage.settle();
+    let servers = stage.cluster.map().unwrap().placement.remove(0);
+    let [owner, successor] = [0, 1].map(|rank| servers[rank].0 as usize);
+    stage.cluster.kill(successor);
+    stage.stop(owner);
+    let log = fs::read_to_string(stage.folder.path().join(format!("server-{owner}.log"))).unwrap();
+    assert_says(&log, "since the servers that should take the rest are silent");
+}

@@ -89,6 +89,8 @@ impl State {
         seen.identity = now.identity;
         seen.next_id = seen.next_id.max(now.next_id);
         seen.revision = seen.revision.max(now.revision);
+        self.report.has_seen_world_run |=
+            cache.ledger.is_founder(cache.id, self.report.incarnation);
         self.report.belongs_to = Some((cache.ledger.cluster, cache.id));
         self.cache = Some(cache);
     }

@@ -14,6 +14,7 @@ pub(super) fn problems(servers: &[ServerStatus]) -> Vec<String> {
         let advice = match cause {
             Cause::Cpu => "see what else runs on its machine".to_owned(),
             Cause::Disk => "check the disk".to_owned(),
+            Cause::Directory => "check its way there".to_owned(),
             Cause::Network => {
                 format!("check its links, whose round trips take {} ms", health.round_trip_ms)
             }

@@ -1,7 +1,7 @@
 //! What the replicas are told of the cluster, and what the host does when its map may be an old one.
 
 use meridian_mesh::{Health, Load, Presence};
-use meridian_placement::Standing;
+use meridian_placement::{Contact, Standing};
 use meridian_replication::{Role, Seat, Status, Thrift};
 use meridian_world::{ServerId, timing};
 
@@ -46,6 +46,11 @@ impl Host {
         self.replicas.unlisted_newcomer().is_some()
             && self.reachable.is_empty()
             && self.owned.is_empty()
+    }
+
+    /// Whether a server has joined that the map lacks, and the directory isn't there to tell of it.
+    pub fn misses_a_newcomer(&self) -> bool {
+        self.replicas.unlisted_newcomer().is_some() && self.map.contact != Contact::Confirmed
     }
 
     /// The other servers in the map that this one doesn't hear.
@@ -261,6 +266,31 @@ mod tests {
             new.step(Some(&mut old));
         }
         assert_eq!((old.host.is_stranded(), old.host.owned_regions().count()), (false, 1));
+    }
+
+    #[test]
+    fn a_server_that_cannot_learn_of_a_newcomer_leaves_its_work_to_peers_that_have() {
+        for (contact, peers_servers, gives_way) in [
+            (Contact::Unanswered, 3, true),
+            (Contact::Lost, 3, true),
+            (Contact::Lost, 2, false),
+            (Contact::Confirmed, 3, false),
+        ] {
+            let old_map = Map { contact, ..Map::clone(&map(2)) };
+            let mut old = Server::start(0, 0, old_map.into(), MemoryDisk::default());
+            let mut peer = Server::start(1, 1, map(peers_servers), MemoryDisk::default());
+            let mut is_found_slow = |old: &mut Server| {
+                for _ in 0..20 {
+                    old.step(Some(&mut peer));
+                    peer.step(Some(old));
+                }
+                peer.host.mesh.heard_from(ServerId(0)).unwrap().health == Health::Slow
+            };
+            old.host.handle_unlisted(ServerId(2), 3);
+            assert_eq!(is_found_slow(&mut old), gives_way);
+            old.host.handle_map(old.now, map(3));
+            assert!(!is_found_slow(&mut old));
+        }
     }
 
     #[test]
