@@ -4,6 +4,18 @@ use std::sync::LazyLock;
 
 use meridian_server::{FOLDER_FORMAT, LINK_FORMAT, OLDEST_FOLDER_FORMAT};
 
+/// The formats of the data folder and the links that go with each of the directory's, from 6 on.
+/// Never change a row that has been released.
+const BY_DIRECTORY_FORMAT: &[(u32, u32)] = &[(11, 20), (12, 21)];
+
+const _: () = assert!(
+    matches!(
+        BY_DIRECTORY_FORMAT[meridian_directory::FORMAT as usize - 6],
+        (FOLDER_FORMAT, LINK_FORMAT)
+    ),
+    "raise the directory's format too, and add a row: only that makes a server wait for its cluster before it converts its folder"
+);
+
 pub static TEXT: LazyLock<String> = LazyLock::new(|| {
     format!(
         "{}\nformats: data folder {FOLDER_FORMAT} (opens {OLDEST_FOLDER_FORMAT} to {FOLDER_FORMAT}), \
@@ -14,19 +26,3 @@ pub static TEXT: LazyLock<String> = LazyLock::new(|| {
         meridian_backup::FORMAT,
     )
 });
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Those of the data folder, the links and the directory.
-    const LAST_RELEASED_FORMATS: (u32, u32, u32) = (11, 20, 6);
-
-    /// Only the directory's format makes a server wait for its cluster before it converts its folder.
-    #[test]
-    fn the_directorys_format_rises_with_that_of_the_folder_or_the_links() {
-        let (folder, links, directory) = LAST_RELEASED_FORMATS;
-        let are_unchanged = (FOLDER_FORMAT, LINK_FORMAT) == (folder, links);
-        assert!(are_unchanged || meridian_directory::FORMAT > directory);
-    }
-}

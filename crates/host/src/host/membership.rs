@@ -3,7 +3,7 @@
 use meridian_mesh::{Health, Load, Presence};
 use meridian_placement::{Contact, Standing};
 use meridian_replication::{Role, Seat, Status, Thrift};
-use meridian_world::{ServerId, timing};
+use meridian_world::{Cause, ServerId, timing};
 
 use super::Host;
 use crate::{ForHost, Message};
@@ -41,10 +41,11 @@ impl Host {
     }
 
     /// Whether the cluster has moved on without this server: its map is known to be old, it reaches
-    /// nobody in that map, and it serves no region. Until it has a new map, it is no use to clients.
+    /// nobody in that map or has left them its work, and it serves no region.
+    /// Until it has a new map, it is no use to clients.
     pub fn is_stranded(&self) -> bool {
         self.replicas.unlisted_newcomer().is_some()
-            && self.reachable.is_empty()
+            && (self.reachable.is_empty() || self.verdict.cause() == Some(Cause::Directory))
             && self.owned.is_empty()
     }
 
