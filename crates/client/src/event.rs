@@ -18,7 +18,7 @@ pub enum Action {
     Open(ConnectionId, String),
     /// Send one binary message.
     Send(ConnectionId, Vec<u8>),
-    /// Close it, even if it is still opening. Whatever is still reported about it is ignored.
+    /// Close it after what has been sent, or at once if it is still opening. Whatever is still reported about it is ignored.
     Close(ConnectionId),
 }
 

@@ -7,6 +7,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod config;
+mod dealings;
 mod dialer;
 mod error;
 mod event;

@@ -1,17 +1,17 @@
 //! A session's calls and sends. Unlike a change, none is ever put on a second connection.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    mem,
-};
+use std::{collections::VecDeque, mem};
 
 use meridian_protocol::{
-    MAX_TALK_BYTES, Malformed, TALK_WINDOW,
-    wire::{self, Failure, say::Kind, send::To, talk},
+    MAX_TALK_BYTES, TALK_WINDOW,
+    wire::{self, Failure, say::Kind, send::To},
 };
 use meridian_world::ObjectId;
 
-use crate::{Error, Event};
+use crate::{
+    ConnectionId, Error,
+    dealings::{Dealings, Former},
+};
 
 /// A player's call, as a service gets it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,12 +42,12 @@ impl From<ObjectId> for Addressee {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub(crate) struct Talk {
     last_request: u64,
     unsent: VecDeque<(u64, Kind)>,
-    /// Those that are on the current connection.
-    in_flight: BTreeSet<u64>,
+    pub current: Dealings,
+    pub former: Vec<Former>,
     /// Whether it takes new calls, once it has said.
     offer: Option<bool>,
     /// A move that waits until nothing is in flight, since the answers come on this connection.
@@ -56,7 +56,11 @@ pub(crate) struct Talk {
 
 impl Talk {
     pub fn len(&self) -> usize {
-        self.unsent.len() + self.in_flight.len()
+        self.unsent.len() + self.current.in_flight() + self.in_flight_elsewhere()
+    }
+
+    fn in_flight_elsewhere(&self) -> usize {
+        self.former.iter().map(|it| it.dealings.in_flight()).sum()
     }
 
     /// Queues a message for somebody, or else a call, and returns its number.
@@ -80,49 +84,33 @@ impl Talk {
         self.offer.map(|takes_calls| Kind::Offer(wire::Offer { takes_calls }))
     }
 
+    /// None is sent while it could overtake an earlier one, or keep the session on a server that is leaving.
     pub fn poll_request(&mut self) -> Option<Kind> {
-        let (request, kind) = self.unsent.pop_front_if(|_| self.in_flight.len() < TALK_WINDOW)?;
-        self.in_flight.insert(request);
+        let may_send = self.current.in_flight() < TALK_WINDOW
+            && self.in_flight_elsewhere() == 0
+            && !self.deferred.as_ref().is_some_and(|it| it.leaving);
+        let (request, kind) = self.unsent.pop_front_if(|_| may_send)?;
+        self.current.note_request(request);
         Some(kind)
     }
 
-    /// The connection is no longer read, so what was in flight on it gets no answer.
-    pub fn interrupt(&mut self) -> impl Iterator<Item = Event> + use<> {
+    /// Returns the connection that a call came on, unless that is the current one.
+    pub fn note_reply(&mut self, call: u64) -> Option<ConnectionId> {
+        self.current.note_reply(call);
+        self.former.iter_mut().find_map(|it| it.dealings.note_reply(call).then_some(it.id))
+    }
+
+    /// The session leaves its connection. Returns what is open there.
+    pub fn leave(&mut self) -> Dealings {
         self.deferred = None;
-        let interrupted = |request| Event::Talked { request, result: Err(Failure::Interrupted) };
-        mem::take(&mut self.in_flight).into_iter().map(interrupted)
+        mem::take(&mut self.current)
     }
 
-    /// The Redirect that is to be followed now, which may be an earlier one. A server that is failing
-    /// can't be waited for, and one that is leaving only until it asks again.
+    /// The Redirect that is to be followed now, which may be an earlier one. A transfer waits for
+    /// the outcomes, since it silences the old connection.
     pub fn due_redirect(&mut self, fresh: Option<wire::Redirect>) -> Option<wire::Redirect> {
-        let is_reminder =
-            [&fresh, &self.deferred].iter().all(|it| it.as_ref().is_some_and(|it| it.leaving));
         self.deferred = fresh.or(self.deferred.take());
-        self.deferred
-            .take_if(|it| self.in_flight.is_empty() || it.transfer.is_empty() || is_reminder)
-    }
-
-    /// The news in what a server has said, which a probe has none of.
-    pub fn hear(&mut self, kind: talk::Kind) -> Result<Option<Event>, Malformed> {
-        Ok(match kind {
-            talk::Kind::Outcome(wire::TalkOutcome { request, failure, payload }) => {
-                if !self.in_flight.remove(&request) {
-                    return Err("an outcome names a call or send that awaits none".into());
-                }
-                let result = match Failure::try_from(failure).unwrap_or(Failure::Interrupted) {
-                    Failure::Delivered => Ok(payload),
-                    failure => Err(failure),
-                };
-                Some(Event::Talked { request, result })
-            }
-            talk::Kind::Called(wire::Called { call: id, account, avatar, payload }) => {
-                let avatar = (avatar != 0).then_some(ObjectId(avatar));
-                Some(Event::Called(Box::new(Call { id, account, avatar, payload })))
-            }
-            talk::Kind::Message(payload) => Some(Event::Message(payload)),
-            talk::Kind::Probe(_) => None,
-        })
+        self.deferred.take_if(|it| self.current.in_flight() == 0 || it.transfer.is_empty())
     }
 }
 

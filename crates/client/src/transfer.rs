@@ -13,11 +13,19 @@ pub(crate) struct Transfer {
     connection: Option<(ConnectionId, String)>,
     /// Its messages, which come after all of the old connection's.
     kept: Vec<Vec<u8>>,
+    /// Whether the token has been replaced since its Hello.
+    is_renewed: bool,
 }
 
 impl Transfer {
     pub fn new(now: Moment, key: Vec<u8>) -> Self {
-        Self { key, deadline: now + ATTEMPT_TIMEOUT, connection: None, kept: Vec::new() }
+        Self {
+            key,
+            deadline: now + ATTEMPT_TIMEOUT,
+            connection: None,
+            kept: Vec::new(),
+            is_renewed: false,
+        }
     }
 
     pub fn key(&self) -> &[u8] {
@@ -35,6 +43,14 @@ impl Transfer {
 
     pub fn connection(&self) -> Option<ConnectionId> {
         self.connection.as_ref().map(|(id, _)| *id)
+    }
+
+    pub fn note_renewal(&mut self) {
+        self.is_renewed = self.connection.is_some();
+    }
+
+    pub fn is_renewed(&self) -> bool {
+        self.is_renewed
     }
 
     pub fn is_on(&self, id: ConnectionId) -> bool {

@@ -14,7 +14,7 @@ mod talk;
 pub use features::Features;
 pub use message::{Malformed, join_notice, split_message};
 pub use submit::{Submit, SubmitWriter};
-pub use talk::{MAX_TALK_BYTES, TALK_WINDOW};
+pub use talk::{CALL_LIFE, MAX_TALK_BYTES, TALK_WINDOW};
 
 /// The version of the protocol that this crate speaks.
 pub const PROTOCOL: u32 = 2;

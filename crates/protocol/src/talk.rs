@@ -1,6 +1,6 @@
 //! The limits on calls and messages, and what each failure means.
 
-use std::fmt;
+use std::{fmt, time::Duration};
 
 use crate::wire::Failure;
 
@@ -8,6 +8,8 @@ use crate::wire::Failure;
 pub const MAX_TALK_BYTES: usize = 4096;
 /// The most calls and sends that one connection may await.
 pub const TALK_WINDOW: usize = 1024;
+/// How long a service has to answer a call.
+pub const CALL_LIFE: Duration = Duration::from_secs(30);
 
 impl fmt::Display for Failure {
     fn fmt(&self, to: &mut fmt::Formatter) -> fmt::Result {

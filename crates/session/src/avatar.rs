@@ -41,6 +41,10 @@ pub(crate) struct Avatar {
     unanswered: u64,
     /// How many of those are logins.
     unanswered_logins: u64,
+    /// The sequence number of its first logout that has no answer yet.
+    unanswered_logout: Option<u64>,
+    /// Until then the client may still resend changes that were made on an earlier connection, such as its logout.
+    resends_until: Moment,
     distrusted_until: Moment,
     /// When it was last touched, or a change to it was accepted.
     touched_at: Option<Moment>,
@@ -100,6 +104,8 @@ impl Avatar {
             answered: 0,
             unanswered: 0,
             unanswered_logins: 0,
+            unanswered_logout: None,
+            resends_until: now,
             distrusted_until: now,
             touched_at: None,
             touched_version: Version(0),
@@ -114,6 +120,16 @@ impl Avatar {
     /// The client has brought a set. If its avatar is gone, that set stands still until it is told.
     pub fn note_brought_set(&mut self) {
         self.login_time = timing::LOGIN_TIME_WITH_A_SET;
+    }
+
+    /// The client begins to use this connection.
+    pub fn await_resends(&mut self, now: Moment) {
+        self.resends_until = now + timing::LOGIN_TIME_WITH_A_SET;
+    }
+
+    /// The client has resent all that matters.
+    pub fn note_end_of_resends(&mut self, now: Moment) {
+        self.resends_until = self.resends_until.min(now);
     }
 
     pub fn id(&self) -> ObjectId {
@@ -176,8 +192,10 @@ impl Avatar {
     /// The client has submitted a legal change to it.
     pub fn note_change(&mut self, now: Moment, sequence: u64, change: &Change) {
         // A session that has lost its avatar can't stay by sending one doomed login after another.
-        let is_too_late =
-            matches!(self.login, Login::Lost { since, .. } if now - since > LAST_ANSWERS);
+        let is_too_late = matches!(self.login, Login::Lost { since, .. } if now - since.max(self.resends_until) > LAST_ANSWERS);
+        if change.edit.is_deletion() && !is_too_late {
+            self.unanswered_logout.get_or_insert(sequence);
+        }
         self.unanswered_logins += u64::from(matches!(change.edit, Edit::Login(..)) && !is_too_late);
         self.unanswered += u64::from(change.edit.takes_a_version());
         if let Some(place) = change.edit.place().filter(|_| now >= self.distrusted_until) {
@@ -217,6 +235,10 @@ impl Avatar {
             absent_since.take_if(|_| outcome == Err(Refusal::Unavailable));
         }
         let is_logout = change.edit.is_deletion() && outcome.is_ok();
+        self.unanswered_logout.take_if(|it| *it == sequence);
+        if is_logout {
+            self.note_end_of_resends(now);
+        }
         self.note_verdict(now, if is_logout { Some(Refusal::UnknownId) } else { outcome.err() });
         match outcome {
             Ok(version) if version >= self.version => {
@@ -317,7 +339,9 @@ impl Avatar {
                 self.login = Login::Ousted { since };
                 (Refusal::Superseded, since)
             }
-            Login::Lost { why, since } => (why, since),
+            // The avatar may be gone by the client's own logout, whose answer must come first.
+            _ if now < self.resends_until || self.unanswered_logout.is_some() => return Ok(()),
+            Login::Lost { why, since } => (why, since.max(self.resends_until)),
             Login::Awaited { absent_since: Some(since), .. } if now - since > self.login_time => {
                 (Refusal::UnknownId, since + self.login_time)
             }

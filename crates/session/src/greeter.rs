@@ -92,7 +92,7 @@ pub(crate) fn welcome(
         viewing.set_features(features);
         viewing
     });
-    viewing.iter_mut().zip(transfer).for_each(|(viewing, it)| viewing.adopt(it, shared));
+    viewing.iter_mut().zip(transfer).for_each(|(viewing, it)| viewing.adopt(cx.now, it, shared));
     shared.accounts.connect(cx.now, &who);
     cx.gateway.open(id, writer);
     cx.gateway.set_round_trip(id, cx.now - greeted_at);

@@ -51,6 +51,10 @@ pub(crate) struct Redirects {
     /// The server that it was last sent to, on account of a broken link.
     sent_to: Option<ServerId>,
     is_pinned: bool,
+    /// Until then it may close the connection unread, on a Redirect that had no transfer.
+    leaves_until: Moment,
+    /// Whether a message waits for that time to pass.
+    has_deferred_message: bool,
 }
 
 impl Redirects {
@@ -63,6 +67,8 @@ impl Redirects {
             stays_until,
             sent_to: None,
             is_pinned: false,
+            leaves_until: Moment(0),
+            has_deferred_message: false,
         }
     }
 
@@ -71,8 +77,33 @@ impl Redirects {
         self.is_pinned = true;
     }
 
+    /// Whether a message must wait for the client's next connection, or until it has stayed after all.
+    pub fn defers_message(&mut self, now: Moment) -> bool {
+        self.has_deferred_message |= now < self.leaves_until;
+        now < self.leaves_until
+    }
+
     /// The Redirect that is due, if any. A client that only writes brings so many `changes`.
     pub fn review(
+        &mut self,
+        viewing: Option<&Viewing>,
+        changes: u64,
+        cx: &mut Context,
+        shared: &mut Shared,
+    ) -> Option<Redirect> {
+        // Reminders would keep a client that can't move from ever getting its messages.
+        self.has_deferred_message &= cx.now < self.leaves_until + REMINDER;
+        if self.has_deferred_message {
+            return None;
+        }
+        let redirect = self.choose(viewing, changes, cx, shared)?;
+        if redirect.transfer.is_empty() {
+            self.leaves_until = cx.now + FIRST_PATIENCE;
+        }
+        Some(redirect)
+    }
+
+    fn choose(
         &mut self,
         viewing: Option<&Viewing>,
         changes: u64,

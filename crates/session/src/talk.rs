@@ -73,6 +73,11 @@ impl<O: Outlet> Lines for TalkLines<'_, O> {
         }
     }
 
+    fn defers_message(&mut self, id: ConnectionId) -> bool {
+        let session = self.0.get_mut(id).and_then(Connection::session_mut);
+        session.is_some_and(|(session, _)| session.defers_message(self.1))
+    }
+
     fn tell(&mut self, id: ConnectionId, kind: talk::Kind) {
         let now = self.1;
         if let Some(line) = self.line(id) {

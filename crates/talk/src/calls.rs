@@ -8,7 +8,7 @@ use std::{
 
 use foldhash::quality::FixedState;
 use meridian_gateway::ConnectionId;
-use meridian_protocol::wire::Failure;
+use meridian_protocol::{CALL_LIFE, wire::Failure};
 use meridian_world::{Moment, ServerId};
 
 use crate::{
@@ -17,8 +17,6 @@ use crate::{
     mail::Mail,
 };
 
-/// How long a service has to answer.
-pub(crate) const CALL_LIFE: Duration = Duration::from_secs(30);
 /// A server that has not listed its services for so long has none.
 const LIST_LIFE: Duration = Duration::from_millis(1500);
 /// A call waits so long for any service to listen, which is enough for one to change server.

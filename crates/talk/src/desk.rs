@@ -3,10 +3,13 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use meridian_gateway::ConnectionId;
-use meridian_protocol::wire::{self, Failure, talk::Kind};
+use meridian_protocol::{
+    CALL_LIFE,
+    wire::{self, Failure, talk::Kind},
+};
 use meridian_world::{Moment, ServerId};
 
-use crate::{Caller, LineState, Lines, calls::CALL_LIFE, letter::Content, mail::Mail};
+use crate::{Caller, LineState, Lines, letter::Content, mail::Mail};
 
 /// A service is asked for a sign of life, and all servers are told of it, this often.
 const ROUND: Duration = Duration::from_millis(400);
@@ -44,6 +47,10 @@ impl Desk {
         self.has_news |= old.is_none_or(|it| it.takes_calls != takes_calls);
         let open_calls = old.map_or(0, |it| it.open_calls);
         self.services.insert(id, Service { takes_calls, heard_at: now, open_calls });
+    }
+
+    pub fn has_open_calls(&self, id: ConnectionId) -> bool {
+        self.services.get(&id).is_some_and(|it| it.open_calls > 0)
     }
 
     /// Interrupts a service's calls, and gives it no more until it offers again.

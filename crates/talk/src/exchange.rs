@@ -69,6 +69,11 @@ impl Exchange {
         self.desk.dismiss(id, &mut self.mail);
     }
 
+    /// Whether a service has calls to answer on this connection.
+    pub fn has_open_calls(&self, id: ConnectionId) -> bool {
+        self.desk.has_open_calls(id)
+    }
+
     /// A client makes a call. There is no `caller` if it may not.
     pub fn handle_call(
         &mut self,

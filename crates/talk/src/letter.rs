@@ -72,7 +72,7 @@ pub(crate) enum Content {
         parcel: u64,
         messages: Vec<Vec<u8>>,
     },
-    /// With [`Failure::NoListener`] the connection has gone, and the parcel may be sent elsewhere.
+    /// With [`Failure::NoListener`] the connection has gone or is about to, and the parcel may be sent again.
     Receipt {
         of: Addressee,
         parcel: u64,

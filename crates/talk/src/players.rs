@@ -40,7 +40,9 @@ impl Players {
         messages: Vec<Vec<u8>>,
         lines: &mut impl Lines,
     ) -> Result<(), Failure> {
-        if self.by_connection.get(&id).is_none_or(|(names, _)| !names.contains(name)) {
+        if self.by_connection.get(&id).is_none_or(|(names, _)| !names.contains(name))
+            || lines.defers_message(id)
+        {
             return Err(Failure::NoListener);
         }
         match lines.state(id) {

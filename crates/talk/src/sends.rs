@@ -41,6 +41,8 @@ pub(crate) struct Sends {
 struct Queue {
     messages: VecDeque<Message>,
     stage: Stage,
+    /// Its last connection has sent a parcel back. Until then it may be between two, and is sought again.
+    moving_until: Moment,
 }
 
 pub(crate) struct Message {
@@ -109,7 +111,7 @@ impl Sends {
         match queue.stage {
             Stage::Delivering { parcel, .. } if parcel != number => {}
             Stage::Delivering { .. } if result == Err(Failure::NoListener) => {
-                queue.stage = Stage::Unknown
+                (queue.stage, queue.moving_until) = (Stage::Unknown, now + PATIENCE)
             }
             Stage::Delivering { to, count, .. } => {
                 queue.settle(count, result, mail);
@@ -151,7 +153,7 @@ impl Sends {
             let queue = self.queues.get_mut(&name).expect("it stays while it is sought");
             if let Stage::Sought(Some((_, address))) = std::mem::take(&mut queue.stage) {
                 queue.go_on(now, (name, (address, now)), mail);
-            } else {
+            } else if now >= queue.moving_until {
                 // A later message may be for a player who has come since.
                 let count = queue.messages.partition_point(|it| it.sent_at <= search.began);
                 queue.settle(count, Err(Failure::NoListener), mail);

@@ -34,6 +34,10 @@ impl Lines for Clients {
         }
     }
 
+    fn defers_message(&mut self, _: ConnectionId) -> bool {
+        false
+    }
+
     fn tell(&mut self, id: ConnectionId, talk: Kind) {
         self.0.entry(id).and_modify(|unread| unread.push(talk));
     }

@@ -605,8 +605,8 @@ MeridianStatus meridian_open(const struct MeridianOptions *options, struct Merid
 // stays for the world's grace period: to log out, first delete it and poll until the end.
 void meridian_close(struct MeridianClient *client);
 
-// Waits for the threads of closed clients to end. This is the only function that waits. Call it
-// before you unload the library, and not otherwise.
+// Waits for the threads of closed clients to end. This is the only function that waits for the
+// network. Call it before you unload the library, or end a process that has replied to calls.
 void meridian_prepare_to_unload(void);
 
 // Why this thread's last call that failed did so. The string is valid for ever.

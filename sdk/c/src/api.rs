@@ -56,8 +56,8 @@ pub unsafe extern "C" fn meridian_close(client: *mut Client) {
     });
 }
 
-/// Waits for the threads of closed clients to end. This is the only function that waits. Call it
-/// before you unload the library, and not otherwise.
+/// Waits for the threads of closed clients to end. This is the only function that waits for the
+/// network. Call it before you unload the library, or end a process that has replied to calls.
 #[unsafe(no_mangle)]
 pub extern "C" fn meridian_prepare_to_unload() {
     guard(|| {

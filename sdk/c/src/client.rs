@@ -32,6 +32,9 @@ pub struct Client {
     unanswered: usize,
     /// Whether frames are being skipped, and the whole set has yet to be asked for.
     must_catch_up: bool,
+    /// The newest of a service's moves that the last poll met, and how many it met. The game hears of it
+    /// first thing in the next poll, so that none of its handlers runs unaware after the confirmation.
+    untold_move: Option<(Object, u32)>,
     /// How many of a service's moves the game has had, and the other thread has yet to be told of.
     moves_to_confirm: u32,
     world: Option<Described>,
@@ -72,6 +75,7 @@ impl Client {
             last_request: 0,
             unanswered: 0,
             must_catch_up: false,
+            untold_move: None,
             moves_to_confirm: 0,
             world: None,
             scene: Scene::new(plan.limits),
@@ -129,6 +133,10 @@ impl Client {
         self.events.clear();
         if let State::Panicked = self.state {
             self.end(&Error::Panicked);
+        }
+        if let (State::Running(_), Some((avatar, count))) = (&self.state, self.untold_move.take()) {
+            self.events.add_status(meridian_client::Status::Moved(avatar));
+            self.moves_to_confirm += count;
         }
         let now = Instant::now();
         let gap = now - std::mem::replace(&mut self.polled_at, now);
@@ -248,11 +256,11 @@ impl Client {
             News::Dropped(count) => self.events.add(EventKind::Dropped).value = count.into(),
             News::Called(call) => self.events.add_call(*call),
             News::Message(payload) => _ = self.events.add_payload(EventKind::Message, payload),
-            News::Status(status) => {
-                self.moves_to_confirm +=
-                    u32::from(matches!(status, meridian_client::Status::Moved(_)));
-                self.events.add_status(status);
+            News::Status(meridian_client::Status::Moved(avatar)) => {
+                let earlier = self.untold_move.take().map_or(0, |(_, count)| count);
+                self.untold_move = Some((avatar, earlier + 1));
             }
+            News::Status(status) => self.events.add_status(status),
         }
     }
 

@@ -18,8 +18,8 @@ use tokio::sync::oneshot;
 
 use crate::lag::SET_ASIDE_AFTER;
 
-/// Changes of status are queued even while frames are skipped, until the queue is this far over
-/// its bound. That leaves room for the largest frame, and for all answers.
+/// Statuses, calls and messages are queued even while frames are skipped. The session ends if the queue
+/// gets this far over its bound, which leaves room for the largest frame, and for all answers.
 const MAX_EXTRA: usize = 1 << 20;
 
 /// What the game is told.
@@ -178,8 +178,10 @@ impl Gatherer {
         Self { outlet, frame: Vec::new(), server_time_ms: 0, end: Some(end) }
     }
 
-    fn send_status(&self, message: Message) {
-        if self.outlet.has_room(MAX_EXTRA) {
+    fn send_status(&mut self, message: Message) {
+        if !self.outlet.has_room(MAX_EXTRA) {
+            self.on_end(&Error::Lagged);
+        } else if self.end.is_some() {
             self.outlet.send(message);
         }
     }
@@ -248,6 +250,18 @@ impl Observer for Gatherer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_message_that_has_no_room_ends_the_session_and_none_follows_the_gap() {
+        let ((outlet, inbox), (end, mut ended)) = (inbox(100), oneshot::channel());
+        let mut gatherer = Gatherer::new(outlet, end);
+        for waiting in [100 + MAX_EXTRA, 0] {
+            inbox.gauge.waiting.store(waiting, Relaxed);
+            gatherer.on_news(News::Message(Vec::new()));
+        }
+        assert_eq!(ended.try_recv(), Ok(Error::Lagged));
+        assert!(inbox.take().is_none());
+    }
 
     #[test]
     fn a_game_that_was_behind_and_stops_polling_holds_no_report_back() {

@@ -1,9 +1,10 @@
 //! The thread that runs the Rust SDK for one client.
 
 use std::{
+    cell::Cell,
     io, mem,
     panic::{self, AssertUnwindSafe},
-    sync::{Mutex, PoisonError},
+    sync::{self, Mutex, PoisonError},
     thread::{self, JoinHandle},
 };
 
@@ -51,13 +52,16 @@ pub enum Request {
     Send(Addressee, Vec<u8>),
 }
 
-/// Dropping it tells the thread to end, and doesn't wait for that.
+/// Dropping it tells the thread to end after the last command. If any was a reply, which has no answer
+/// to wait for, it waits until the thread has handed that to the system, since the process may end next.
 pub struct Network {
     commands: mpsc::Sender<Command>,
     /// Commands wait for the first Welcome, which may itself wait for a new token.
     token: watch::Sender<String>,
     thread: Option<JoinHandle<()>>,
-    _keep_running: oneshot::Sender<()>,
+    has_replied: Cell<bool>,
+    /// The thread hangs up on this once it has stopped the session.
+    stopped: sync::mpsc::Receiver<()>,
 }
 
 impl Network {
@@ -65,25 +69,21 @@ impl Network {
         let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
         let (commands, queue) = mpsc::channel(MAX_UNANSWERED);
         let (token, tokens) = watch::channel(config.token.clone());
-        let (_keep_running, dropped) = oneshot::channel();
+        let (running, stopped) = sync::mpsc::channel();
         let thread = thread::Builder::new().name("meridian".into()).spawn(move || {
             block_sigpipe();
             // It outlives a panic, since a second panic while the first unwinds would abort.
             let mut client = None;
-            let session = async {
-                tokio::select! {
-                    error = serve(config, tokens, &mut client, queue, &outlet) => error,
-                    _ = dropped => Error::Stopped,
-                }
-            };
+            let session = serve(config, tokens, &mut client, (queue, running), &outlet);
             let end = panic::catch_unwind(AssertUnwindSafe(|| runtime.block_on(session)));
             outlet.send(Message::Ended(end.unwrap_or(Error::Panicked)));
         })?;
-        Ok(Self { commands, token, thread: Some(thread), _keep_running })
+        Ok(Self { commands, token, thread: Some(thread), has_replied: false.into(), stopped })
     }
 
     /// Whether there was room. If the thread has ended, a poll will say why.
     pub fn send(&self, command: Command) -> bool {
+        self.has_replied.update(|it| it || matches!(command, Command::Reply(..)));
         !matches!(self.commands.try_send(command), Err(mpsc::error::TrySendError::Full(_)))
     }
 
@@ -100,6 +100,10 @@ impl Network {
 
 impl Drop for Network {
     fn drop(&mut self) {
+        self.commands = mpsc::channel(1).0;
+        if self.has_replied.get() {
+            _ = self.stopped.recv();
+        }
         let mut ending = ENDING.lock().unwrap_or_else(PoisonError::into_inner);
         ending.retain(|thread| !thread.is_finished());
         ending.extend(self.thread.take());
@@ -110,8 +114,8 @@ impl Drop for Network {
 async fn serve(
     config: Config,
     tokens: watch::Receiver<String>,
-    client: &mut Option<Client>,
-    mut commands: mpsc::Receiver<Command>,
+    slot: &mut Option<Client>,
+    (mut commands, running): (mpsc::Receiver<Command>, sync::mpsc::Sender<()>),
     outlet: &Outlet,
 ) -> Error {
     let (end, mut ended) = oneshot::channel();
@@ -124,11 +128,11 @@ async fn serve(
         connected = Client::connect_renewing(config, gatherer, tokens) => connected,
     };
     let client = match connected {
-        Ok(connected) => client.insert(connected),
+        Ok(connected) => slot.insert(connected),
         Err(error) => return error,
     };
     let mut commands = stream::iter(early).chain(stream::poll_fn(|cx| commands.poll_recv(cx)));
-    let mut answers = FuturesUnordered::new();
+    let (mut answers, mut has_replied) = (FuturesUnordered::new(), false);
     let pass_on = |(number, answer): (u64, Result<Answer, Error>)| {
         // Any other error is the session's, and leaves it open whether the change was made.
         if matches!(answer, Ok(_) | Err(Error::Refused(_) | Error::Talk(_) | Error::Full)) {
@@ -139,29 +143,36 @@ async fn serve(
         tokio::select! {
             error = &mut ended => break error.unwrap_or(Error::Panicked),
             Some(answer) = answers.next() => pass_on(answer),
-            Some(command) = commands.next() => match command {
-                Command::Ask(number, request) => {
+            command = commands.next() => match command {
+                None => break Error::Stopped,
+                Some(Command::Ask(number, request)) => {
                     answers.push(ask(client, request).map(move |answer| (number, answer)));
                 }
-                Command::SetBudget(bytes_per_s) => client.set_budget(bytes_per_s),
-                Command::SetLessDetail(less_detail) => client.set_less_detail(less_detail),
-                Command::SetTakesCalls(takes_calls) => client.set_takes_calls(takes_calls),
-                Command::Reply(call, payload) => {
+                Some(Command::SetBudget(bytes_per_s)) => client.set_budget(bytes_per_s),
+                Some(Command::SetLessDetail(less_detail)) => client.set_less_detail(less_detail),
+                Some(Command::SetTakesCalls(takes_calls)) => client.set_takes_calls(takes_calls),
+                Some(Command::Reply(call, payload)) => {
+                    has_replied = true;
                     client.reply(call, &payload).expect("its length has been checked");
                 }
-                Command::CatchUp => client.with_set(|set| outlet.catch_up(set)),
-                Command::NoteProgress => client.note_progress(),
-                Command::ConfirmMove => client.confirm_move(),
-                Command::Panic => panic!("meridian_test_panic was called"),
+                Some(Command::CatchUp) => client.with_set(|set| outlet.catch_up(set)),
+                Some(Command::NoteProgress) => client.note_progress(),
+                Some(Command::ConfirmMove) => client.confirm_move(),
+                Some(Command::Panic) => panic!("meridian_test_panic was called"),
             },
         }
     };
+    let closed = slot.take().expect("it has connected").close();
+    drop(running);
     // A logout's answer comes together with the end, and must not be lost behind it.
     answers.for_each(async |answer| pass_on(answer)).await;
+    if has_replied {
+        closed.await;
+    }
     error
 }
 
-/// Keeps the commands that come, and returns only if one of them deletes the `avatar`.
+/// Keeps the commands that come, and returns only if one of them deletes the `avatar`, or no more can come.
 async fn gather_until_logout(
     commands: &mut mpsc::Receiver<Command>,
     avatar: Option<ObjectId>,
@@ -176,7 +187,6 @@ async fn gather_until_logout(
         }
         gathered.push(command);
     }
-    std::future::pending().await
 }
 
 fn ask(client: &Client, request: Request) -> LocalBoxFuture<'static, Result<Answer, Error>> {

@@ -234,6 +234,13 @@ static void skipped_respawn(Game *service) {
   close_game(slow);
 }
 
+static uint64_t last_step;
+
+static void step_until_told(Game *game, const MeridianEvent *event) {
+  if (event->kind == MERIDIAN_EVENT_KIND_MOVED && event->object.pose.place.y == 92000) game->on_event = NULL;
+  if (event->kind == MERIDIAN_EVENT_KIND_FRAME) OK(meridian_move_latest(game->client, BOB, &HERE, NULL, &last_step));
+}
+
 static void outfits_and_rules(Game *service, Game *ada, Game *bob) {
   enum { SWORD = CUP + 2 };
   MeridianGarment hat = {.slot = 39, .offset = {0, -5, 900}, .size_mm = 300, .data = BYTES("hat")}, worn[40];
@@ -264,7 +271,10 @@ static void outfits_and_rules(Game *service, Game *ada, Game *bob) {
             .movement = {MERIDIAN_MOVEMENT_FLAG_HAS_TOP_SPEED, 0}).status);
   const MeridianChange escape = {.id = BOB, .fields = MERIDIAN_FIELD_PLACE, .place = HERE};
   CHECK(make(bob, escape).status == MERIDIAN_STATUS_MOVED);
-  UNTIL(bob, bob->counts[MERIDIAN_EVENT_KIND_MOVED]);
+  bob->on_event = step_until_told;
+  OK(UPDATE(service, .id = BOB, .fields = MERIDIAN_FIELD_PLACE, .place = {91000, 92000, 0}).status);
+  UNTIL(bob, !bob->on_event);
+  CHECK(await(bob, last_step).status == MERIDIAN_STATUS_MOVED);
   CHECK(make(bob, escape).status == MERIDIAN_STATUS_TOO_FAST);
 
   Game *eve = log_in("EVE", 3, HERE);
@@ -321,6 +331,13 @@ static void go_shopping(Game *game, const MeridianEvent *event) {
   if (event->kind == MERIDIAN_EVENT_KIND_ANSWER && !event->status) CHECK(says(event->payload, "sold"));
 }
 
+static uint64_t last_call;
+
+static void note_call(Game *game, const MeridianEvent *event) {
+  (void)game;
+  if (event->kind == MERIDIAN_EVENT_KIND_CALLED) last_call = event->request;
+}
+
 static void calls_and_messages(Game *ada) {
   static const uint8_t too_long[4097];
   uint64_t request;
@@ -339,8 +356,14 @@ static void calls_and_messages(Game *ada) {
   UNTIL(shop, shop->counts[MERIDIAN_EVENT_KIND_CALLED]);
   OK(await(ada, request).status);
   UNTIL(ada, ada->counts[MERIDIAN_EVENT_KIND_MESSAGE]);
-  ada->on_event = remember;
+
+  shop->on_event = note_call;
+  OK(meridian_call(ada->client, NULL, 0, &request));
+  UNTIL(shop, last_call);
+  OK(meridian_reply(shop->client, last_call, (const uint8_t *)"sold", 4));
   close_game(shop);
+  OK(await(ada, request).status);
+  ada->on_event = remember;
 }
 
 int main(void) {

@@ -183,7 +183,7 @@ namespace Meridian
         /// <summary>For a service or an operator: keeps an account out until then. A time in the past lifts a ban.</summary>
         public ulong Ban(string account, DateTimeOffset until, string reason, Action<Answer> then = null)
         {
-            ulong request, untilS = (ulong)Math.Max(0, until.ToUnixTimeSeconds());
+            ulong request, untilS = until <= DateTimeOffset.UtcNow ? 0 : (ulong)(until.ToUnixTimeMilliseconds() + 999) / 1000;
             try { handle.Check(Native.meridian_ban(handle.Pointer, marshaller.Copy(account, "the account"), untilS, marshaller.Copy(reason, "the reason"), &request)); }
             finally { marshaller.Free(); }
             return Await(request, then);

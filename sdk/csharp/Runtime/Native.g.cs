@@ -50,8 +50,8 @@ namespace Meridian
         internal static extern void meridian_close(void* client);
 
         /// <summary>
-        ///  Waits for the threads of closed clients to end. This is the only function that waits. Call it
-        ///  before you unload the library, and not otherwise.
+        ///  Waits for the threads of closed clients to end. This is the only function that waits for the
+        ///  network. Call it before you unload the library, or end a process that has replied to calls.
         /// </summary>
         [DllImport(__DllName, EntryPoint = "meridian_prepare_to_unload", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
         internal static extern void meridian_prepare_to_unload();

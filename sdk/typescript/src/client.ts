@@ -52,8 +52,10 @@ export class Client {
   #connected?: Promise<void>;
   /** A subscriber logs in only once it knows how large the regions are. */
   #firstArea?: Area;
-  /** The last of a service's moves of the avatar that the game was told of, and that was acknowledged. */
-  #displacement: { told?: number; acknowledged?: number } = {};
+  /** The version of the last of a service's moves of the avatar that the game was told of. */
+  #toldMove?: number;
+  /** The same, unless its acknowledgement has been refused. */
+  #acknowledgedMove?: number;
 
   /** Prepares a client, so that listeners can be added before `connect` brings the first frame. */
   constructor(given: Options) {
@@ -72,7 +74,7 @@ export class Client {
       this.#loginNumber = this.#session.changes.lastNumber;
       // Its failure is reported by `connect`.
       this.#login.catch(() => {});
-      this.on("frame", () => this.#acknowledgeMove());
+      this.on("frame", () => this.#tellOfMove());
     }
   }
 
@@ -241,8 +243,9 @@ export class Client {
 
   /** For a service or an operator: keeps an account out until then. A time in the past lifts a ban. */
   async ban(name: string, until: Date, reason = ""): Promise<void> {
-    const untilS = Math.max(0, Math.ceil(until?.getTime?.() / 1000));
-    if (!isWhole(untilS)) check.reject("until", "must be a valid Date");
+    const untilMs = until?.getTime?.();
+    if (!Number.isFinite(untilMs)) check.reject("until", "must be a valid Date");
+    const untilS = untilMs <= Date.now() ? 0 : Math.ceil(untilMs / 1000);
     const isTooLong = utf8.encode(check.string("reason", reason)).length > MAX_REASON_BYTES;
     if (isTooLong) throw new RefusedError("BAD_RULE", "reason");
     const ban = { account: account("the account", name), untilS, reason };
@@ -301,13 +304,17 @@ export class Client {
       const { avatar, changes } = this.#session;
       if (changes.hasSent(this.#loginNumber)) await this.delete(avatar);
     } finally {
-      this.close();
+      await this.close();
     }
   }
 
-  /** Disconnects at once. The avatar stays for the world's grace period. */
-  close(): void {
+  /**
+   * Ends the session at once. The avatar stays for the world's grace period. A service's last replies
+   * are still sent, so await this before `process.exit`.
+   */
+  async close(): Promise<void> {
     this.#session.finish(new StoppedError("the session was ended by its own client"));
+    await this.#session.closed;
   }
 
   async #connect(): Promise<void> {
@@ -319,7 +326,7 @@ export class Client {
       this.#loginNumber = this.#session.changes.lastNumber;
       await this.#login;
     } catch (error) {
-      this.close();
+      void this.close();
       throw error;
     }
   }
@@ -339,18 +346,24 @@ export class Client {
     await this.#query("the parcel", (n) => requests.parcel(n, area, accounts));
   }
 
+  #tellOfMove(): void {
+    const avatar = this.objects.get(this.#session.avatar);
+    const isNews = avatar?.unacknowledgedMove !== this.#toldMove;
+    this.#toldMove = avatar?.unacknowledgedMove;
+    this.#acknowledgeMove();
+    if (isNews && avatar?.unacknowledgedMove) this.#session.listeners.tell("moved", avatar);
+  }
+
   /** The avatar's region refuses its moves until this is sent, so it goes before any that the game makes. */
   #acknowledgeMove(): void {
-    const [avatar, last] = [this.objects.get(this.#session.avatar), this.#displacement];
-    const version = avatar?.unacknowledgedMove;
-    if (!avatar || version === undefined || version === last.acknowledged) return;
-    const displacement: typeof last = (this.#displacement = {
-      told: version,
-      acknowledged: version,
-    });
-    const sent = this.#write({ verb: "update", id: avatar.id, acknowledgedMove: version });
-    sent.catch(() => (displacement.acknowledged = undefined));
-    if (version !== last.told) this.#session.listeners.tell("moved", avatar);
+    const version = this.#toldMove;
+    if (version === undefined || version === this.#acknowledgedMove) return;
+    this.#acknowledgedMove = version;
+    this.#write({ verb: "update", id: this.#session.avatar, acknowledgedMove: version }).catch(
+      () => {
+        if (this.#acknowledgedMove === version) this.#acknowledgedMove = undefined;
+      },
+    );
   }
 
   #inTerm(verb: ControlChange["verb"], term: number): ControlChange {
@@ -366,6 +379,7 @@ export class Client {
   async #submit(change: Change): Promise<number> {
     const session = this.#session;
     const { id, place } = change;
+    if (id === session.avatar) this.#acknowledgeMove();
     if (id === session.avatar && place && (!this.world || isOnLand(this.world, place))) {
       session.near = place;
     }

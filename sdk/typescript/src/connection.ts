@@ -16,6 +16,9 @@ export const platform = { openSocket: (url: string): Socket => new WebSocket(url
 /** The codes by which Node says that it doesn't trust a certificate. A browser never says why. */
 const DISTRUST = /CERT|^UNABLE_TO_VERIFY_LEAF_SIGNATURE$/;
 
+/** A server has this long to read a closed connection's last replies, and hang up. */
+const LINGER_MS = 2000;
+
 export interface ConnectionEvents {
   message(connection: Connection, message: Uint8Array): void;
   broke(connection: Connection, problem: string): void;
@@ -27,6 +30,7 @@ export class Connection {
   isUntrusted = false;
   #socket?: Socket;
   #isClosed = false;
+  #hasEnded = false;
 
   constructor(
     readonly url: string,
@@ -48,15 +52,35 @@ export class Connection {
       this.isUntrusted = DISTRUST.test(event.error?.code ?? "");
       broke(event.message ?? "it failed");
     });
-    this.#socket.addEventListener("close", () => broke("it closed the connection"));
+    this.#socket.addEventListener("close", () => {
+      this.#hasEnded = true;
+      broke("it closed the connection");
+    });
   }
 
   send(message: Encoded): void {
-    this.#socket?.send(new Uint8Array(message));
+    if (!this.#hasEnded) this.#socket?.send(new Uint8Array(message));
+  }
+
+  /**
+   * Closes it after all that is sent in this turn of the event loop, such as the replies of handlers
+   * that have just finished. Resolves once the server has read that, or has had its time.
+   */
+  async closeGently(): Promise<void> {
+    this.#isClosed = true;
+    await new Promise((resolve) => setTimeout(resolve, 0));
+    if (!this.#hasEnded) {
+      await new Promise<void>((resolve) => {
+        const timeout = setTimeout(resolve, LINGER_MS);
+        this.#socket?.addEventListener("close", () => resolve(clearTimeout(timeout)));
+        this.#socket?.close();
+      });
+    }
+    this.close();
   }
 
   close(): void {
-    this.#isClosed = true;
+    this.#isClosed = this.#hasEnded = true;
     if (this.#socket?.terminate) this.#socket.terminate();
     else this.#socket?.close();
   }

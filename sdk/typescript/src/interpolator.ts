@@ -1,9 +1,9 @@
 import { Cadence, CADENCE_NUMBERS } from "./cadence.js";
 import type { Client } from "./client.js";
 import { type Hanging, worldPose } from "./transform.js";
-import type { Place, Pose, Rotation, WorldObject } from "./world.js";
+import { turned } from "./turning.js";
+import type { Place, Pose, WorldObject } from "./world.js";
 
-const TURN = 65_536;
 // A row has the seven numbers of the pose that a glide began at, and then its cadence.
 const CADENCE = 8;
 const ROW = CADENCE + CADENCE_NUMBERS;
@@ -41,8 +41,8 @@ export class Interpolator {
   #removers: (() => void)[];
 
   constructor(client: Pick<Client, "on" | "objects">, options: InterpolatorOptions = {}) {
-    const defaults = { teleportMm: 50_000, longestGlideMs: 1000, now: () => performance.now() };
-    this.#options = { ...defaults, ...options };
+    const { teleportMm = 50_000, longestGlideMs = 1000, now = () => performance.now() } = options;
+    this.#options = { teleportMm, longestGlideMs, now };
     for (const object of client.objects.values()) this.#aim(object);
     this.#removers = [
       client.on("enter", (object) => this.#aim(object)),
@@ -118,19 +118,13 @@ export class Interpolator {
     const table = this.#table;
     const mix = (index: number, end: number) =>
       table[at + index]! + (end - table[at + index]!) * part;
-    // An angle goes the short way round.
-    const turn = (index: number, end: number) =>
-      wrap(table[at + index]! + (wrap(end - table[at + index]! + TURN / 2) - TURN / 2) * part);
-    // As literals they would share their shapes with every object's place and rotation, and V8
-    // would then allocate all those whole numbers apart, as it must these fractions.
+    // As a literal it would share its shape with every object's place, and V8 would then allocate
+    // all those whole numbers apart, as it must these fractions.
     const place: Partial<Record<keyof Place, number>> = {};
-    const rotation: Partial<Record<keyof Rotation, number>> = {};
     place.x = mix(0, to.place.x);
     place.y = mix(1, to.place.y);
     place.z = mix(2, to.place.z);
-    rotation.yaw = turn(4, to.rotation.yaw);
-    rotation.pitch = turn(5, to.rotation.pitch);
-    rotation.roll = turn(6, to.rotation.roll);
+    const rotation = turned(table[at + 4]!, table[at + 5]!, table[at + 6]!, to.rotation, part);
     const pose = { place, sizeMm: mix(3, to.sizeMm), rotation } as Pose;
     return to.parent ? Object.assign(pose, { parent: to.parent }) : pose;
   }
@@ -138,9 +132,4 @@ export class Interpolator {
 
 function distanceMm({ place: a }: Pose, { place: b }: Pose): number {
   return Math.sqrt((a.x - b.x) ** 2 + (a.y - b.y) ** 2 + (a.z - b.z) ** 2);
-}
-
-function wrap(angle: number): number {
-  // The remainder of a fraction is many times slower than this.
-  return angle - Math.floor(angle / TURN) * TURN;
 }

@@ -63,6 +63,8 @@ export class Session {
   world?: World;
   /** Whether the avatar's end was asked for, and is no error. */
   isLoggingOut = false;
+  /** Once it has ended: resolves when its last replies have gone. */
+  closed?: Promise<void>;
   /** Who waits for the first welcome. */
   #callers: { resolve(world: World): void; reject(error: Error): void }[] = [];
   #token: string;
@@ -76,6 +78,8 @@ export class Session {
   #roster: Roster;
   #dialer: Dialer;
   #current?: Current;
+  /** Those that it has left on a Redirect. They are read only for their calls, until those are over. */
+  #former = new Map<Connection, Current>();
   #transfer?: Transfer;
   #isFlushDue = false;
   #end?: MeridianError;
@@ -163,6 +167,7 @@ export class Session {
   setToken(token: string): void {
     this.#token = token;
     this.#current?.connection.send(requests.renew(token));
+    for (const connection of this.#former.keys()) connection.send(requests.renew(token));
   }
 
   /** Ends the session, and makes sure that somebody hears why. */
@@ -171,9 +176,9 @@ export class Session {
     const isAwaited =
       this.#callers.length + this.changes.size + this.queries.size + this.talk.size > 0;
     this.#end = error;
-    this.talk.end(error);
+    this.closed = this.talk.end(error);
     this.#stopDialling();
-    this.#hangUp();
+    for (const it of [this.#current, ...this.#former.values()]) this.#hangUp(it);
     for (const caller of this.#callers.splice(0)) caller.reject(error);
     this.changes.rejectAll(error);
     this.queries.rejectAll(error);
@@ -188,6 +193,7 @@ export class Session {
       const message = new Reader(bytes);
       const notice = readNotice(message);
       if (this.#current?.connection === connection) this.#take(this.#current, notice, message);
+      else if (this.#former.has(connection)) this.#takeFormer(connection, notice, message);
       else this.#takeGreeting(connection, notice);
       this.#flush();
     } catch (error) {
@@ -206,6 +212,7 @@ export class Session {
       if (server !== undefined) return connection.send(requests.askAfter(server));
       this.#roster.blame(current.connection.url, "another server found it gone");
     }
+    const isRedirected = !isSpare && !this.#dialer.isSearching;
     if (!this.#dialer.acceptGreeting(connection)) return;
     this.changes.timestamp = timestamp;
     const [token, ticket] = [this.#token, (this.#ticket ??= greeting.ticket)];
@@ -222,8 +229,8 @@ export class Session {
     );
     if (this.#transfer) return this.#transfer.connect(connection, token);
     if (avatar) connection.send(requests.watch({ floor: this.#floor, held: this.set.renumber() }));
-    this.#switchTo(connection, token);
-    if (isSpare) this.listeners.tell("lost");
+    this.#switchTo(connection, token, isRedirected);
+    if (isSpare && !this.#end) this.listeners.tell("lost");
   }
 
   /** Dials one server other than `silent`. If there is none, that may be a load balancer. */
@@ -237,12 +244,22 @@ export class Session {
 
   /**
    * The one moment at which reading moves to another connection. The floor and the set that a
-   * Watch carries are final only because the old connection is never read again.
+   * Watch carries are final only because no later frame of the old connection is read.
    */
-  #switchTo(connection: Connection, token: string): void {
-    const pulse = new Pulse(this.#current?.pulse, () => this.#lose(connection, "it fell silent"));
+  #switchTo(connection: Connection, token: string, isRedirected: boolean): void {
+    const old = this.#current;
+    const pulse = new Pulse(old?.pulse, () => {
+      if (this.#current?.connection === connection) this.#lose(connection, "it fell silent");
+      else if (this.talk.awaitsOutcome(connection)) this.#hangUp(this.#former.get(connection));
+    });
     const sender = new Sender(connection, this.changes, this.queries);
-    this.#hangUp();
+    if (old && isRedirected) {
+      old.spare?.stop();
+      this.#former.set(old.connection, old);
+      this.talk.retire(old.connection, () => this.#hangUp(old));
+    } else {
+      this.#hangUp(old);
+    }
     const [pieces, heardAt] = [new Pieces(), this.#clock.now()];
     this.#current = { connection, pulse, sender, pieces, token, heardAt, isStale: false };
     this.talk.switchTo(connection);
@@ -252,10 +269,26 @@ export class Session {
     this.#takeFlags({ throttled: false, pushedBack: false });
   }
 
+  #takeFormer(connection: Connection, notice: Notice, rest: Reader): void {
+    const former = this.#former.get(connection)!;
+    former.pulse.hear(notice.maxSilenceMs);
+    this.#takeTalk(connection, notice);
+    const whole = notice.part && former.pieces.addPart(rest.rest(), notice.part.isLast);
+    if (whole) this.#handleMessage(connection, whole);
+    if (notice.close) this.#hangUp(former);
+  }
+
+  #takeTalk(connection: Connection, { talk }: Notice): void {
+    if (talk) this.talk.hear(connection, talk);
+    if (talk?.message) this.listeners.tell("message", talk.message);
+  }
+
   /** Takes a message on the current connection. */
   #take(current: Current, notice: Notice, frame: Reader): void {
     const { connection, pulse, sender, pieces } = current;
     const isStale = this.#checkStale(current);
+    // That may have told a listener `lost`, and it may have closed the client.
+    if (this.#end) return;
     const wasSilent = this.#dialer.isSearching && !isStale;
     current.heardAt = this.#clock.now();
     pulse.hear(notice.maxSilenceMs);
@@ -284,8 +317,7 @@ export class Session {
     if (isServed) this.#tellConnected(connection.url);
     if (notice.stoppedRegions) this.listeners.tell("regionsStopped", notice.stoppedRegions);
     this.#takeFlags(notice);
-    if (notice.talk) this.talk.hear(notice.talk);
-    if (notice.talk?.message) this.listeners.tell("message", notice.talk.message);
+    this.#takeTalk(connection, notice);
     if (notice.part) {
       const whole = pieces.addPart(frame.rest(), notice.part.isLast);
       if (whole && !this.#end) this.#handleMessage(connection, whole);
@@ -342,7 +374,7 @@ export class Session {
     if (!successor) return this.#handleBreak(old, "the session moved to a connection that broke");
     const { connection, token, kept } = successor;
     if (token !== this.#token) connection.send(requests.renew(this.#token));
-    this.#switchTo(connection, token);
+    this.#switchTo(connection, token, true);
     for (const message of kept) {
       if (this.#current?.connection === connection) this.#handleMessage(connection, message);
     }
@@ -350,8 +382,10 @@ export class Session {
 
   #handleBreak(connection: Connection, problem: string, pauseMs = 0): void {
     if (this.#current?.connection === connection) {
-      this.#hangUp();
+      this.#hangUp(this.#current);
       this.#lose(connection, problem, pauseMs);
+    } else if (this.#former.has(connection)) {
+      this.#hangUp(this.#former.get(connection));
     } else if (this.#transfer?.isOn(connection)) {
       this.#stopDialling();
     } else {
@@ -375,12 +409,13 @@ export class Session {
     this.#transfer = undefined;
   }
 
-  #hangUp(): void {
-    this.#current?.pulse.stop();
-    this.#current?.spare?.stop();
-    this.#current?.connection.close();
-    this.#current = undefined;
-    this.talk.switchTo(undefined);
+  #hangUp(it: Current | undefined): void {
+    if (!it) return;
+    it.pulse.stop();
+    it.spare?.stop();
+    this.talk.close(it.connection);
+    this.#former.delete(it.connection);
+    if (it === this.#current) this.#current = undefined;
   }
 
   #flushSoon(): void {

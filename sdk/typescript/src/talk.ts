@@ -2,7 +2,8 @@
 
 import * as check from "./arguments.js";
 import type { Connection } from "./connection.js";
-import { failureOf, FullError, MalformedError, TalkError } from "./errors.js";
+import { Dealings, type Outcome, type Request } from "./dealings.js";
+import { FullError, TalkError } from "./errors.js";
 import { throwLater } from "./events.js";
 import type { Reader } from "./reader.js";
 import * as requests from "./requests.js";
@@ -29,16 +30,10 @@ export type Addressee = { readonly account: string } | { readonly avatar: number
 
 /** What a notice says of calls and messages. */
 export interface Heard {
-  outcome?: { request: number; failure: number; payload: Uint8Array };
+  outcome?: Outcome;
   called?: Call & { id: number };
   message?: Uint8Array;
   probe?: boolean;
-}
-
-interface Request {
-  encoded: requests.Encoded;
-  resolve(payload: Uint8Array): void;
-  reject(error: Error): void;
 }
 
 interface Move {
@@ -49,15 +44,18 @@ interface Move {
 export class Talk<Redirect extends Move> {
   #lastRequest = 0;
   #unsent = new Map<number, Request>();
-  #inFlight = new Map<number, Request>();
   #handler?: CallHandler;
   #takesCalls = false;
-  #connection?: Connection;
+  #current?: Dealings;
+  /** Also those of connections that the session has left on a Redirect, until they are over. */
+  #dealings = new Map<Connection, Dealings>();
   /** A move that waits until nothing is in flight, since the answers come on this connection. */
   #deferred?: Redirect;
 
   get size(): number {
-    return this.#unsent.size + this.#inFlight.size;
+    let size = this.#unsent.size;
+    for (const { inFlight } of this.#dealings.values()) size += inFlight.size;
+    return size;
   }
 
   /** Queues a message for somebody, or else a call. */
@@ -85,63 +83,84 @@ export class Talk<Redirect extends Move> {
     };
   }
 
-  /** Another connection is read from now on, or none. What was in flight gets no answer. */
-  switchTo(connection: Connection | undefined): void {
-    rejectAll(this.#inFlight, () => new TalkError("INTERRUPTED"));
-    [this.#connection, this.#deferred] = [connection, undefined];
+  /** This connection is the session's from now on. */
+  switchTo(connection: Connection): void {
+    [this.#current, this.#deferred] = [new Dealings(connection), undefined];
+    this.#dealings.set(connection, this.#current);
     this.#repeatOffer();
   }
 
-  end(error: Error): void {
-    for (const waiting of [this.#inFlight, this.#unsent]) rejectAll(waiting, () => error);
+  /** The session has left a connection on a Redirect. Calls `onOver` once nothing is open on it. */
+  retire(connection: Connection, onOver: () => void): void {
+    this.#dealings.get(connection)?.retire(onOver);
   }
 
+  awaitsOutcome(connection: Connection): boolean {
+    return Boolean(this.#dealings.get(connection)?.inFlight.size);
+  }
+
+  close(connection: Connection): void {
+    const dealings = this.#dealings.get(connection);
+    this.#dealings.delete(connection);
+    if (dealings === this.#current) this.#current = this.#deferred = undefined;
+    void dealings?.close();
+  }
+
+  /** Closes every connection, and resolves once the last replies have gone. */
+  async end(error: Error): Promise<void> {
+    const closed = [...this.#dealings.values()].map((it) => it.close(error));
+    for (const request of this.#unsent.values()) request.reject(error);
+    this.#unsent.clear();
+    this.#dealings.clear();
+    await Promise.all(closed);
+  }
+
+  /** None is sent while it could overtake an earlier one, or keep the session on a server that is leaving. */
   flush(): void {
+    const current = this.#current;
+    if (!current || this.#unsent.size === 0 || this.#deferred?.isLeaving) return;
+    if ([...this.#dealings.values()].some((it) => it !== current && it.inFlight.size > 0)) return;
     for (const [number, request] of this.#unsent) {
-      if (!this.#connection || this.#inFlight.size >= WINDOW) return;
+      if (current.inFlight.size >= WINDOW) return;
       this.#unsent.delete(number);
-      this.#inFlight.set(number, request);
-      this.#connection.send(request.encoded);
+      current.ask(number, request);
     }
   }
 
   /**
-   * Returns the redirect that is to be followed now, which may be an earlier one. A server that is
-   * failing can't be waited for, and one that is leaving only until it asks again.
+   * Returns the redirect that is to be followed now, which may be an earlier one. A transfer waits
+   * for the outcomes, since it silences the old connection.
    */
   dueRedirect(fresh: Redirect | undefined): Redirect | undefined {
-    const isReminder = fresh?.isLeaving && this.#deferred?.isLeaving;
     const redirect = fresh ?? this.#deferred;
-    const isDue = this.#inFlight.size === 0 || !redirect?.transfer || isReminder;
+    const isDue = !this.#current?.inFlight.size || !redirect?.transfer;
     this.#deferred = isDue ? undefined : redirect;
     return isDue ? redirect : undefined;
   }
 
-  hear({ outcome, called, probe }: Heard): void {
+  hear(connection: Connection, { outcome, called, probe }: Heard): void {
+    const dealings = this.#dealings.get(connection);
     if (probe) this.#repeatOffer();
-    if (called) void this.#answer(called);
-    if (!outcome) return;
-    const request = this.#inFlight.get(outcome.request);
-    if (!request) throw new MalformedError("an outcome names a call or send that awaits none");
-    this.#inFlight.delete(outcome.request);
-    if (outcome.failure) request.reject(new TalkError(failureOf(outcome.failure)));
-    else request.resolve(outcome.payload);
+    if (outcome) dealings?.settle(outcome);
+    if (!called) return;
+    const { id, ...call } = called;
+    void dealings?.reply(id, this.#answer(call));
   }
 
-  async #answer({ id, ...call }: Call & { id: number }): Promise<void> {
-    const connection = this.#connection;
-    let payload: Uint8Array | undefined;
+  async #answer(call: Call): Promise<Uint8Array | undefined> {
     try {
-      payload = checked(await this.#handler?.(call));
+      return checked(await this.#handler?.(call));
     } catch (error) {
       // A player chooses the payload, so one that makes the handler throw must not end the service.
       reportFailure(error);
+      return undefined;
     }
-    if (connection === this.#connection) connection?.send(requests.reply(id, payload));
   }
 
+  /** A former connection needs signs of life too, and after a transfer no probe asks for them. */
   #repeatOffer(): void {
-    if (this.#handler) this.#connection?.send(requests.offer(this.#takesCalls));
+    if (!this.#handler) return;
+    for (const it of this.#dealings.values()) it.offer(this.#takesCalls && it === this.#current);
   }
 }
 
@@ -187,11 +206,6 @@ function checked(payload: unknown): Uint8Array {
   const bytes = check.bytes("the payload", payload);
   if (bytes.length > MAX_BYTES) throw new TalkError("TOO_LONG");
   return bytes;
-}
-
-function rejectAll(waiting: Map<number, Request>, error: () => Error): void {
-  for (const request of waiting.values()) request.reject(error());
-  waiting.clear();
 }
 
 function reportFailure(error: unknown): void {

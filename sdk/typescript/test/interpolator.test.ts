@@ -99,3 +99,36 @@ test("an object that has left is forgotten", () => {
   listeners.tell("leave", walker(0));
   assert.equal(xAt(0), undefined);
 });
+
+test("a plane's wings stay level while its nose passes the vertical", () => {
+  const climbing = { ...walker(0), rotation: { yaw: 0, pitch: 15_800, roll: 0 } };
+  const onItsBack = { ...climbing, rotation: { yaw: 32_768, pitch: 15_800, roll: 32_768 } };
+  const { smooth } = shown(climbing, [100, onItsBack]);
+  for (let ms = 100; ms <= 225; ms += 12.5) {
+    const angles = Object.values(smooth.poseOf(1, ms)!.rotation).map(
+      (it) => (it / 32_768) * Math.PI,
+    );
+    const [yaw, pitch, roll] = angles as [number, number, number];
+    const wingNorth =
+      Math.cos(yaw) * Math.cos(roll) - Math.sin(yaw) * Math.sin(pitch) * Math.sin(roll);
+    assert.ok(wingNorth > 0.9999 && Math.sin(pitch) > 0.998, `${angles} at ${ms} ms`);
+  }
+});
+
+test("a turn about three axes begins and ends at the object's own angles", () => {
+  const [from, to] = [
+    { yaw: 9000, pitch: 3000, roll: 60_000 },
+    { yaw: 11_000, pitch: 64_000, roll: 700 },
+  ];
+  const { smooth } = shown({ ...walker(0), rotation: from }, [100, { ...walker(0), rotation: to }]);
+  const anglesAt = (ms: number) => Object.values(smooth.poseOf(1, ms)!.rotation).map(Math.round);
+  assert.deepEqual([100, 224.999].map(anglesAt), [from, to].map(Object.values));
+});
+
+test("an option that is undefined has its default", () => {
+  const listeners = new Listeners();
+  const client = { on: listeners.add.bind(listeners), objects: new Map([[1, walker(0)]]) };
+  const smooth = new Interpolator(client, { longestGlideMs: undefined, now: undefined });
+  listeners.tell("update", walker(1000), walker(0));
+  assert.equal(smooth.poseOf(1, performance.now() + 1000)?.place.x, 1000);
+});

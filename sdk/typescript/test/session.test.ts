@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { setImmediate as settled } from "node:timers/promises";
 
 import { ArgumentError, Client, ClosedError, UnreachableError } from "../src/index.js";
 import {
@@ -432,4 +433,18 @@ test("a cluster that stays unreachable is an error", async (t) => {
   wait(31_000);
   await assert.rejects(connected, UnreachableError);
   assert.deepEqual(open(), []);
+});
+
+test("an acknowledgement of a move that was refused goes again before the next step", async (t) => {
+  const avatar = { id: 9, place: { x: 0, y: 0, z: 0 }, sizeMm: 1800 };
+  const { client, end } = stage(t, { avatar });
+  client.on("enter", (object) => Object.assign(object, { unacknowledgedMove: 1 }));
+  end("a").admit();
+  end("a").say(answer(1, 1), entering(9));
+  assert.deepEqual(end("a").heard(), ["submit 2"]);
+  end("a").say(overLimit(2, ""));
+  await settled();
+  void client.moveLatest(9, avatar.place);
+  await settled();
+  assert.deepEqual(end("a").heard(), ["submit 3 4"]);
 });

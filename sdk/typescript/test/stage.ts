@@ -31,11 +31,15 @@ export const overLimit = (sequence: number, cap: string) => [
   ...field(3, [21]),
   ...field(33, [...number(1, sequence), ...field(2, [...Buffer.from(cap)])]),
 ];
-export const redirect = (urls: string[], transfer?: number) =>
+export const redirect = (urls: string[], transfer?: number, isLeaving = false) =>
   field(5, [
     ...urls.flatMap((url) => field(1, [...Buffer.from(url)])),
     ...(transfer ? field(2, [transfer]) : []),
+    ...number(3, Number(isLeaving)),
   ]);
+export const PROBE = field(70, number(4, 1));
+export const called = (call: number) => field(70, field(2, number(1, call)));
+export const outcome = (request: number) => field(70, field(1, number(1, request)));
 export const close = (code: number, retryAfterMs = 0) =>
   field(6, [...number(1, code), ...number(3, retryAfterMs)]);
 
@@ -89,6 +93,12 @@ function describe(request: Uint8Array): string {
     }),
     7: kind("pong", { 1: (it) => it.varint() }),
     8: kind("renew", { 1: (it) => it.string() }),
+    70: (say) =>
+      say.fields({
+        1: kind("call", { 1: (it) => it.varint() }),
+        3: kind("offer", { 1: (it) => it.varint() && "calls" }),
+        4: kind("reply", { 1: (it) => it.varint() }),
+      }),
     15: kind("ask after", { 1: (it) => it.varint() }),
   });
   return words.join(" ");

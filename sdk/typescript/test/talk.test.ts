@@ -52,4 +52,34 @@ test("calls and messages", { timeout: 180_000 }, async (t) => {
     };
     assert.deepEqual([...(await ada.call(Uint8Array.of(7)))], [7]);
   });
+
+  await t.test(
+    "a service that closes as soon as its calls are finished loses no reply",
+    async () => {
+      const stall = new Client({ servers });
+      const finishers: (() => void)[] = [];
+      const allCame = new Promise<void>((resolve) =>
+        stall.answerCalls(async ({ payload }) => {
+          await new Promise<void>((finish) => finishers.push(finish) === 10 && resolve());
+          return payload;
+        }),
+      );
+      await stall.connect();
+      await stall.send({ avatar: 1 }, Uint8Array.of());
+      const calls = Array.from({ length: 10 }, (_, n) => ada.call(Uint8Array.of(n)));
+      await allCame;
+      for (const finish of finishers) finish();
+      await stall.close();
+      assert.equal((await Promise.all(calls)).join(""), "0123456789");
+    },
+  );
+
+  await t.test("a ban until a time that has only just passed is none", async (t) => {
+    const now = 1000 * Math.ceil(Date.now() / 1000) + 30_500;
+    const clock = t.mock.method(Date, "now", () => now);
+    const banned = shop.ban("eve", new Date(now - 20));
+    clock.mock.restore();
+    await banned;
+    assert.deepEqual((await shop.scan(0)).bans, []);
+  });
 });

@@ -259,3 +259,18 @@ async fn a_move_that_was_on_its_way_does_not_undo_a_services() {
         ada.move_to(ADA, Place { z: 1, ..to }).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn nor_does_a_step_of_a_game_that_is_slow_to_read_its_news() {
+    let game = Game::start(1);
+    let (service, ada) = (game.service().await, game.log_in(ADA, Extras::NONE).await.unwrap());
+    let _unread = ada.listen();
+    service.move_to(ADA, FAR).await.unwrap();
+    while ada.world_pose(ADA).is_none_or(|it| it.place != FAR) {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(ada.move_to(ADA, HERE).await, Err(Refusal::Moved.into()));
+    // A game that has found its new place in the set goes on from there.
+    ada.move_to(ADA, Place { z: 1, ..FAR }).await.unwrap();
+}

@@ -34,13 +34,13 @@ impl Backlog {
         self.frames_queued += 1;
     }
 
-    /// How many frames wait, and until when that counts, if any do and the listener is being read.
-    pub fn measure(&mut self, now: Moment) -> Option<(u64, Moment)> {
+    /// How many frames wait, and until when that counts, unless the listener has been set aside.
+    pub fn measure(&mut self, now: Moment) -> Option<(u64, Option<Moment>)> {
         let frames = self.frames_queued - self.taken.frames.load(Relaxed);
         let news = self.taken.news.load(Relaxed);
         let stood_still = self.progress.filter(|&(_, before)| before == news);
         self.progress = (frames > 0).then(|| stood_still.unwrap_or((now, news)));
-        let until = self.progress?.0 + SET_ASIDE_AFTER;
-        (now < until).then_some((frames, until))
+        let until = self.progress.map(|(then, _)| then + SET_ASIDE_AFTER);
+        until.is_none_or(|until| now < until).then_some((frames, until))
     }
 }

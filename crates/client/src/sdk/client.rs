@@ -9,7 +9,10 @@ use meridian_world::{
     Outfit, Patch, Place, Pose, Properties, Refusal, RegionId, Rotation, Ruling, Tenure, Threshold,
     Version, World,
 };
-use tokio::sync::{oneshot, watch};
+use tokio::{
+    sync::{oneshot, watch},
+    task::JoinHandle,
+};
 
 use super::{
     Listener, Observer,
@@ -26,6 +29,7 @@ use crate::{Config, Error, Scan};
 pub struct Client {
     pub(super) shared: Arc<Shared>,
     avatar: Option<ObjectId>,
+    driver: JoinHandle<()>,
 }
 
 impl Client {
@@ -58,11 +62,12 @@ impl Client {
     ) -> Result<Self, Error> {
         let (welcome, welcomed) = oneshot::channel();
         let avatar = config.avatar.map(|(avatar, _)| avatar);
-        let client = Self { shared: Arc::new(Shared::new(config, observer, welcome)), avatar };
+        let shared = Arc::new(Shared::new(config, observer, welcome));
         if let Some(tokens) = tokens {
-            client.shared.spawn(driver::renew(Arc::clone(&client.shared), tokens));
+            shared.spawn(driver::renew(Arc::clone(&shared), tokens));
         }
-        client.shared.spawn(driver::run(Arc::clone(&client.shared)));
+        let client =
+            Self { driver: shared.spawn(driver::run(Arc::clone(&shared))), shared, avatar };
         client.shared.answer(welcomed).await?;
         Ok(client)
     }
@@ -119,15 +124,24 @@ impl Client {
         if let Some(avatar) = self.avatar {
             self.delete(avatar).await?;
         }
+        self.close().await;
         Ok(())
+    }
+
+    /// Disconnects, as dropping the client does. It resolves once the server has read all that was
+    /// sent, such as a service's last replies, or after 2 s.
+    pub fn close(mut self) -> impl Future<Output = ()> {
+        self.shared.stop();
+        async move { _ = (&mut self.driver).await }
     }
 
     /// Makes any change. It resolves to the new version once that is on a majority of disks.
     pub fn write(&self, change: Change) -> impl Future<Output = Result<Version, Error>> + use<> {
-        let submit = |State { session, moves, .. }: &mut State| {
-            moves.release(change.id, session);
+        let submit = |state: &mut State| {
+            state.prepare_change(change.id, change.edit.place());
+            state.moves.release(change.id, &mut state.session);
             check_size(&change.edit)?;
-            session.submit(change)
+            state.session.submit(change)
         };
         let asked = self.ask(submit, |state| &mut state.writes);
         answer(Arc::clone(&self.shared), asked)
@@ -185,7 +199,10 @@ impl Client {
     ) -> impl Future<Output = Result<Option<Version>, Error>> + use<> {
         let patch = Patch { place: Some(place), rotation, ..Patch::default() };
         let ((caller, answer), shared) = (oneshot::channel(), Arc::clone(&self.shared));
-        shared.act(|state| state.moves.push(id, patch, caller, &mut state.session));
+        shared.act(|state| {
+            state.prepare_change(id, Some(place));
+            state.moves.push(id, patch, caller, &mut state.session);
+        });
         async move { shared.answer(answer).await }
     }
 
@@ -353,6 +370,7 @@ impl Client {
     }
 
     /// Starts a queue of news. It begins with an enter for each object already in the set.
+    /// Then come any messages and calls that found no listener.
     pub fn listen(&self) -> Listener {
         let State { session, audience, .. } = &mut *self.shared.lock();
         let listener = audience.join(session.set(), Arc::clone(&self.shared.changed));
@@ -369,15 +387,14 @@ impl Client {
 
     /// For an observer that [confirms moves](Observer::confirms_moves): its game knows of one more.
     pub fn confirm_move(&self) {
-        self.shared.act(|State { displacement, moves, session, .. }| {
-            displacement.confirm();
-            displacement.review(0, moves, session);
-        });
+        self.shared.act(|state| state.displacement.confirm());
     }
 
     /// Looks at what the viewer sees now. Frames wait for `look`, which must not call the client.
     pub fn with_set<T>(&self, look: impl FnOnce(&Set) -> T) -> T {
-        look(self.shared.lock().session.set())
+        let state = &mut *self.shared.lock();
+        state.audience.note_look();
+        look(state.session.set())
     }
 
     /// An object's size, and its place and rotation in the world, if it is in the set.
@@ -487,6 +504,6 @@ async fn answer<T>(shared: Arc<Shared>, asked: Asked<T>) -> Result<T, Error> {
 
 impl Drop for Client {
     fn drop(&mut self) {
-        self.shared.act(|state| state.session.stop());
+        self.shared.stop();
     }
 }

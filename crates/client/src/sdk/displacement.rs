@@ -1,55 +1,65 @@
 //! Acknowledging a service's move of the client's own avatar.
 //!
-//! Its region refuses the client's own moves until then. So the acknowledgement waits until the game has taken the
-//! frame that told of the move, and every move that the game made before that is refused.
+//! Its region refuses the client's own moves until then. So the acknowledgement waits until the game knows of the
+//! move, however long that takes, and every move that the game made before that is refused.
 
 use meridian_protocol::frame::Set;
-use meridian_world::{Change, Edit, ExtrasPatch, Object, ObjectId, Outcome, Version};
+use meridian_world::{Change, Edit, ExtrasPatch, Object, ObjectId, Outcome, Place, Version};
 
-use super::moves::Moves;
+use super::{moves::Moves, news::Audience};
 use crate::Session;
+
+/// No step of a walk or a drive is longer.
+const LONGEST_STEP_MM: u64 = 10_000;
 
 pub(super) struct Displacement {
     avatar: ObjectId,
     /// The version of the newest such move.
     version: Option<Version>,
+    /// Where that has put the avatar, unless on a parent.
+    place: Option<Place>,
+    /// Where the game last sent it.
+    own_place: Option<Place>,
+    /// How many frames have come since the one that told of the move.
+    later_frames: u64,
     stage: Stage,
     /// How many moves an observer has been told of, and has yet to confirm.
     unconfirmed: u32,
 }
 
+#[derive(Clone, Copy, PartialEq)]
 enum Stage {
     Settled,
-    /// So many frames have come since the one that told of it.
-    Told {
-        later_frames: u64,
-    },
+    Due,
     Acknowledging {
         sequence: u64,
     },
-    /// The acknowledgement is sent again after the next frame, if it is still wanted.
+    /// The acknowledgement is due again at the next frame, or the game's next change to the avatar.
     Refused,
 }
 
 impl Displacement {
     pub fn new(avatar: ObjectId) -> Self {
-        Self { avatar, version: None, stage: Stage::Settled, unconfirmed: 0 }
+        let (version, place, own_place, later_frames, unconfirmed) = Default::default();
+        Self { avatar, version, place, own_place, later_frames, stage: Stage::Settled, unconfirmed }
     }
 
     /// A frame has been applied. Returns the avatar, if that told of a new move.
     pub fn handle_frame<'a>(&mut self, set: &'a Set) -> Option<&'a Object> {
-        let version =
-            set.get(self.avatar).and_then(|it| it.data.extras().rules.unacknowledged_move);
+        let avatar = set.get(self.avatar);
+        let version = avatar.and_then(|it| it.data.extras().rules.unacknowledged_move);
         let is_news = std::mem::replace(&mut self.version, version) != version && version.is_some();
+        self.later_frames += 1;
+        if is_news {
+            self.place = avatar.filter(|it| it.data.parent().is_none()).map(|it| it.pose.place);
+            self.later_frames = 0;
+        }
         self.stage = match self.stage {
             _ if version.is_none() => Stage::Settled,
-            Stage::Told { later_frames } if !is_news => {
-                Stage::Told { later_frames: later_frames + 1 }
-            }
-            Stage::Acknowledging { sequence } if !is_news => Stage::Acknowledging { sequence },
-            _ => Stage::Told { later_frames: 0 },
+            stage @ Stage::Acknowledging { .. } if !is_news => stage,
+            _ => Stage::Due,
         };
-        set.get(self.avatar).filter(|_| is_news)
+        avatar.filter(|_| is_news)
     }
 
     pub fn await_confirmation(&mut self) {
@@ -60,16 +70,36 @@ impl Displacement {
         self.unconfirmed = self.unconfirmed.saturating_sub(1);
     }
 
-    /// Whether a game that has seen the avatar at this version knows of a move that awaits its acknowledgement.
-    pub fn is_known_at(&self, seen: Version) -> bool {
-        self.version.is_some_and(|it| it <= seen)
+    /// Whether the game has taken the news of a move that awaits its acknowledgement.
+    pub fn is_known_to(&self, audience: &Audience) -> bool {
+        self.unconfirmed == 0
+            && self.version.is_some_and(|it| audience.has_taken_move(it, self.later_frames))
     }
 
-    /// Sends the acknowledgement, unless its frame is among the newest few that the game has yet to take.
-    pub fn review(&mut self, untaken_frames: u64, moves: &mut Moves, session: &mut Session) {
-        if self.unconfirmed == 0
-            && matches!(self.stage, Stage::Told { later_frames } if untaken_frames <= later_frames)
-        {
+    /// The game is changing `id`. Returns whether that is the avatar, and the game knows where it is.
+    ///
+    /// A game that reads no news has only the set to go by. If it has a listener all the same, it
+    /// shows that it knows by stepping on from the new place, and not from its own last one.
+    pub fn note_change(&mut self, id: ObjectId, to: Option<Place>, audience: &Audience) -> bool {
+        if id != self.avatar {
+            return false;
+        }
+        if self.stage == Stage::Refused {
+            self.stage = Stage::Due;
+        }
+        let step_from = |from: Option<Place>| Some(from?.distance_squared(to?));
+        let steps_on = step_from(self.place).is_some_and(|step| {
+            step <= LONGEST_STEP_MM.pow(2) && step_from(self.own_place).is_none_or(|it| step < it)
+        });
+        if !(steps_on && self.version.is_some()) {
+            self.own_place = to.or(self.own_place);
+        }
+        self.is_known_to(audience) || audience.is_empty() || steps_on && self.unconfirmed == 0
+    }
+
+    /// Sends the acknowledgement if it is due, after any move that was held back.
+    pub fn acknowledge(&mut self, moves: &mut Moves, session: &mut Session) {
+        if self.stage == Stage::Due {
             moves.release(self.avatar, session);
             let patch = ExtrasPatch { acknowledged_move: self.version, ..ExtrasPatch::default() };
             let change =
@@ -81,10 +111,8 @@ impl Displacement {
     }
 
     /// Takes the answer to any change.
-    pub fn handle_answer(&mut self, answered: u64, outcome: Outcome) {
-        if outcome.is_err()
-            && matches!(self.stage, Stage::Acknowledging { sequence } if sequence == answered)
-        {
+    pub fn handle_answer(&mut self, sequence: u64, outcome: Outcome) {
+        if outcome.is_err() && self.stage == (Stage::Acknowledging { sequence }) {
             self.stage = Stage::Refused;
         }
     }

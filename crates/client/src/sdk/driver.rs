@@ -3,21 +3,26 @@
 use std::{
     panic::AssertUnwindSafe,
     sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
+    time::Duration,
 };
 
 use futures_util::FutureExt;
-use meridian_world::{HashMap, Layers, Moment, Object, Refusal, Version};
+use meridian_world::{HashMap, Layers, Moment, Object, ObjectId, Place, Refusal, Version};
 use tokio::{
-    sync::{Notify, mpsc, oneshot, watch},
+    sync::{Notify, oneshot, watch},
     task::JoinHandle,
     time::timeout,
 };
 use tokio_tungstenite::Connector;
 
 use super::{
-    News, Observer, clock::Clock, displacement::Displacement, moves::Moves, news::Audience, socket,
+    News, Observer, clock::Clock, displacement::Displacement, moves::Moves, news::Audience,
+    pipe::Pipe, socket,
 };
 use crate::{Action, Config, ConnectionId, Error, Event, Failure, Scan, Session, Status};
+
+/// A closed connection's server has this long to read the rest, and hang up.
+const LINGER: Duration = Duration::from_secs(2);
 
 /// What the client, the driver and the sockets' tasks have in common.
 pub(super) struct Shared {
@@ -39,6 +44,9 @@ pub(super) struct State {
     pub scans: Waiting<Box<Scan>>,
     pub talks: Waiting<Vec<u8>, Failure>,
     welcome: Option<oneshot::Sender<Result<(), Refusal>>>,
+    sockets: HashMap<ConnectionId, (JoinHandle<()>, Arc<Pipe>)>,
+    /// The tasks of sockets that have just been closed.
+    closing: Vec<JoinHandle<()>>,
 }
 
 /// Callers by their request's number. One that is dropped learns why from the session.
@@ -61,6 +69,8 @@ impl Shared {
             scans: Waiting::default(),
             talks: Waiting::default(),
             welcome: Some(welcome),
+            sockets: HashMap::default(),
+            closing: Vec::new(),
         };
         Self {
             state: state.into(),
@@ -97,14 +107,18 @@ impl Shared {
     /// Changes the state, and has the driver look at it.
     pub fn act<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.lock();
-        let State { displacement, audience, moves, session, .. } = &mut *state;
-        if displacement.is_known_at(audience.taken_move()) {
-            displacement.review(0, moves, session);
-        }
         let result = change(&mut state);
         state.deliver_events();
         self.changed.notify_one();
         result
+    }
+
+    /// Ends the session, and writes what it has yet to without waiting for the driver.
+    pub fn stop(self: &Arc<Self>) {
+        self.act(|state| {
+            state.session.stop();
+            state.obey_session(self);
+        });
     }
 
     /// Waits for an answer, or for the end of the session.
@@ -134,11 +148,53 @@ impl State {
                         self.displacement.await_confirmation();
                     }
                 });
-                self.audience.tell(|| News::Status(Status::Moved(avatar.clone())));
+                self.audience.tell_or_keep(News::Status(Status::Moved(avatar.clone())));
             }
             self.audience.end_frame();
             Ok(())
         });
+    }
+
+    /// Acknowledges a service's move, if the game has been told of it.
+    fn review_displacement(&mut self) {
+        if self.displacement.is_known_to(&self.audience) {
+            self.displacement.acknowledge(&mut self.moves, &mut self.session);
+        }
+    }
+
+    /// The game is about to change `id`, and perhaps to put it in a `place`.
+    pub fn prepare_change(&mut self, id: ObjectId, place: Option<Place>) {
+        let place =
+            place.filter(|&it| self.session.world().is_some_and(|world| world.land.contains(it)));
+        if self.displacement.note_change(id, place, &self.audience) {
+            if place.is_some() {
+                self.audience.forget_move();
+            }
+            self.displacement.acknowledge(&mut self.moves, &mut self.session);
+        }
+    }
+
+    fn obey_session(&mut self, shared: &Arc<Shared>) {
+        while let Some(action) = self.session.poll_action() {
+            match action {
+                Action::Open(..) if self.session.end().is_some() => {}
+                Action::Open(id, url) => {
+                    let pipe = Arc::<Pipe>::default();
+                    let task = shared.spawn(socket::run(Arc::clone(shared), id, url, pipe.clone()));
+                    self.sockets.insert(id, (task, pipe));
+                }
+                Action::Send(id, message) => {
+                    if let Some((_, pipe)) = self.sockets.get(&id) {
+                        pipe.send(message);
+                    }
+                }
+                Action::Close(id) => match self.sockets.remove(&id) {
+                    Some((task, pipe)) if pipe.close() => self.closing.push(task),
+                    Some((task, _)) => task.abort(),
+                    None => {}
+                },
+            }
+        }
     }
 
     fn deliver_events(&mut self) {
@@ -159,8 +215,8 @@ impl State {
                 }
                 Event::Scanned { request, result } => resolve(&mut self.scans, request, result),
                 Event::Talked { request, result } => resolve(&mut self.talks, request, result),
-                Event::Called(call) => self.audience.tell(|| News::Called(call.clone())),
-                Event::Message(payload) => self.audience.tell(|| News::Message(payload.clone())),
+                Event::Called(call) => self.audience.tell_or_keep(News::Called(call)),
+                Event::Message(payload) => self.audience.tell_or_keep(News::Message(payload)),
                 Event::Status(status) => {
                     let is_welcome = matches!(status, Status::Connected { .. });
                     if let Some(caller) = self.welcome.take_if(|_| is_welcome) {
@@ -182,15 +238,24 @@ impl State {
     }
 }
 
-/// A socket's task, and its queue. The session's window bounds that queue.
-type Socket = (JoinHandle<()>, mpsc::UnboundedSender<Vec<u8>>);
-
-/// Runs until the session ends.
+/// Runs until the session has ended, and its sockets are closed.
 pub(super) async fn run(shared: Arc<Shared>) {
-    let mut sockets = HashMap::default();
-    while let Some(due) = turn(&shared, &mut sockets) {
+    let mut lingering = Vec::<JoinHandle<()>>::new();
+    loop {
+        let due = turn(&shared);
+        lingering.retain(|task| !task.is_finished());
+        lingering.extend(shared.lock().closing.drain(..).map(|task| tokio::spawn(linger(task))));
+        let Some(due) = due else { break };
         _ = timeout(due - shared.now(), shared.changed.notified()).await;
     }
+    for task in lingering {
+        _ = task.await;
+    }
+}
+
+async fn linger(mut socket: JoinHandle<()>) {
+    _ = timeout(LINGER, &mut socket).await;
+    socket.abort();
 }
 
 /// Passes each new token to the session, until their sender is dropped.
@@ -201,32 +266,13 @@ pub(super) async fn renew(shared: Arc<Shared>, mut tokens: watch::Receiver<Strin
     }
 }
 
-fn turn(shared: &Arc<Shared>, sockets: &mut HashMap<ConnectionId, Socket>) -> Option<Moment> {
+fn turn(shared: &Arc<Shared>) -> Option<Moment> {
     let mut state = shared.lock();
     state.session.handle_timeout(shared.now());
     state.deliver_events();
     let (untaken, look_again_at) = state.audience.untaken_frames(shared.now());
     state.session.set_untaken_frames(untaken);
-    let State { displacement, moves, session, .. } = &mut *state;
-    displacement.review(untaken, moves, session);
-    while let Some(action) = state.session.poll_action() {
-        match action {
-            Action::Open(id, url) => {
-                let (queue, outgoing) = mpsc::unbounded_channel();
-                let task = shared.spawn(socket::run(Arc::clone(shared), id, url, outgoing));
-                sockets.insert(id, (task, queue));
-            }
-            Action::Send(id, message) => {
-                if let Some((_, queue)) = sockets.get(&id) {
-                    _ = queue.send(message);
-                }
-            }
-            Action::Close(id) => {
-                if let Some((task, _)) = sockets.remove(&id) {
-                    task.abort();
-                }
-            }
-        }
-    }
+    state.review_displacement();
+    state.obey_session(shared);
     state.session.next_timeout().map(|due| look_again_at.map_or(due, |at| at.min(due)))
 }

@@ -8,6 +8,7 @@ mod displacement;
 mod driver;
 mod moves;
 mod news;
+mod pipe;
 mod rules;
 mod socket;
 mod talk;

@@ -1,8 +1,12 @@
 //! Telling the application what happens to its set.
 
-use std::sync::{
-    Arc, OnceLock,
-    atomic::{AtomicU64, Ordering::Relaxed},
+use std::{
+    mem,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use meridian_protocol::frame;
@@ -14,6 +18,10 @@ use crate::{Call, Error, Status};
 
 /// How far a listener may fall behind: several seconds of the largest crowd.
 const MAX_UNREAD: usize = 1 << 18;
+/// So many messages and calls are kept while there is no listener.
+const MAX_KEPT: usize = 1 << 12;
+/// A game that has looked at the set counts as one of its readers for this long.
+const LOOK_COUNTS_FOR: Duration = Duration::from_secs(5);
 
 /// One thing that happened, in the order that the server told it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -53,7 +61,8 @@ impl From<frame::Event<'_>> for News {
 
 /// A queue of news, from [`Client::listen`](crate::Client::listen).
 ///
-/// While it is read more slowly than it fills, the server sends fewer and smaller frames.
+/// While it is read more slowly than it fills, and nothing else reads the news or the set, the
+/// server sends fewer and smaller frames.
 #[derive(Debug)]
 pub struct Listener {
     /// `None` ends a frame.
@@ -73,6 +82,7 @@ impl Listener {
             if let Some(news) = item {
                 if let News::Status(Status::Moved(avatar)) = &news {
                     self.taken_move.fetch_max(avatar.version.0, Relaxed);
+                    self.changed.notify_one();
                 }
                 return Ok(news);
             }
@@ -116,6 +126,12 @@ pub(super) struct Audience {
     listeners: Vec<Queue>,
     observer: Option<Box<dyn Observer>>,
     taken_move: Arc<AtomicU64>,
+    /// What found nobody to hear it, and is not in the set. It is for the next listener.
+    kept: Vec<News>,
+    has_overflowed: bool,
+    has_looked: bool,
+    /// Until then the game counts as reading the set itself.
+    looks_until: Moment,
 }
 
 struct Queue {
@@ -138,19 +154,42 @@ impl Audience {
 
     /// Adds a listener, who first hears an enter for each object that is already in the set.
     pub fn join(&mut self, set: &frame::Set, changed: Arc<Notify>) -> Listener {
-        let (sender, news) = mpsc::channel(set.len() + MAX_UNREAD);
+        let (sender, news) = mpsc::channel(set.len() + self.kept.len() + MAX_UNREAD);
         for object in set.iter() {
             _ = sender.try_send(Some(News::Enter(object.clone())));
         }
+        for news in mem::take(&mut self.kept) {
+            _ = sender.try_send(Some(news));
+        }
         let queue = Queue { news: sender, end: Arc::default(), backlog: Backlog::default() };
         let (end, taken) = (Arc::clone(&queue.end), Arc::clone(&queue.backlog.taken));
-        self.listeners.push(queue);
+        if !mem::take(&mut self.has_overflowed) {
+            self.listeners.push(queue);
+        }
         Listener { news, end, taken, taken_move: Arc::clone(&self.taken_move), changed }
     }
 
-    /// The avatar's version in the newest [`Status::Moved`] that any listener has handed over.
-    pub fn taken_move(&self) -> Version {
-        Version(self.taken_move.load(Relaxed))
+    /// Whether nobody is there to be told.
+    pub fn is_empty(&self) -> bool {
+        self.observer.is_none() && self.listeners.iter().all(|queue| queue.news.is_closed())
+    }
+
+    /// Whether any reader has had the [`Status::Moved`] of this `version`, which so many frames have followed.
+    pub fn has_taken_move(&self, version: Version, later_frames: u64) -> bool {
+        version.0 <= self.taken_move.load(Relaxed)
+            || self.observer.as_ref().is_some_and(|observer| {
+                observer.confirms_moves() || observer.untaken_frames() <= later_frames
+            })
+    }
+
+    /// The game has moved on from a service's move, so a later listener must not hear of that.
+    pub fn forget_move(&mut self) {
+        self.kept.retain(|news| !matches!(news, News::Status(Status::Moved(_))));
+    }
+
+    /// The game looks at the set.
+    pub fn note_look(&mut self) {
+        self.has_looked = true;
     }
 
     /// The news since the last frame is complete.
@@ -159,12 +198,29 @@ impl Audience {
         self.listeners.iter_mut().for_each(|queue| queue.backlog.note_frame());
     }
 
-    /// How many frames the slowest reader has yet to take, and when that may fall without a word.
+    /// How many frames the game has yet to take, and when that may fall without a word. That goes by
+    /// its fastest reader, so that a slow listener holds nobody else up.
     pub fn untaken_frames(&mut self, now: Moment) -> (u64, Option<Moment>) {
-        let observed = self.observer.as_ref().map_or(0, |it| it.untaken_frames());
-        let slowest = self.listeners.iter_mut().filter_map(|it| it.backlog.measure(now)).max();
-        let (frames, until) = slowest.unzip();
-        (observed.max(frames.unwrap_or(0)), until)
+        if mem::take(&mut self.has_looked) {
+            self.looks_until = now + LOOK_COUNTS_FOR;
+        }
+        let looker = (now < self.looks_until).then_some((0, None));
+        let observer = self.observer.as_ref().map(|it| (it.untaken_frames(), None));
+        let listeners = self.listeners.iter_mut().filter_map(|it| it.backlog.measure(now));
+        // An observer's wrapper looks at the set for its own ends, which says nothing of its game.
+        listeners.chain(observer.or(looker)).min().unwrap_or_default()
+    }
+
+    /// Tells news that a later listener could not find in the set.
+    pub fn tell_or_keep(&mut self, news: News) {
+        if let News::Status(Status::Moved(_)) = news {
+            self.forget_move();
+        }
+        self.tell(|| news.clone());
+        if self.observer.is_none() && self.listeners.is_empty() {
+            self.has_overflowed |= self.kept.len() == MAX_KEPT;
+            self.kept.extend((!self.has_overflowed).then_some(news));
+        }
     }
 
     pub fn tell(&mut self, news: impl Fn() -> News) {
@@ -212,6 +268,35 @@ mod tests {
             assert_eq!(listener.next().await, Ok(leave(id)));
         }
         audience.tell(|| leave(0));
+        assert_eq!(listener.next().await, Err(Error::Lagged));
+    }
+
+    #[tokio::test]
+    async fn a_slow_listener_holds_up_neither_another_nor_a_game_that_looks_at_the_set() {
+        for looks in [false, true] {
+            let mut audience = Audience::default();
+            let [_slow, mut other] =
+                [(); 2].map(|()| audience.join(&frame::Set::default(), Arc::default()));
+            audience.end_frame();
+            audience.tell(|| News::Dropped(1));
+            assert_eq!(audience.untaken_frames(Moment(0)).0, 1);
+            if looks {
+                audience.note_look()
+            } else {
+                _ = other.next().await
+            }
+            assert_eq!(audience.untaken_frames(Moment(0)).0, 0);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_listener_that_comes_too_late_for_some_messages_is_told_so() {
+        let mut audience = Audience::default();
+        (0..=MAX_KEPT).for_each(|_| audience.tell_or_keep(News::Message(Vec::new())));
+        let mut listener = audience.join(&frame::Set::default(), Arc::default());
+        for _ in 0..MAX_KEPT {
+            assert_eq!(listener.next().await, Ok(News::Message(Vec::new())));
+        }
         assert_eq!(listener.next().await, Err(Error::Lagged));
     }
 

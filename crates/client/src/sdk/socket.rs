@@ -2,31 +2,24 @@
 
 use std::{error::Error, sync::Arc};
 
-use futures_util::{SinkExt, StreamExt};
 use rustls::{
     ClientConfig, NamedGroup, RootCertStore,
     crypto::ring,
     pki_types::{CertificateDer, pem::PemObject},
 };
-use tokio::sync::mpsc;
 use tokio_tungstenite::{
     Connector, client_async_tls_with_config,
     tungstenite::{self, Message, client::uri_mode, http::Uri, stream::Mode},
 };
 
-use super::{driver::Shared, tcp};
+use super::{driver::Shared, pipe::Pipe, tcp};
 use crate::{ConnectionId, Session};
 
 type Problem = Box<dyn Error + Send + Sync>;
 
 /// Carries messages between the session and `url`, until the connection breaks.
-pub(super) async fn run(
-    shared: Arc<Shared>,
-    id: ConnectionId,
-    url: String,
-    outgoing: mpsc::UnboundedReceiver<Vec<u8>>,
-) {
-    let problem = carry(&shared, id, &url, outgoing).await.err();
+pub(super) async fn run(shared: Arc<Shared>, id: ConnectionId, url: String, pipe: Arc<Pipe>) {
+    let problem = carry(&shared, id, &url, &pipe).await.err();
     let problem = problem.unwrap_or_else(|| "it closed the connection".into());
     let report =
         if is_distrust(&problem) { Session::handle_untrusted } else { Session::handle_closed };
@@ -42,12 +35,7 @@ fn is_distrust(problem: &Problem) -> bool {
     matches!(cause, Some(rustls::Error::InvalidCertificate(_)))
 }
 
-async fn carry(
-    shared: &Shared,
-    id: ConnectionId,
-    url: &str,
-    mut outgoing: mpsc::UnboundedReceiver<Vec<u8>>,
-) -> Result<(), Problem> {
+async fn carry(shared: &Shared, id: ConnectionId, url: &str, pipe: &Pipe) -> Result<(), Problem> {
     let connector = || shared.tls.get_or_init(|| trusting(shared.trusted_pem.as_deref())).clone();
     let uri: Uri = url.parse()?;
     let (tls, usual_port) = match uri_mode(&uri)? {
@@ -58,23 +46,13 @@ async fn carry(
     let tcp = tcp::connect(host, uri.port_u16().unwrap_or(usual_port)).await?;
     let (socket, _) = client_async_tls_with_config(uri, tcp, None, tls).await?;
 
-    let (mut sink, mut stream) = socket.split();
-    // A failed write ends nothing by itself: the server's last word may still be waiting unread.
-    let write = async {
-        while let Some(message) = outgoing.recv().await
-            && sink.send(Message::binary(message)).await.is_ok()
-        {}
-        std::future::pending().await
-    };
-    let read = async {
-        while let Some(message) = stream.next().await {
-            if let Message::Binary(message) = message? {
-                shared.act(|state| state.handle_message(shared.now(), id, &message));
-            }
+    pipe.open(socket);
+    while let Some(message) = pipe.receive().await {
+        if let Message::Binary(message) = message? {
+            shared.act(|state| state.handle_message(shared.now(), id, &message));
         }
-        Ok(())
-    };
-    tokio::select! { never = write => never, end = read => end }
+    }
+    Ok(())
 }
 
 #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]

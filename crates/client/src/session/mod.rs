@@ -215,11 +215,18 @@ impl<S: Holder> Session<S> {
     /// Replaces the token with a newer one that has the same claims. Call it before the old one
     /// expires.
     pub fn set_token(&mut self, token: String) {
-        self.current.iter_mut().for_each(|it| it.is_renewed |= token != self.config.token);
-        self.config.token.clone_from(&token);
-        self.send(Kind::Renew(wire::Renew { token }));
-        // Its Hello may have had the old token.
-        self.abandon_transfer();
+        if token != self.config.token {
+            self.current.iter_mut().for_each(|it| it.is_renewed = true);
+            self.transfer.iter_mut().for_each(Transfer::note_renewal);
+        }
+        self.config.token = token;
+        self.send_token();
+    }
+
+    fn send_token(&mut self) {
+        let renew = Kind::Renew(wire::Renew { token: self.config.token.clone() });
+        self.send_to_former(&renew);
+        self.send(renew);
     }
 
     /// Closes every connection without logging out. The avatar stays for the grace period.
@@ -234,6 +241,7 @@ impl<S: Holder> Session<S> {
         } else if self.transfer.as_ref().is_some_and(|transfer| transfer.is_on(id)) {
             self.abandon_transfer();
         } else {
+            self.close_former(|it| it.id == id);
             self.dialer.fail(now, id, problem);
         }
         self.handle_timeout(now);
@@ -262,7 +270,8 @@ impl<S: Holder> Session<S> {
         } else if self.dialer.has(id) {
             self.take_greeting(now, id, message)
         } else {
-            return self.transfer.iter_mut().for_each(|transfer| transfer.keep(id, message));
+            self.transfer.iter_mut().for_each(|transfer| transfer.keep(id, message));
+            self.hear_former(now, id, message)
         };
         taken.unwrap_or_else(|malformed| self.finish(malformed.into()));
     }
@@ -273,12 +282,14 @@ impl<S: Holder> Session<S> {
         [self.silence_deadline(), self.spare_due(), transfer, self.dialer.next_timeout()]
             .into_iter()
             .flatten()
+            .chain(self.former().iter().map(|it| it.deadline()))
             .min()
     }
 
     /// Lets time pass. It is cheap, and may be called early.
     pub fn handle_timeout(&mut self, now: Moment) {
         self.check_staleness(now);
+        self.close_former(|it| it.deadline() <= now);
         if self.transfer.as_ref().is_some_and(|transfer| transfer.deadline() <= now) {
             self.abandon_transfer();
         }
@@ -371,6 +382,8 @@ impl<S: Holder> Session<S> {
             self.abandon_transfer();
             self.dialer.stop();
             self.actions.extend(self.current.take().map(|it| Action::Close(it.id)));
+            let former = self.talk.iter_mut().flat_map(|talk| talk.former.drain(..));
+            self.actions.extend(former.map(|it| Action::Close(it.id)));
             self.events.push_back(Event::Ended(error.clone()));
             self.end = Some(error);
         }

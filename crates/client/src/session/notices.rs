@@ -31,7 +31,8 @@ impl<S: Holder> Session<S> {
             self.handle_closed(now, id, close.as_deref().unwrap_or("it sent no Greeting"));
             return Ok(());
         };
-        if !self.dialer.is_searching()
+        let mut is_redirected = !self.dialer.is_searching();
+        if is_redirected
             && let Some(Current { url, spare: Some(spare), .. }) = &mut self.current
             && spare.is_open()
         {
@@ -41,6 +42,7 @@ impl<S: Holder> Session<S> {
             }
             self.dialer.blame(now, url, "another server found it gone");
             self.tell(Status::Lost);
+            is_redirected = false;
         }
         let Some(url) = self.dialer.accept_greeting(now, id) else {
             self.handle_closed(now, id, "its Greeting is out of date");
@@ -64,7 +66,7 @@ impl<S: Holder> Session<S> {
             transfer.connect(id, url);
             return Ok(());
         }
-        self.switch_to(now, id, url);
+        self.switch_to(now, id, url, is_redirected);
         if self.config.avatar.is_some() {
             let (floor, (held_ids, held_versions)) = (self.floor.to_vec(), self.set.renumber());
             let held_parents = self.set.parents_of(&held_ids);
@@ -74,8 +76,8 @@ impl<S: Holder> Session<S> {
     }
 
     /// The one moment at which reading moves to another connection. The floor and the set are
-    /// final only because the old connection is never read again.
-    fn switch_to(&mut self, now: Moment, id: ConnectionId, url: String) {
+    /// final only because no later frame of the old connection is read.
+    fn switch_to(&mut self, now: Moment, id: ConnectionId, url: String, is_redirected: bool) {
         let pulse = Pulse::new(now, self.current.as_ref().map(|old| old.pulse));
         let old = self.current.replace(Current {
             id,
@@ -87,9 +89,14 @@ impl<S: Holder> Session<S> {
             is_renewed: false,
             is_stale: false,
         });
-        self.actions.extend(old.map(|old| Action::Close(old.id)));
+        match old {
+            Some(old) if is_redirected => self.retire(now, old),
+            old => {
+                self.actions.extend(old.map(|old| Action::Close(old.id)));
+                self.interrupt_talk();
+            }
+        }
         self.outbox.rewind();
-        self.interrupt_talk();
         self.repeat_offer();
         if self.config.budget_bytes_per_s > 0
             || self.config.spends_budget
@@ -142,7 +149,7 @@ impl<S: Holder> Session<S> {
                 reports.handle_request();
             }
         }
-        self.take_news(notice)?;
+        self.take_news(now, notice)?;
         if !frame.is_empty() {
             on_frame(&mut self.set, frame)?;
         }
@@ -230,6 +237,7 @@ impl<S: Holder> Session<S> {
         now: Moment,
         on_frame: &mut impl FnMut(&mut S, &[u8]) -> Result<(), Malformed>,
     ) -> Result<(), Malformed> {
+        let is_renewed = self.transfer.as_ref().is_some_and(Transfer::is_renewed);
         let Some((id, url, kept)) = self.transfer.take().and_then(Transfer::complete) else {
             self.lose_connection(
                 now,
@@ -239,7 +247,11 @@ impl<S: Holder> Session<S> {
             self.handle_timeout(now);
             return Ok(());
         };
-        self.switch_to(now, id, url);
+        self.switch_to(now, id, url, true);
+        if let Some(current) = self.current.as_mut().filter(|_| is_renewed) {
+            current.is_renewed = true;
+            self.send_token();
+        }
         for message in kept {
             if self.current_id() == Some(id) {
                 self.take_message(now, &message, on_frame)?;
@@ -248,7 +260,7 @@ impl<S: Holder> Session<S> {
         Ok(())
     }
 
-    fn take_news(&mut self, notice: &mut wire::Notice) -> Result<(), Malformed> {
+    fn take_news(&mut self, now: Moment, notice: &mut wire::Notice) -> Result<(), Malformed> {
         let mut explanations = notice.explanations.iter().peekable();
         for answer in notice.answers() {
             let (sequence, outcome) = answer?;
@@ -269,7 +281,7 @@ impl<S: Holder> Session<S> {
             }
         }
         if let Some(talk) = notice.talk.take() {
-            self.take_talk(*talk)?;
+            self.take_talk(now, *talk)?;
         }
         if let Some(credit) = notice.credit {
             self.outbox.set_credit(credit);

@@ -4,9 +4,10 @@ use meridian_protocol::{
     Malformed,
     wire::{self, request, say::Kind},
 };
+use meridian_world::Moment;
 
-use super::Session;
-use crate::{Addressee, Error, Holder, talk::checked};
+use super::{Current, Session};
+use crate::{Action, Addressee, ConnectionId, Error, Holder, dealings::Former, talk::checked};
 
 impl<S: Holder> Session<S> {
     /// Queues a call to the game's services, and returns its request number.
@@ -30,7 +31,9 @@ impl<S: Holder> Session<S> {
     /// Answers a call. With no `payload`, or one that is too long, the caller is told that no answer will come.
     pub fn reply(&mut self, call: u64, payload: Option<&[u8]>) -> Result<(), Error> {
         let payload = payload.map(checked).transpose();
-        self.say(Kind::Reply(wire::Reply { call, payload: payload.clone().unwrap_or_default() }));
+        let reply = Kind::Reply(wire::Reply { call, payload: payload.clone().unwrap_or_default() });
+        let former = self.talk.as_mut().and_then(|talk| talk.note_reply(call));
+        self.actions.extend(former.or(self.current_id()).map(|id| super::request(id, say(reply))));
         payload.map(drop)
     }
 
@@ -40,9 +43,9 @@ impl<S: Holder> Session<S> {
         self.transfer.is_none().then(|| talk.poll_request()).flatten().map(say)
     }
 
-    pub(super) fn take_talk(&mut self, talk: wire::Talk) -> Result<(), Malformed> {
+    pub(super) fn take_talk(&mut self, now: Moment, talk: wire::Talk) -> Result<(), Malformed> {
         let Some(kind) = talk.kind else { return Ok(()) };
-        match self.talk.get_or_insert_default().hear(kind)? {
+        match self.talk.get_or_insert_default().current.hear(now, kind)? {
             Some(event) => self.events.push_back(event),
             None => self.repeat_offer(),
         }
@@ -50,17 +53,65 @@ impl<S: Holder> Session<S> {
     }
 
     pub(super) fn interrupt_talk(&mut self) {
-        for event in self.talk.iter_mut().flat_map(|talk| talk.interrupt()) {
+        for event in self.talk.iter_mut().flat_map(|talk| talk.leave().interrupt()) {
             self.events.push_back(event);
         }
     }
 
-    pub(super) fn repeat_offer(&mut self) {
-        self.talk.as_ref().and_then(|talk| talk.offer()).into_iter().for_each(|it| self.say(it));
+    /// Closes a connection that has been left on a Redirect, as soon as nothing is open on it.
+    pub(super) fn retire(&mut self, now: Moment, Current { id, pulse, pieces, .. }: Current) {
+        let Some(talk) = &mut self.talk else { return self.actions.push_back(Action::Close(id)) };
+        let mut former = Former::new(now, id, pulse, pieces);
+        former.dealings = talk.leave();
+        if talk.offer().is_some() {
+            former.await_last_calls();
+        }
+        talk.former.push(former);
+        self.close_former(|it| it.deadline() <= now);
     }
 
-    fn say(&mut self, kind: Kind) {
-        self.send(say(kind));
+    pub(super) fn former(&self) -> &[Former] {
+        self.talk.as_ref().map_or(&[], |talk| &talk.former)
+    }
+
+    /// Takes a message, if it came on a former connection.
+    pub(super) fn hear_former(
+        &mut self,
+        now: Moment,
+        id: ConnectionId,
+        message: &[u8],
+    ) -> Result<(), Malformed> {
+        let mut all = self.talk.iter_mut().flat_map(|talk| &mut talk.former);
+        let Some(former) = all.find(|it| it.id == id) else { return Ok(()) };
+        let Some(notice) = former.read(now, message)? else { return Ok(()) };
+        if let Some(kind) = notice.talk.and_then(|talk| talk.kind)
+            && let Some(event) = former.dealings.hear(now, kind)?
+        {
+            self.events.push_back(event);
+        }
+        self.close_former(|it| it.id == id && (notice.close.is_some() || it.deadline() <= now));
+        Ok(())
+    }
+
+    pub(super) fn close_former(&mut self, is_over: impl Fn(&Former) -> bool) {
+        let Some(talk) = &mut self.talk else { return };
+        for former in talk.former.extract_if(.., |it| is_over(it)) {
+            self.actions.push_back(Action::Close(former.id));
+            former.dealings.interrupt().for_each(|event| self.events.push_back(event));
+        }
+    }
+
+    pub(super) fn send_to_former(&mut self, kind: &request::Kind) {
+        let former = self.talk.iter().flat_map(|talk| &talk.former);
+        self.actions.extend(former.map(|it| super::request(it.id, kind.clone())));
+    }
+
+    /// A former connection needs signs of life too, and after a transfer no probe asks for them.
+    pub(super) fn repeat_offer(&mut self) {
+        if let Some(offer) = self.talk.as_ref().and_then(|talk| talk.offer()) {
+            self.send(say(offer));
+            self.send_to_former(&say(Kind::Offer(wire::Offer { takes_calls: false })));
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 mod dialling;
 mod flow;
 mod moving;
+mod parting;
 mod requests;
 mod sleeping;
 mod stage;

@@ -155,10 +155,15 @@ fn a_transfer_that_takes_four_seconds_is_given_up() {
 }
 
 #[test]
-fn a_transfer_is_given_up_for_a_new_token_since_its_hello_had_the_old_one() {
+fn a_token_that_is_renewed_during_a_transfer_is_sent_on_both_connections() {
     let mut stage = transferring();
     stage.session.set_token("newer".to_owned());
-    check_stayed(stage);
+    stage.say("a", moved());
+    let renew = [Kind::Renew(wire::Renew { token: "newer".to_owned() })];
+    assert_eq!([stage.inbox("a"), stage.inbox("d")], [renew.clone(), renew]);
+    assert_eq!(stage.events(), [Event::Status(Status::Connected { url: "d".to_owned() })]);
+    stage.say("d", close(CloseReason::TokenExpired, 0));
+    assert_eq!(stage.greet("b").token, "newer", "its Hello had the old one");
 }
 
 #[test]

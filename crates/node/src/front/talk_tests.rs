@@ -2,10 +2,11 @@
 
 use meridian_access::{Grant, Role};
 use meridian_client::{CloseReason, Error, Event, Failure, Status};
-use meridian_world::{Data, Edit, ObjectId};
+use meridian_placement::{Map, Standing};
+use meridian_world::{Data, Edit, ObjectId, ServerId};
 
 use super::script::{SERVICE, grant_of, move_to};
-use crate::town::{Town, pose};
+use crate::town::{Pipe, Town, pose};
 
 const ADA: ObjectId = ObjectId(200);
 
@@ -99,5 +100,38 @@ fn calls_count_against_the_cap_on_messages_by_their_length() {
         town.run(2);
         let mut closes = town.farewells.iter().filter_map(|it| it.last_notice()?.close);
         assert_eq!(closes.any(|it| it.reason() == CloseReason::OverLimit), is_flood);
+    }
+}
+
+#[test]
+fn a_drain_loses_no_message_whether_the_player_moves_or_cannot() {
+    for stays_on in [None, Some(0)] {
+        let mut town = Town::quiet();
+        let ada = town.invite(Grant::new("ada", Role::Player));
+        town.guests[ada].stays_on = stays_on;
+        let mut messages = Vec::new();
+        for step in 0..800 {
+            if let Ok(number) = u8::try_from(step - 100) {
+                town.guests[SERVICE].session.send_message("ada".into(), &[number]).unwrap();
+            }
+            if step == 150 {
+                let mut map = Map::clone(&town.fronts[0].parts.map);
+                map.members.get_mut(&ServerId(0)).unwrap().standing = Standing::Draining;
+                town.fronts[0].handle_map(town.now, map.into());
+            }
+            town.step();
+            // She is far away: what follows a Redirect is still on its way when she hangs up.
+            let lines = &town.guests[ada].lines;
+            if lines.len() > 1 {
+                town.fronts[0].outlet_mut(lines[&1].end).map(Pipe::take);
+            }
+            for event in events(&mut town, ada) {
+                if let Event::Message(payload) = event {
+                    messages.extend(payload);
+                }
+            }
+        }
+        assert_eq!(town.guests[ada].session.url(), Some(stays_on.map_or("1", |_| "0")));
+        assert_eq!(messages, Vec::from_iter(0..=255));
     }
 }

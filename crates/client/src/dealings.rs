@@ -1,0 +1,113 @@
+//! The calls and sends that are open on one connection. Their answers can take no other.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use meridian_protocol::{
+    CALL_LIFE, Malformed, split_message,
+    wire::{self, Failure, Notice, Part, talk},
+};
+use meridian_world::{Moment, ObjectId};
+
+use crate::{Call, ConnectionId, Event, pieces::Pieces, pulse::Pulse};
+
+/// Calls that were on their way when a service withdrew its offer have all come after this long.
+const LAST_CALLS: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Dealings {
+    /// The session's own calls and sends.
+    in_flight: BTreeSet<u64>,
+    /// The calls that it has yet to answer, by their rising numbers, and when each came.
+    owed: BTreeMap<u64, Moment>,
+}
+
+impl Dealings {
+    pub fn in_flight(&self) -> usize {
+        self.in_flight.len()
+    }
+
+    pub fn note_request(&mut self, request: u64) {
+        self.in_flight.insert(request);
+    }
+
+    /// Returns whether that call came on this connection.
+    pub fn note_reply(&mut self, call: u64) -> bool {
+        self.owed.remove(&call).is_some()
+    }
+
+    /// The connection is no longer read, so what was in flight on it gets no answer.
+    pub fn interrupt(self) -> impl Iterator<Item = Event> {
+        let interrupted = |request| Event::Talked { request, result: Err(Failure::Interrupted) };
+        self.in_flight.into_iter().map(interrupted)
+    }
+
+    /// The news in what a server has said, which a probe has none of.
+    pub fn hear(&mut self, now: Moment, kind: talk::Kind) -> Result<Option<Event>, Malformed> {
+        Ok(match kind {
+            talk::Kind::Outcome(wire::TalkOutcome { request, failure, payload }) => {
+                if !self.in_flight.remove(&request) {
+                    return Err("an outcome names a call or send that awaits none".into());
+                }
+                let result = match Failure::try_from(failure).unwrap_or(Failure::Interrupted) {
+                    Failure::Delivered => Ok(payload),
+                    failure => Err(failure),
+                };
+                Some(Event::Talked { request, result })
+            }
+            talk::Kind::Called(wire::Called { call: id, account, avatar, payload }) => {
+                self.owed.insert(id, now);
+                let avatar = (avatar != 0).then_some(ObjectId(avatar));
+                Some(Event::Called(Box::new(Call { id, account, avatar, payload })))
+            }
+            talk::Kind::Message(payload) => Some(Event::Message(payload)),
+            talk::Kind::Probe(_) => {
+                self.owed.retain(|_, came_at| now - *came_at <= CALL_LIFE);
+                None
+            }
+        })
+    }
+}
+
+/// A connection that the session has left on a Redirect. It is read only for its dealings, until they are over.
+pub(crate) struct Former {
+    pub id: ConnectionId,
+    pub dealings: Dealings,
+    pulse: Pulse,
+    pieces: Pieces,
+    /// Until then, further calls may come.
+    called_until: Moment,
+}
+
+impl Former {
+    pub fn new(now: Moment, id: ConnectionId, pulse: Pulse, pieces: Pieces) -> Self {
+        Self { id, dealings: Dealings::default(), pulse, pieces, called_until: now }
+    }
+
+    pub fn await_last_calls(&mut self) {
+        self.called_until = self.called_until + LAST_CALLS;
+    }
+
+    /// When to close it.
+    pub fn deadline(&self) -> Moment {
+        if self.dealings.in_flight() > 0 {
+            return self.pulse.deadline();
+        }
+        let newest = self.dealings.owed.last_key_value();
+        newest.map_or(self.called_until, |(_, &came_at)| self.called_until.max(came_at + CALL_LIFE))
+    }
+
+    /// The notice of a message, once that is whole.
+    pub fn read(&mut self, now: Moment, message: &[u8]) -> Result<Option<Notice>, Malformed> {
+        let (notice, rest) = split_message(message)?;
+        self.pulse.hear(now);
+        self.pulse.allow_silence(notice.max_silence_ms);
+        if notice.part() == Part::Whole {
+            return Ok(Some(notice));
+        }
+        let whole = self.pieces.add_part(notice.part(), rest);
+        whole.map(|message| Ok(split_message(&message)?.0)).transpose()
+    }
+}

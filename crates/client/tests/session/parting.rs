@@ -1,0 +1,90 @@
+//! What is still open on a connection when the session leaves it. The TypeScript SDK has the same stories.
+
+use meridian_client::{Event, Failure};
+use meridian_protocol::wire::{self, Notice, request::Kind, say, talk};
+
+use crate::stage::*;
+
+fn talk(kind: talk::Kind) -> Notice {
+    Notice { talk: Some(Box::new(wire::Talk { kind: Some(kind) })), ..Notice::default() }
+}
+
+fn outcome(request: u64) -> Notice {
+    talk(talk::Kind::Outcome(wire::TalkOutcome { request, ..<_>::default() }))
+}
+
+fn said(stage: &mut Stage, url: &str) -> String {
+    let describe = |kind| {
+        let Kind::Say(wire::Say { kind }) = kind else { return None };
+        Some(match kind? {
+            say::Kind::Call(it) => format!("call {}", it.request),
+            say::Kind::Send(it) => format!("send {}", it.request),
+            say::Kind::Offer(it) => format!("offer {}", it.takes_calls),
+            say::Kind::Reply(it) => format!("reply {}", it.call),
+        })
+    };
+    Vec::from_iter(stage.inbox(url).into_iter().filter_map(describe)).join(", ")
+}
+
+#[test]
+fn a_service_answers_a_call_where_it_came_after_a_move_or_a_transfer() {
+    for is_transfer in [false, true] {
+        let mut stage = Stage::connected();
+        stage.session.set_takes_calls(true);
+        stage.inbox("a");
+        stage.say("a", talk(talk::Kind::Called(wire::Called { call: 5, ..<_>::default() })));
+        stage.say("a", if is_transfer { transfer("d", "key") } else { redirect(&["d"]) });
+        stage.welcome("d");
+        if is_transfer {
+            stage.say("a", moved());
+        }
+        for _ in 0..3 {
+            assert_eq!(["a", "d"].map(|it| said(&mut stage, it)), ["offer false", "offer true"]);
+            stage.wait(1000);
+            stage.say("d", talk(talk::Kind::Probe(true)));
+        }
+        stage.session.reply(5, Some(b"")).unwrap();
+        stage.wait(10);
+        assert_eq!(said(&mut stage, "a"), "offer false, reply 5");
+        assert_eq!(stage.open(), ["d"]);
+    }
+}
+
+#[test]
+fn a_call_on_a_connection_that_was_left_holds_the_next_until_that_answers_breaks_or_falls_silent() {
+    let fates: [(fn(&mut Stage), _); 3] = [
+        (|stage| stage.say("a", outcome(1)), Ok(Vec::new())),
+        (|stage| stage.hang_up("a"), Err(Failure::Interrupted)),
+        (|stage| stage.wait(500), Err(Failure::Interrupted)),
+    ];
+    for (befall, result) in fates {
+        let mut stage = Stage::connected();
+        stage.session.call(b"").unwrap();
+        stage.say("a", redirect(&["d"]));
+        stage.welcome("d");
+        stage.session.call(b"").unwrap();
+        stage.wait_hearing("d", 1000);
+        assert_eq!(said(&mut stage, "d"), "");
+        stage.events();
+        befall(&mut stage);
+        assert_eq!(stage.events(), [Event::Talked { request: 1, result }]);
+        assert_eq!(said(&mut stage, "d"), "call 2");
+        assert_eq!(stage.open(), ["d"]);
+    }
+}
+
+#[test]
+fn a_transfer_from_a_server_that_is_leaving_waits_for_the_calls_in_flight_and_no_others() {
+    let (mut stage, mut last_offer) = (Stage::connected(), transfer("d", "key"));
+    last_offer.redirect.as_mut().unwrap().leaving = true;
+    for _ in 0..2 {
+        stage.session.call(b"").unwrap();
+        stage.say("a", last_offer.clone());
+    }
+    assert_eq!(said(&mut stage, "a"), "call 1");
+    assert_eq!(stage.open(), ["a"]);
+    stage.say("a", outcome(1));
+    stage.welcome("d");
+    stage.say("a", moved());
+    assert_eq!(said(&mut stage, "d"), "call 2");
+}

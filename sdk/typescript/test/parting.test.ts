@@ -1,0 +1,78 @@
+// What is still open on a connection when the client leaves it. crates/client has the same stories.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setImmediate as settled } from "node:timers/promises";
+
+import { called, MOVED, outcome, PROBE, redirect, stage } from "./stage.js";
+
+const NOTHING = new Uint8Array();
+
+for (const transfer of [undefined, 70]) {
+  test(`a service answers a call where it came, after a ${transfer ? "transfer" : "move"}`, async (t) => {
+    const { client, end, open, wait } = stage(t);
+    let finish = (_: Uint8Array) => {};
+    client.answerCalls(() => new Promise((resolve) => (finish = resolve)));
+    end("a").admit();
+    end("a").say([...called(5), ...redirect(["c"], transfer)]);
+    end("c").admit();
+    if (transfer) end("a").say(MOVED);
+    for (let second = 0; second < 3; second++) {
+      assert.deepEqual(end("a").heard(), ["offer"]);
+      wait(1000);
+      end("c").say(PROBE);
+    }
+    finish(NOTHING);
+    await settled();
+    wait(10);
+    await settled();
+    assert.deepEqual([end("a").heard(), open()], [["offer", "reply 5"], ["c"]]);
+  });
+}
+
+for (const fate of ["answered", "broken", "silent"]) {
+  test(`a call on a connection that was left holds the next until that is ${fate}`, async (t) => {
+    const { client, end, open, wait } = stage(t);
+    const first = client.call(NOTHING).then(
+      () => "DELIVERED",
+      (error) => error.failure,
+    );
+    end("a").admit();
+    end("a").say(redirect(["c"]));
+    end("c").admit();
+    void client.call(NOTHING);
+    wait(1000);
+    end("c").say([]);
+    assert.deepEqual([end("c").heard(), open()], [[], ["a", "c"]]);
+    if (fate === "answered") end("a").say(outcome(1));
+    else if (fate === "broken") end("a").hangUp();
+    else wait(500);
+    end("c").say([]);
+    assert.deepEqual([end("c").heard(), open()], [["call 2"], ["c"]]);
+    assert.equal(await first, fate === "answered" ? "DELIVERED" : "INTERRUPTED");
+  });
+}
+
+test("a transfer from a server that is leaving waits for the calls in flight, and no others", async (t) => {
+  const { client, end, open } = stage(t);
+  const first = client.call(NOTHING);
+  end("a").admit();
+  end("a").say(redirect(["c"], 70, true));
+  void client.call(NOTHING);
+  end("a").say(redirect(["c"], 70, true));
+  assert.deepEqual([end("a").heard(), open()], [[], ["a"]]);
+  end("a").say(outcome(1));
+  end("c").admit();
+  end("a").say(MOVED);
+  assert.deepEqual([await first, end("c").heard(), open()], [NOTHING, ["call 2"], ["c"]]);
+});
+
+test("a client that is closed as it wakes from a sleep stays closed", (t) => {
+  const { client, end, open, sleep, wait } = stage(t);
+  end("a").admit();
+  client.on("lost", () => client.close());
+  sleep(100_000, false);
+  end("a").say([]);
+  wait(5000);
+  assert.deepEqual(open(), []);
+});
