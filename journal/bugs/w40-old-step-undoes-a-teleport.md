@@ -8,12 +8,12 @@
 
 **Cause.** The acknowledgement stood for "the game knows", and was sent on weaker grounds. The C library sent it inside the poll, before the handlers of earlier events had run. Rust used its count of frames for pacing, which gives up on a listener after 0.5 s. In all SDKs a refused acknowledgement was repeated only at the next frame, and a player who can't move may get none.
 
-**Fix.** In C and C#, `MOVED` is the first event of the poll after the one that met it, so no handler runs unaware after the acknowledgement. Rust waits until a listener has handed the news over, however long that takes, and keeps the news if there is no listener yet. All repeat a refused acknowledgement before the game's next change to its avatar.
+**Fix.** In C and C#, `MOVED` is the first event of its poll, so no handler runs unaware after the acknowledgement. Rust waits until a listener has handed the news over, however long that takes, and keeps the news if there is no listener yet. All repeat a refused acknowledgement before the game's next change to its avatar.
 
 A Rust game may hold a listener that it never reads, and go by the set. It would be stuck, so a step within 10 m of the new place, and nearer to that than to its own last place, also shows that it knows.
 
-Dropped on paper: ending the poll at `MOVED`, with which a slow game falls behind for good; and waiting for every listener, with which a recorder holds the game up.
+Telling of every move one poll later failed a test in C: a game that found its new place in the set was refused. Dropped on paper: ending the poll at `MOVED`, with which a slow game falls behind for good; and waiting for every listener, with which a recorder holds the game up.
 
 **Test.** `nor_does_a_step_of_a_game_that_is_slow_to_read_its_news` in `crates/cli/tests/sdk/rules.rs`, the rules in `sdk/c/tests/features.c` and `sdk/csharp/Tests~/Features.cs`, and "an acknowledgement of a move that was refused goes again before the next step" in `session.test.ts`.
 
-**Cost.** C and C# hear of a move one poll later. Rust can't tell which of several listeners is the game's, so the first to read the news counts.
+**Cost.** C and C# hear of a move before the events that led up to it, or at a login one poll later. Rust can't tell which of several listeners is the game's, so the first to read the news counts.

@@ -24,8 +24,9 @@ const REPORT_EVERY_ANSWERS: u64 = 256;
 const LEAST_WINDOW: usize = 1024;
 /// The most reads and scans that are on a connection at once.
 const QUERY_WINDOW: usize = 64;
-/// A parcel or a ban has a tiny answer, so those may use all that a server allows.
-const RULING_WINDOW: usize = 256;
+/// What any server has room for besides those. A parcel or a ban may wait as long as a region has
+/// stopped, so none takes a read's place.
+const LEAST_RULING_WINDOW: usize = 256 - QUERY_WINDOW;
 
 /// Every change, read and scan that has no answer yet.
 #[derive(Debug, Default)]
@@ -35,10 +36,42 @@ pub(crate) struct Outbox {
     merges: Option<Merges>,
     highest_sent: u64,
     timestamps: Timestamps,
-    queries: BTreeMap<u64, Kind>,
+    queries: Lane,
+    rulings: Lane,
     last_request: u64,
     knows_land: bool,
     progress: Progress,
+}
+
+/// Requests that are sent in order, and share a window.
+#[derive(Debug, Default)]
+struct Lane {
+    waiting: BTreeMap<u64, Kind>,
+    /// These two are of the current connection.
+    last_sent: u64,
+    in_flight: usize,
+}
+
+impl Lane {
+    fn poll(&mut self, window: usize, knows_land: bool) -> Option<Kind> {
+        let (&request, query) = self.waiting.range_mut(self.last_sent + 1..).next()?;
+        if self.in_flight >= window || (matches!(query, Kind::Scan(_)) && !knows_land) {
+            return None;
+        }
+        let sent = query.clone();
+        if let Kind::SetRule(ruling) = query {
+            ruling.attempt += 1;
+        }
+        (self.last_sent, self.in_flight) = (request, self.in_flight + 1);
+        Some(sent)
+    }
+
+    /// Returns whether that request was in flight.
+    fn answer(&mut self, request: u64) -> bool {
+        let was_in_flight = request <= self.last_sent && self.waiting.remove(&request).is_some();
+        self.in_flight -= usize::from(was_in_flight);
+        was_in_flight
+    }
 }
 
 /// How far the current connection has got.
@@ -56,8 +89,7 @@ struct Progress {
     named_timestamp: Timestamp,
     last_change_sent: u64,
     changes_in_flight: usize,
-    last_query_sent: u64,
-    queries_in_flight: usize,
+    ruling_window: usize,
     answers_read: u64,
     answers_reported: u64,
 }
@@ -70,7 +102,7 @@ impl Progress {
 
 impl Outbox {
     pub fn len(&self) -> usize {
-        self.unanswered_changes() + self.queries.len()
+        self.unanswered_changes() + self.queries.waiting.len() + self.rulings.waiting.len()
     }
 
     fn unanswered_changes(&self) -> usize {
@@ -96,7 +128,8 @@ impl Outbox {
         self.timestamps.push(self.highest_sent + 1, timestamp, oldest_unanswered);
     }
 
-    pub fn set_window(&mut self, window: u32) {
+    pub fn set_windows(&mut self, window: u32, ruling_window: u32) {
+        self.progress.ruling_window = ruling_window as usize;
         self.progress.window = window as usize;
     }
 
@@ -106,7 +139,7 @@ impl Outbox {
             return Vec::new();
         }
         let is_off = |_: &u64, query: &mut Kind| matches!(query, Kind::Scan(scan) if !land.has(RegionId(scan.region)));
-        self.queries.extract_if(.., is_off).map(|(request, _)| request).collect()
+        self.queries.waiting.extract_if(.., is_off).map(|(request, _)| request).collect()
     }
 
     pub fn push_change(&mut self, change: Change) -> u64 {
@@ -126,7 +159,10 @@ impl Outbox {
     /// Keeps the read or scan that `query` makes from a fresh request number.
     pub fn push_query(&mut self, query: impl FnOnce(u64) -> Kind) -> u64 {
         self.last_request += 1;
-        self.queries.insert(self.last_request, query(self.last_request));
+        let query = query(self.last_request);
+        let lane =
+            if matches!(query, Kind::SetRule(_)) { &mut self.rulings } else { &mut self.queries };
+        lane.waiting.insert(self.last_request, query);
         self.last_request
     }
 
@@ -134,6 +170,9 @@ impl Outbox {
     pub fn rewind(&mut self) {
         let resent_through = self.highest_sent;
         self.progress = Progress { window: LEAST_WINDOW, resent_through, ..Progress::default() };
+        for lane in [&mut self.queries, &mut self.rulings] {
+            (lane.last_sent, lane.in_flight) = (0, 0);
+        }
     }
 
     /// Forgets an answered change, and says which object it was for.
@@ -150,10 +189,9 @@ impl Outbox {
 
     /// Forgets an answered read or scan.
     pub fn answer_query(&mut self, request: u64) -> Result<(), Malformed> {
-        let was_sent = request <= self.progress.last_query_sent;
-        let query = self.queries.remove(&request).filter(|_| was_sent);
-        query.ok_or("an answer names a read or scan that is not waiting for one")?;
-        self.progress.queries_in_flight -= 1;
+        if !self.queries.answer(request) && !self.rulings.answer(request) {
+            return Err("an answer names a read or scan that is not waiting for one".into());
+        }
         Ok(())
     }
 
@@ -231,20 +269,7 @@ impl Outbox {
 
     /// The next read, scan or ruling for the current connection.
     pub fn poll_query(&mut self) -> Option<Kind> {
-        let progress = &mut self.progress;
-        let (&request, query) = self.queries.range_mut(progress.last_query_sent + 1..).next()?;
-        let window = if matches!(query, Kind::SetRule(_)) { RULING_WINDOW } else { QUERY_WINDOW };
-        if progress.queries_in_flight >= window
-            || (matches!(query, Kind::Scan(_)) && !self.knows_land)
-        {
-            return None;
-        }
-        let sent = query.clone();
-        if let Kind::SetRule(ruling) = query {
-            ruling.attempt += 1;
-        }
-        progress.last_query_sent = request;
-        progress.queries_in_flight += 1;
-        Some(sent)
+        let ruling = self.rulings.poll(self.progress.ruling_window.max(LEAST_RULING_WINDOW), true);
+        ruling.or_else(|| self.queries.poll(QUERY_WINDOW, self.knows_land))
     }
 }

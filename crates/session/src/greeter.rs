@@ -17,6 +17,7 @@ use crate::{
     merges::Credit,
     pacer::{Pacer, Reporting},
     redirects::Transfer,
+    requests::RULING_WINDOW,
     round_trip::RoundTrip,
     session::Session,
     signer::Ticket,
@@ -44,6 +45,7 @@ pub(crate) fn welcome(
         let problem = format!("this server speaks protocol {PROTOCOL}, not {}", hello.protocol);
         return Err(Farewell(Reason::WrongProtocol, problem));
     }
+    shared.signer.eras.follow(cx.map);
     let avatar = (hello.avatar != 0).then_some(ObjectId(hello.avatar));
     let who = shared.authenticate(cx, &hello.token, avatar)?;
     shared.accounts.charge_hello(cx.now, &who)?;
@@ -75,6 +77,7 @@ pub(crate) fn welcome(
         world: Some((&cx.map.world).into()),
         window: who.window(),
         server: Some(shared.me.0),
+        ruling_window: if who.is_player() { 0 } else { RULING_WINDOW as u32 },
         copies: cx.map.copies() as u32,
         features: features.bits(),
         stride_mm: stride_mm.map_or(0, |it| it.max(1) as u32),

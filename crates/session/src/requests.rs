@@ -25,6 +25,8 @@ use crate::{
 };
 
 const MAX_READS_WAITING: usize = 256;
+/// Rulings have room of their own, since one waits for as long as any of its regions has stopped.
+pub(crate) const RULING_WINDOW: usize = 4096;
 /// More than a player can keep moving.
 const MAX_CONTROLLED: usize = 256;
 
@@ -48,6 +50,7 @@ pub(crate) struct Requests {
     /// Ids, other than the player's own, that it has changed on this connection.
     controlled: BTreeSet<ObjectId>,
     reads_waiting: usize,
+    max_reads_waiting: usize,
     /// How many changes had been taken at the last review.
     reviewed_changes: u64,
 }
@@ -64,6 +67,7 @@ impl Requests {
             padding: Padding::default(),
             controlled: BTreeSet::new(),
             reads_waiting: 0,
+            max_reads_waiting: MAX_READS_WAITING,
             reviewed_changes: 0,
         }
     }
@@ -272,11 +276,16 @@ impl Requests {
         self.padding.withheld()
     }
 
+    pub fn make_room_for_rulings(&mut self) {
+        self.max_reads_waiting = MAX_READS_WAITING + RULING_WINDOW;
+    }
+
     /// Counts a read or a scan until its answer is given.
     pub fn begin_read(&mut self, notice: &Notice) -> Result<(), Farewell> {
         self.reads_waiting += 1;
-        if self.reads_waiting + notice.readings.len() + notice.scans.len() > MAX_READS_WAITING {
-            let problem = format!("more than {MAX_READS_WAITING} reads await their answers");
+        if self.reads_waiting + notice.readings.len() + notice.scans.len() > self.max_reads_waiting
+        {
+            let problem = format!("more than {} reads await their answers", self.max_reads_waiting);
             return Err(Farewell(Reason::OverLimit, problem));
         }
         Ok(())

@@ -170,7 +170,7 @@ enum MeridianEventKind
   // A service has sent this player `payload`.
   MERIDIAN_EVENT_KIND_MESSAGE = 17,
   // A service has moved the avatar, which is now `object`. Move on from there: the moves that were
-  // made before this poll are refused with `MERIDIAN_STATUS_MOVED`.
+  // made before this poll are refused with `MERIDIAN_STATUS_MOVED`. It is its poll's first event.
   MERIDIAN_EVENT_KIND_MOVED = 20,
 };
 #ifndef __cplusplus

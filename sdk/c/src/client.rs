@@ -32,8 +32,7 @@ pub struct Client {
     unanswered: usize,
     /// Whether frames are being skipped, and the whole set has yet to be asked for.
     must_catch_up: bool,
-    /// The newest of a service's moves that the last poll met, and how many it met. The game hears of it
-    /// first thing in the next poll, so that none of its handlers runs unaware after the confirmation.
+    /// The newest of a service's moves that the game has yet to hear of, and how many it stands for.
     untold_move: Option<(Object, u32)>,
     /// How many of a service's moves the game has had, and the other thread has yet to be told of.
     moves_to_confirm: u32,
@@ -134,10 +133,7 @@ impl Client {
         if let State::Panicked = self.state {
             self.end(&Error::Panicked);
         }
-        if let (State::Running(_), Some((avatar, count))) = (&self.state, self.untold_move.take()) {
-            self.events.add_status(meridian_client::Status::Moved(avatar));
-            self.moves_to_confirm += count;
-        }
+        let had_avatar = self.scene.get(self.avatar()).is_some();
         let now = Instant::now();
         let gap = now - std::mem::replace(&mut self.polled_at, now);
         self.lag.note_poll(self.inbox.waiting_frames(), gap);
@@ -149,6 +145,15 @@ impl Client {
         {
             left = left.saturating_sub(weight);
             self.take(message);
+        }
+        // It comes first, so that no handler steps unaware after the confirmation. But a game
+        // must have its avatar by then, so it waits a poll if that has only just entered.
+        if matches!(self.state, State::Running(_))
+            && let Some((avatar, count)) = self.untold_move.take_if(|_| had_avatar)
+        {
+            self.events.add_status(meridian_client::Status::Moved(avatar));
+            self.events.put_last_first();
+            self.moves_to_confirm += count;
         }
         if was_behind {
             // If the queue is full, the commands in it have the same effect.

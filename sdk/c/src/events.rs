@@ -63,7 +63,7 @@ pub enum EventKind {
     /// A service has sent this player `payload`.
     Message = 17,
     /// A service has moved the avatar, which is now `object`. Move on from there: the moves that were
-    /// made before this poll are refused with `MERIDIAN_STATUS_MOVED`.
+    /// made before this poll are refused with `MERIDIAN_STATUS_MOVED`. It is its poll's first event.
     Moved = 20,
 }
 
@@ -125,6 +125,11 @@ impl Events {
 
     pub fn as_slice(&self) -> &[Event] {
         &self.list
+    }
+
+    /// Has the newest event come before all the others.
+    pub fn put_last_first(&mut self) {
+        self.list.rotate_right(1);
     }
 
     /// Adds an event, for the caller to fill in.

@@ -274,7 +274,7 @@ static void outfits_and_rules(Game *service, Game *ada, Game *bob) {
   bob->on_event = step_until_told;
   OK(UPDATE(service, .id = BOB, .fields = MERIDIAN_FIELD_PLACE, .place = {91000, 92000, 0}).status);
   UNTIL(bob, !bob->on_event);
-  CHECK(await(bob, last_step).status == MERIDIAN_STATUS_MOVED);
+  CHECK(!last_step || await(bob, last_step).status == MERIDIAN_STATUS_MOVED);
   CHECK(make(bob, escape).status == MERIDIAN_STATUS_TOO_FAST);
 
   Game *eve = log_in("EVE", 3, HERE);

@@ -820,7 +820,7 @@ namespace Meridian
         Message = 17,
         /// <summary>
         ///  A service has moved the avatar, which is now `object`. Move on from there: the moves that were
-        ///  made before this poll are refused with `MERIDIAN_STATUS_MOVED`.
+        ///  made before this poll are refused with `MERIDIAN_STATUS_MOVED`. It is its poll's first event.
         /// </summary>
         Moved = 20,
     }

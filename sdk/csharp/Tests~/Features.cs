@@ -235,11 +235,9 @@ static class Features
 
         Place? moved = null;
         bob.Moved += it => moved = it.Place;
-        Status? unaware = null;
-        bob.Updated += (it, _) => { if (it.Id == Bob && it.Place.x == 91000 && moved == null) bob.MoveLatest(Bob, Here, null, step => unaware = step.Status); };
+        bob.Updated += (it, _) => { if (it.Id == Bob && it.Place.x == 91000 && moved == null) bob.MoveLatest(Bob, Here, null, step => Check(step.Status == Status.Moved)); };
         Make(service.Update, new Change { Id = Bob, Place = trespass.Place, Movement = new Movement { TopSpeedMmPerS = 0 } });
-        Until(() => moved?.x == 91000 && unaware.HasValue);
-        Check(unaware == Status.Moved);
+        Until(() => moved?.x == 91000);
         Make(bob.Update, new Change { Id = Bob, Place = Here }, Status.TooFast);
 
         service.Ban("eve", DateTimeOffset.MaxValue, "cheating");

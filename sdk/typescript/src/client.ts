@@ -249,7 +249,7 @@ export class Client {
     const isTooLong = utf8.encode(check.string("reason", reason)).length > MAX_REASON_BYTES;
     if (isTooLong) throw new RefusedError("BAD_RULE", "reason");
     const ban = { account: account("the account", name), untilS, reason };
-    await this.#query(`the ban of ${name}`, (n) => requests.ban(n, ban));
+    await this.#rule(`the ban of ${name}`, (n) => requests.ban(n, ban));
   }
 
   /**
@@ -343,7 +343,7 @@ export class Client {
     const area = { minX: edge("minX"), minY: edge("minY"), maxX: edge("maxX"), maxY: edge("maxY") };
     const isLegal = Object.values(area).every((mm) => isWhole(mm) && mm < 2 ** 32);
     if (!isLegal) throw new RefusedError("BAD_RULE", "the parcel");
-    await this.#query("the parcel", (n) => requests.parcel(n, area, accounts));
+    await this.#rule("the parcel", (n) => requests.parcel(n, area, accounts));
   }
 
   #tellOfMove(): void {
@@ -384,6 +384,10 @@ export class Client {
       session.near = place;
     }
     return session.submit(change);
+  }
+
+  #rule(subject: string, encode: (request: number) => requests.Encoded): Promise<unknown> {
+    return this.#session.ask(this.#session.rulings, subject, encode);
   }
 
   #query(subject: string, encode: (request: number) => requests.Encoded) {

@@ -69,6 +69,7 @@ export interface Welcome {
   features?: number;
   strideMm?: number;
   server?: number;
+  rulingWindow?: number;
 }
 
 export interface Redirect {
@@ -158,6 +159,7 @@ function readWelcome(message: Reader): Welcome {
     5: (field) => (welcome.features = field.varint()),
     10: (field) => (welcome.strideMm = field.varint()),
     15: (field) => (welcome.server = field.varint()),
+    16: (field) => (welcome.rulingWindow = field.varint()),
   });
   return welcome;
 }

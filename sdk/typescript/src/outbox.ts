@@ -23,13 +23,18 @@ interface Waiting<T> {
 export class Outbox<T> {
   /** The last timestamp that a server sent. */
   timestamp?: Uint8Array;
-  #lastNumber = 0;
+  #numbers: { last: number };
   #lastNumberSent = 0;
   #inFlight = new Map<number, Waiting<T>>();
   #unsent = new Map<number, Waiting<T>>();
   /** Moves that go only as numbers, with the move that stands for them. */
   #replaced = new Map<number, Waiting<T>>();
   #replacedInFlight = 0;
+
+  /** Its requests have other numbers than those of a `sibling`. */
+  constructor(sibling?: Outbox<T>) {
+    this.#numbers = sibling ? sibling.#numbers : { last: 0 };
+  }
 
   get size(): number {
     return this.#inFlight.size + this.#unsent.size + this.#replaced.size;
@@ -41,7 +46,7 @@ export class Outbox<T> {
 
   /** The number of the newest request. */
   get lastNumber(): number {
-    return this.#lastNumber;
+    return this.#numbers.last;
   }
 
   /** Whether a request has ever been put on a connection. */
@@ -51,7 +56,7 @@ export class Outbox<T> {
 
   /** Keeps what `encode` makes from the next number. `subject` names it in a refusal. */
   push(subject: string, encode: (number: number) => Encoded): Promise<T> {
-    const number = ++this.#lastNumber;
+    const number = ++this.#numbers.last;
     return new Promise((resolve, reject) => {
       const encoded = encode(number);
       const waiting = { number, replaced: [], encoded, subject, isResent: false, resolve, reject };
@@ -61,7 +66,7 @@ export class Outbox<T> {
 
   /** Has the newest request stand for an `earlier` one, unless that has been sent or stands for too many. */
   replace(earlier: number): void {
-    const [old, newest] = [this.#unsent.get(earlier), this.#unsent.get(this.#lastNumber)];
+    const [old, newest] = [this.#unsent.get(earlier), this.#unsent.get(this.lastNumber)];
     if (!old || !newest || this.hasSent(earlier) || old.replaced.length >= MAX_REPLACED) return;
     [newest.replaced, old.replaced, old.encoded] = [old.replaced, [], []];
     newest.replaced.push(earlier);
@@ -92,6 +97,10 @@ export class Outbox<T> {
     this.#unsent = new Map([...this.#inFlight, ...this.#unsent]);
     this.#inFlight.clear();
     this.#replacedInFlight = 0;
+  }
+
+  isInFlight(number: number): boolean {
+    return this.#inFlight.has(number);
   }
 
   answer({ number, outcome, explanation }: Answer<T>): void {

@@ -194,8 +194,7 @@ function setRule(request: number, rule: Encoded): Encoded {
 
 /** Adds its `attempt` to a query that is a SetRule. A Protobuf reader joins the two parts. */
 export function withAttempt(query: Encoded, attempt: number): Encoded {
-  const more = message(30, number(3, attempt));
-  return query[0] === more[0] && query[1] === more[1] ? query.concat(more) : query;
+  return attempt > 0 ? query.concat(message(30, number(3, attempt))) : query;
 }
 
 export function setBudget(bytesPerS: number, spendAll: boolean, lessDetail: boolean): Encoded {

@@ -14,6 +14,8 @@ const REPORT_EVERY_ANSWERS = 256;
 const LEAST_WINDOW = 1024;
 /** The most reads and scans that are on a connection at once. */
 const QUERY_WINDOW = 64;
+/** What any server has room for besides those. */
+const LEAST_RULING_WINDOW = 256 - QUERY_WINDOW;
 
 /** Puts a session's unanswered requests on one connection, from the oldest on. */
 export class Sender {
@@ -27,14 +29,22 @@ export class Sender {
   #connection: Connection;
   #changes: Outbox<unknown>;
   #queries: Outbox<unknown>;
+  #rulings: Outbox<unknown>;
+  #rulingWindow = LEAST_RULING_WINDOW;
 
-  constructor(connection: Connection, changes: Outbox<unknown>, queries: Outbox<unknown>) {
+  constructor(
+    connection: Connection,
+    changes: Outbox<unknown>,
+    queries: Outbox<unknown>,
+    rulings: Outbox<unknown>,
+  ) {
     [this.#connection, this.#changes, this.#queries] = [connection, changes, queries];
-    changes.rewind();
-    queries.rewind();
+    this.#rulings = rulings;
+    for (const outbox of [changes, queries, rulings]) outbox.rewind();
   }
 
-  takeFeatures({ features = 0, world, strideMm = 0 }: Welcome): void {
+  takeFeatures({ features = 0, world, strideMm = 0, rulingWindow }: Welcome): void {
+    this.#rulingWindow = rulingWindow ?? LEAST_RULING_WINDOW;
     this.reports.isWanted = Boolean(features & requests.REPORTS);
     if (features & requests.MERGES) this.merges.rules = { world, strideMm };
     else if (this.#changes.hasReplaced) {
@@ -62,9 +72,10 @@ export class Sender {
     if (this.reports.isDue || this.answersRead - this.#answersReported >= REPORT_EVERY_ANSWERS) {
       this.#submit({ changes: [], timestamp: this.#namedTimestamp, isResent: false });
     }
-    for (const { encoded, isResent } of this.#queries.take(QUERY_WINDOW)) {
-      this.#connection.send(requests.withAttempt(encoded, isResent ? this.#queries.attempts : 0));
+    for (const { encoded, isResent } of this.#rulings.take(this.#rulingWindow)) {
+      this.#connection.send(requests.withAttempt(encoded, isResent ? this.#rulings.attempts : 0));
     }
+    for (const { encoded } of this.#queries.take(QUERY_WINDOW)) this.#connection.send(encoded);
   }
 
   #submit(batch: requests.Submit): void {

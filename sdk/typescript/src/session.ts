@@ -56,6 +56,8 @@ export class Session {
   });
   readonly changes = new Outbox<number>();
   readonly queries = new Outbox<WorldObject | Scan>();
+  /** A parcel or a ban may wait as long as a region has stopped, so none takes a read's place. */
+  readonly rulings = new Outbox(this.queries);
   readonly talk = new Talk<Redirect>();
   readonly avatar: number;
   /** Where the avatar was last sent, which tells a new server where to look for it. */
@@ -173,15 +175,15 @@ export class Session {
   /** Ends the session, and makes sure that somebody hears why. */
   finish(error: MeridianError): void {
     if (this.#end) return;
+    const outboxes = [this.changes, this.queries, this.rulings];
     const isAwaited =
-      this.#callers.length + this.changes.size + this.queries.size + this.talk.size > 0;
+      this.#callers.length + this.talk.size > 0 || outboxes.some((it) => it.size > 0);
     this.#end = error;
     this.closed = this.talk.end(error);
     this.#stopDialling();
     for (const it of [this.#current, ...this.#former.values()]) this.#hangUp(it);
     for (const caller of this.#callers.splice(0)) caller.reject(error);
-    this.changes.rejectAll(error);
-    this.queries.rejectAll(error);
+    for (const outbox of outboxes) outbox.rejectAll(error);
     if (error instanceof StoppedError) return;
     if (this.listeners.has("error")) this.listeners.tell("error", error);
     else if (!isAwaited) throwLater(error);
@@ -252,7 +254,7 @@ export class Session {
       if (this.#current?.connection === connection) this.#lose(connection, "it fell silent");
       else if (this.talk.awaitsOutcome(connection)) this.#hangUp(this.#former.get(connection));
     });
-    const sender = new Sender(connection, this.changes, this.queries);
+    const sender = new Sender(connection, this.changes, this.queries, this.rulings);
     if (old && isRedirected) {
       old.spare?.stop();
       this.#former.set(old.connection, old);
@@ -305,7 +307,9 @@ export class Session {
     sender.merges.credit = notice.credit ?? sender.merges.credit;
     for (const answer of notice.answers) this.changes.answer(answer);
     const scans = notice.scans.flatMap((page) => pieces.addPage(page) ?? []);
-    for (const answer of [...notice.readings, ...scans]) this.queries.answer(answer);
+    for (const answer of [...notice.readings, ...scans]) {
+      (this.rulings.isInFlight(answer.number) ? this.rulings : this.queries).answer(answer);
+    }
     sender.answersRead += notice.answers.length;
     if (notice.ping) connection.send(requests.pong(notice.ping));
     if (notice.servers.length > 0) this.#roster.learn(notice.servers);

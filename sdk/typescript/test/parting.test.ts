@@ -11,7 +11,7 @@ const NOTHING = new Uint8Array();
 for (const transfer of [undefined, 70]) {
   test(`a service answers a call where it came, after a ${transfer ? "transfer" : "move"}`, async (t) => {
     const { client, end, open, wait } = stage(t);
-    let finish = (_: Uint8Array) => {};
+    let finish!: (reply: Uint8Array) => void;
     client.answerCalls(() => new Promise((resolve) => (finish = resolve)));
     end("a").admit();
     end("a").say([...called(5), ...redirect(["c"], transfer)]);

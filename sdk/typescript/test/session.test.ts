@@ -448,3 +448,16 @@ test("an acknowledgement of a move that was refused goes again before the next s
   await settled();
   assert.deepEqual(end("a").heard(), ["submit 3 4"]);
 });
+
+test("bans that wait for a stopped region hold up no read, and have the Welcome's window", (t) => {
+  const { client, end } = stage(t);
+  for (let count = 0; count < 1001; count++) void client.ban("eve", new Date(9e12));
+  void client.read(4);
+  end("a").greet();
+  end("a").welcome();
+  const heard = end("a").heard();
+  assert.deepEqual(
+    [heard.filter((it) => it.startsWith("rule")).length, heard.includes("read 4")],
+    [1000, true],
+  );
+});

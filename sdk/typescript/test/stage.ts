@@ -99,6 +99,7 @@ function describe(request: Uint8Array): string {
         3: kind("offer", { 1: (it) => it.varint() && "calls" }),
         4: kind("reply", { 1: (it) => it.varint() }),
       }),
+    30: kind("rule", {}),
     15: kind("ask after", { 1: (it) => it.varint() }),
   });
   return words.join(" ");
@@ -141,7 +142,9 @@ class End extends EventTarget implements Socket {
   welcome(server?: number): void {
     const world = field(2, [...number(2, 2), ...number(3, 2), ...number(4, 256_000)]);
     const id = server === undefined ? [] : number(15, server);
-    this.say(field(4, [...field(1, [42]), ...world, ...number(3, WINDOW), ...id]));
+    this.say(
+      field(4, [...field(1, [42]), ...world, ...number(3, WINDOW), ...number(16, 1000), ...id]),
+    );
   }
 
   /** Greets and welcomes the client with reports, merges, a wide window and a stride of 100 mm. */

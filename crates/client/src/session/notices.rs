@@ -167,7 +167,7 @@ impl<S: Holder> Session<S> {
         let world = welcome.world.ok_or("a welcome names no world")?.try_into()?;
         let land = self.world.insert(world).land;
         (self.ticket, self.copies) = (welcome.ticket, welcome.copies);
-        self.outbox.set_window(welcome.window);
+        self.outbox.set_windows(welcome.window, welcome.ruling_window);
         let (features, rules) =
             (Features::known(welcome.features), Rules { land, stride_mm: welcome.stride_mm });
         self.outbox.set_rules(features.has(Features::MERGES).then_some(rules))?;

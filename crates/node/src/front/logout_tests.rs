@@ -53,8 +53,9 @@ fn a_logout_during_a_transfer_is_answered() {
         town.step();
     }
     town.guests[ada].is_deaf = true;
+    town.run(10);
     town.submit(ada, ADA, Edit::Delete);
-    town.run(15);
+    town.run(25);
     town.guests[ada].is_deaf = false;
     check_both_are_answered(town, ada);
 }
