@@ -21,10 +21,14 @@ fn town_with_ada() -> (Town, usize) {
 
 #[track_caller]
 fn check_both_are_answered(mut town: Town, ada: usize) {
-    town.run(50);
+    for _ in 0..50 {
+        if town.farewells.is_empty() {
+            town.step();
+        }
+    }
     assert_eq!(town.answers(ada).iter().flatten().count() + last_answers(&town), 2);
-    let close = town.farewells.last().and_then(|it| it.last_notice()?.close).unwrap();
-    assert_eq!(close.reason(), CloseReason::AvatarGone);
+    let closes = town.farewells.iter().filter_map(|it| Some(it.last_notice()?.close?.reason()));
+    assert_eq!(Vec::from_iter(closes), [CloseReason::AvatarGone]);
 }
 
 /// How many changes were said to be made in what the last connection was sent as it was closed.
@@ -40,6 +44,7 @@ fn a_logout_that_is_resent_behind_a_boarding_is_answered() {
     town.submit(ada, ADA, Edit::Update(Patch::attach(CART)));
     town.submit(ada, ADA, Edit::Delete);
     town.run(30);
+    town.farewells.clear();
     town.guests[ada].is_deaf = false;
     check_both_are_answered(town, ada);
 }

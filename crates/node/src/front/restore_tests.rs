@@ -25,6 +25,13 @@ fn paint(town: &mut Town, text: &[u8]) {
     town.run(20);
 }
 
+/// After this the player's next Watch lists the present versions, and not those at which objects entered.
+fn reconnect(town: &mut Town) {
+    town.hang_up(PLAYER);
+    town.guests[PLAYER].heard.clear();
+    town.run(50);
+}
+
 fn change_map(town: &mut Town, change: fn(&mut Map)) {
     for front in &mut town.fronts {
         let mut map = Map::clone(&front.parts.map);
@@ -39,6 +46,8 @@ fn a_session_that_resumes_in_a_site_that_was_put_back_keeps_no_state_that_was_un
     for is_directory_restored in [false, true] {
         let [mut live, mut backup] = [(); 2].map(|()| town_with_a_sign());
         paint(&mut live, b"undone");
+        reconnect(&mut live);
+        backup.run(50);
         backup.hang_up(PLAYER);
         backup.guests.pop();
         change_map(&mut backup, |map| map.contact = Contact::Empty);
@@ -50,8 +59,11 @@ fn a_session_that_resumes_in_a_site_that_was_put_back_keeps_no_state_that_was_un
         }
         paint(&mut backup, b"the same version");
 
-        live.hang_up(PLAYER);
-        backup.guests.extend(live.guests.pop());
+        let mut player = live.guests.remove(PLAYER);
+        for id in std::mem::take(&mut player.lines).into_keys().map(meridian_client::ConnectionId) {
+            player.session.handle_closed(live.now, id, "the site is down");
+        }
+        backup.guests.push(player);
         backup.run(50);
         let set = backup.guests[PLAYER].session.set();
         assert_eq!(&set.get(SIGN).unwrap().data[..], b"the same version");
@@ -62,14 +74,10 @@ fn a_session_that_resumes_in_a_site_that_was_put_back_keeps_no_state_that_was_un
 fn a_server_that_has_run_through_a_restore_of_its_directory_sends_only_the_difference() {
     let mut town = town_with_a_sign();
     paint(&mut town, &[7; 1000]);
-    // A Watch lists the version at which an object was last named, so this brings the paint once more.
-    town.hang_up(PLAYER);
-    town.run(50);
+    reconnect(&mut town);
     change_map(&mut town, |map| map.history.branch(8));
     for _ in 0..2 {
-        town.hang_up(PLAYER);
-        town.guests[PLAYER].heard.clear();
-        town.run(50);
+        reconnect(&mut town);
         assert!(town.guests[PLAYER].heard.iter().all(|(.., message)| message.len() < 1000));
     }
     paint(&mut town, b"later");
