@@ -81,9 +81,9 @@ impl TokenKey {
     }
 }
 
-/// Whether any word of `text` has a form that `meridian keys` has ever written.
+/// Whether any line of `text` has a form that `meridian keys` has ever written.
 fn has_made_secret(text: &str) -> bool {
-    text.contains(SECRET_MARK) || text.split_whitespace().any(|word| from_hex(word).is_some())
+    text.contains(SECRET_MARK) || text.lines().any(|line| from_hex(line.trim()).is_some())
 }
 
 fn from_hex(text: &str) -> Option<[u8; 32]> {
@@ -141,7 +141,7 @@ mod tests {
             assert_eq!(error, Some(KeyError::SeveralSecrets));
         }
         let public = "-----BEGIN PUBLIC KEY-----\nMCowBQYDK2VwAyEAGb9ECWmEzf6FQbrBZ9w7lshQhqowtrbLDFw4rXAxZuE=\n-----END PUBLIC KEY-----";
-        assert!(TokenKey::all_in(public.as_bytes()).is_ok());
+        assert!(TokenKey::all_in(format!("# SHA-256 {old}\n{public}").as_bytes()).is_ok());
         assert!(TokenKey::all_in(format!("{old}\n{public}").as_bytes()).is_err());
     }
 }

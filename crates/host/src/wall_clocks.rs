@@ -116,7 +116,8 @@ impl WallClocks {
             clocks.push((time, said));
         }
         // One server of two must be able to run without the other.
-        let may_go_alone = own_share.is_gt() || own_share.is_eq() && self.newest.is_empty();
+        let may_go_alone = own_share.is_gt()
+            || own_share.is_eq() && (self.newest.is_empty() || self.agreed.is_none());
         if clocks.len() == 1 && !may_go_alone {
             return;
         }
@@ -247,6 +248,16 @@ mod tests {
             assert_eq!(clocks.agreed().is_some(), has_agreed);
         }
         assert_eq!(clocks.reached(), Some(clocks.own));
+    }
+
+    #[test]
+    fn a_server_that_is_left_alone_in_a_tie_goes_by_its_own_clock() {
+        let mut clocks = WallClocks::default();
+        clocks.note_own(at(0), TimeOfDay(0));
+        let ahead = WallClock { reading: TimeOfDay(1 << 50), steady_s: 0, is_wrong: false };
+        clocks.compare(at(0), [(ServerId(1), ahead)].into_iter(), Ordering::Less);
+        clocks.compare(at(4), std::iter::empty(), Ordering::Equal);
+        assert_eq!(clocks.agreed(), Some(clocks.own));
     }
 
     #[test]

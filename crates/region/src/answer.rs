@@ -68,12 +68,15 @@ pub struct Found {
     pub bounds: Bounds,
     /// Its root's layer, which counts instead of its own.
     pub layer: Layer,
+    /// The owner of the hidden thing that it has fallen off. Its place would tell others where that was.
+    pub fell_from: Option<meridian_world::Account>,
 }
 
 impl From<Object> for Found {
     /// For an object on its own.
     fn from(object: Object) -> Self {
         Self {
+            fell_from: None,
             world: object.pose,
             bounds: object.pose.into(),
             layer: object.data.extras().layer,

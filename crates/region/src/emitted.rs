@@ -66,7 +66,7 @@ impl Emitted {
         forest: &Forest,
         land: &Land,
     ) -> Option<Self> {
-        let Found { object, world, bounds, layer } = forest.read(id, land)?;
+        let Found { object, world, bounds, layer, .. } = forest.read(id, land)?;
         let mut event = Self {
             order: forest[id].events.next_order(stamp),
             pose: world,

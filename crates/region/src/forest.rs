@@ -193,7 +193,8 @@ impl Forest {
     pub fn read(&self, id: ObjectId, land: &Land) -> Option<Found> {
         let object = self.get(id)?.object(id)?;
         let (world, root) = (self.world_pose(id, land)?, self.root_of(id).record);
-        Some(Found { object, world, bounds: root.bounds()?, layer: root.layer() })
+        let fell_from = rights::fell_from(id, self).cloned();
+        Some(Found { object, world, bounds: root.bounds()?, layer: root.layer(), fell_from })
     }
 
     /// Each object under `root`, as if it had just arrived.

@@ -40,6 +40,7 @@ impl Inheritance {
         let Some((body, pose)) = record.body.as_ref().zip(pose) else { return saved };
         let mut protected = SavedAvatar::of(pose, &body.data).unwrap_or_default();
         protected.size_mm.take_if(|_| !has_size(pose, &body.data) && rules.are_since_12());
+        protected.place = protected.place.map(|own| saved.protected.place.unwrap_or(own));
         Self { protected, ..saved }
     }
 
@@ -118,9 +119,10 @@ impl Inheritance {
         self.pending.place.or(self.protected.place)
     }
 
-    /// What is still to be saved while a service is logged in as the avatar.
+    /// What is still to be saved while a service is logged in as the avatar. That login moves no player who may not teleport.
     pub fn for_its_player(self) -> Self {
-        Self { pending: self.pending, ..Self::default() }
+        let protected = SavedAvatar { place: self.protected.place, ..SavedAvatar::default() };
+        Self { protected, ..self }
     }
 
     /// Whether it does more than clear values.

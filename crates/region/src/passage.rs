@@ -22,7 +22,7 @@ pub(crate) struct Passage {
     avatar: Option<ObjectId>,
     origin: Spot,
     #[serde(with = "since_12")]
-    was_sold: bool,
+    sold_at: Option<Spot>,
 }
 
 /// Where in the world a player found an object, or last had it clear of others' parcels.
@@ -37,7 +37,7 @@ pub(crate) struct Spot {
 
 impl Passage {
     pub fn new(account: Option<&Account>, avatar: Option<ObjectId>, origin: Spot) -> Box<Self> {
-        Box::new(Self { account: account.cloned(), avatar, origin, was_sold: false })
+        Box::new(Self { account: account.cloned(), avatar, origin, sold_at: None })
     }
 
     /// The same, but the object will go back facing this way.
@@ -54,7 +54,7 @@ impl Passage {
         forest: &Forest,
         site: Site,
     ) -> Box<Self> {
-        self.was_sold = true;
+        self.sold_at = forest.transform(id).map(|at| Spot::of(&at, site.ground()));
         let is_delivered = |at: &Transform| {
             trespasses(id, at, self.account.as_ref(), forest, site)
                 && !trespasses(id, at, Some(buyer), forest, site)
@@ -101,7 +101,7 @@ impl Spot {
 /// that came off it.
 pub(crate) fn settle(root: ObjectId, forest: &mut Forest, site: Site) -> Option<Vec<ObjectId>> {
     forest[root].passage().filter(|it| !is_aboard(it.avatar, root, forest))?;
-    let Passage { account, origin, was_sold, .. } = *forest[root].links_mut().passage.take()?;
+    let Passage { account, origin, sold_at, .. } = *forest[root].links_mut().passage.take()?;
     let with_absent = site.rules.are_since_11().then_some(root);
     let mut parts = Vec::from_iter(forest.downward(root).skip(1).map(|it| it.id));
     absence::with_stand_ins(forest, with_absent.as_slice(), |forest| {
@@ -109,8 +109,12 @@ pub(crate) fn settle(root: ObjectId, forest: &mut Forest, site: Site) -> Option<
             .transform(root)
             .filter(|it| trespasses(root, it, account.as_ref(), forest, site))?;
         if site.rules.are_since_12() {
-            // It was sold since its last move, and its buyer could leave it here then, or can now.
-            let owner = forest[root].rules().owner.as_ref().filter(|_| was_sold);
+            // It was sold just here, where its buyer could leave it then, or can now.
+            let owner = forest[root]
+                .rules()
+                .owner
+                .as_ref()
+                .filter(|_| sold_at == Some(Spot::of(&at, site.ground())));
             if Spot::of(&at, site.ground()) == origin
                 || owner.is_some() && !trespasses(root, &at, owner, forest, site)
             {

@@ -162,7 +162,9 @@ impl<'a> Permit<'a> {
             state.left_behind.iter().for_each(|&rider| forest.let_off(rider, site.ground()));
             let (id, edit) = (attempt.id(), attempt.edit());
             let names_owner = edit.extras_patch().is_some_and(|it| it.rules.owner.is_some());
-            let is_taken_on = edit.parent().is_some() || edit.layer().is_some() || names_owner;
+            let is_taken_on = edit.parent().is_some() && edit.control().is_none()
+                || edit.layer().is_some()
+                || names_owner;
             if is_taken_on || forest[id].body.is_none() {
                 forest[id].links.iter_mut().for_each(|links| links.fell_from = None);
             } else if state.parent.is_none() && forest[id].parent().is_some() {

@@ -90,7 +90,7 @@ impl Plan {
                     extras.is_avatar = matches!(edit, Edit::Login(..));
                     extras.settings.layers = record.saved.spare(&extras.settings.layers);
                 });
-                saved = Some(saved_after_birth(attempt, record, rules));
+                saved = Some(saved_after_birth(attempt, forest, land, rules));
                 (*pose, Some(data))
             }
         };
@@ -119,14 +119,17 @@ impl Plan {
 }
 
 /// What stays saved once an object has been created, or an avatar has logged in.
-fn saved_after_birth(attempt: Attempt, record: &Record, rules: Rules) -> Saved {
+fn saved_after_birth(attempt: Attempt, forest: &Forest, land: &Land, rules: Rules) -> Saved {
+    let record = &forest[attempt.id()];
     let is_login = matches!(attempt.edit(), Edit::Login(..));
     match attempt.player().filter(|_| is_login && rules.are_since_11()) {
         Some(player) => record.saved.with_account(player.account.clone()),
-        None if !is_login => record.saved.with_inheritance(Inheritance::default()),
-        None => {
-            record.saved.with_inheritance(Inheritance::of(record, None, rules).for_its_player())
+        None if !is_login || !rules.are_since_12() => {
+            record.saved.with_inheritance(Inheritance::default())
         }
+        None => record
+            .saved
+            .with_inheritance(Inheritance::at_login(attempt, forest, land, rules).for_its_player()),
     }
 }
 

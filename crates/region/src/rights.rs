@@ -18,7 +18,7 @@ use std::borrow::Cow;
 use meridian_world::{Account, ControlChange, Edit, Layer, Layers, ObjectId, Refusal, Viewpoint};
 
 use crate::{
-    Found, Player,
+    Player,
     forest::{Forest, Member},
     format::Rules,
     permit::Site,
@@ -35,7 +35,11 @@ pub(crate) fn is_stranger(attempt: Attempt, forest: &Forest, rules: Rules) -> bo
     let id = attempt.id();
     let player = attempt.player().filter(|_| !attempt.submission.as_avatar && rules.are_since_10());
     player.is_some_and(|player| match forest.get(id) {
-        Some(record) => !player.owns(id, record) || is_part_of_anothers(player, id, forest, rules),
+        Some(record) => {
+            !player.owns(id, record)
+                || is_part_of_anothers(player, id, forest, rules)
+                    && !(record.parent().is_none() && attempt.edit().is_deletion())
+        }
         None => !player.has_id(id),
     })
 }
@@ -52,7 +56,12 @@ fn is_part_of_anothers(player: &Player, id: ObjectId, forest: &Forest, rules: Ru
     // A service that lends out a turret has chosen to, whoever owns the ship.
     let is_lent = || forest[id].tenure().is_some();
     let has_fallen = fell_from(id, forest).is_some_and(|it| Some(it) != player.account.as_ref());
-    has_fallen && !is_lent()
+    let sees_it = || {
+        let avatar = player.avatar.and_then(|it| forest.get(it)?.body.as_ref());
+        let layers = avatar.map_or(&player.layers, |it| &it.data.extras().settings.layers);
+        layers.contains(forest[forest.whole_of(id)].layer())
+    };
+    has_fallen && !is_lent() && !sees_it()
         || rules.are_since_11()
             && things().zip(things().skip(1)).any(|(child, parent)| {
                 !player.owns(parent.id, parent.record)
@@ -61,7 +70,7 @@ fn is_part_of_anothers(player: &Player, id: ObjectId, forest: &Forest, rules: Ru
 }
 
 /// A part is about to fall off its parent. If that is an account's hidden thing, the part would show where. So it
-/// stays out of its own player's reach, as it was while it hung there.
+/// stays out of its own player's reach, as it was while it hung there, unless that player has its layer.
 pub(crate) fn note_fall(id: ObjectId, forest: &mut Forest, rules: Rules) {
     if !rules.are_since_12() || !forest.group_layer(id).is_private() {
         return;
@@ -72,19 +81,9 @@ pub(crate) fn note_fall(id: ObjectId, forest: &mut Forest, rules: Rules) {
 }
 
 /// The owner of the hidden thing that the object or its root has fallen off, while that root is still hidden.
-fn fell_from(id: ObjectId, forest: &Forest) -> Option<&Account> {
+pub(crate) fn fell_from(id: ObjectId, forest: &Forest) -> Option<&Account> {
     let whole = &forest[forest.whole_of(id)];
     whole.links.as_ref()?.fell_from.as_ref().filter(|_| whole.layer().is_private())
-}
-
-/// Has a player's read of such a part judged as if that had been sold with the thing.
-pub(crate) fn conceal_if_fallen(found: &mut Found, forest: &Forest) {
-    let Some(account) = fell_from(found.object.id, forest) else { return };
-    let shown = match &found.object.data.extras().rules.owner {
-        Some(owner) if owner != account => Account::someone_else(),
-        _ => account.clone(),
-    };
-    found.object.data.edit_extras(|it| it.rules.edit(|rules| rules.owner = Some(shown)));
 }
 
 /// Who made a change, if that is a player who both holds and owns the object with this `record`.

@@ -125,11 +125,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             Operation::Change(submission) => self.change_with_replaced(request, submission),
             Operation::Touch(id) => self.touch(writer, *id),
             Operation::Read(id) | Operation::Locate(id) | Operation::Summon { id, .. } => {
-                let mut found = forest.read(*id, land).map(Box::new);
-                if let Some(found) = found.as_mut().filter(|_| writer.is_player()) {
-                    rights::conceal_if_fallen(found, forest);
-                }
-                Answer::Read(found)
+                Answer::Read(forest.read(*id, land).map(Box::new))
             }
             Operation::ReadWithRevocations(id) => {
                 let record = forest.get(*id);

@@ -233,17 +233,17 @@ fn a_part_that_falls_off_a_hidden_thing_stays_out_of_its_sellers_reach() {
             town.by(BOB, CART, Edit::Delete).unwrap();
         }
         // Her session gives her another's object only if she sees it.
-        let owner_for = |town: &mut Town, writer, id| {
-            let answer = serve(&mut town.stage.regions, writer, Operation::Read(ObjectId(id)));
+        let fell_from = |town: &mut Town, id| {
+            let answer = serve(&mut town.stage.regions, 1, Operation::Read(ObjectId(id)));
             let Answer::Read(Some(found)) = answer else { panic!("{answer:?}") };
-            found.object.data.extras().rules.owner.clone()
+            found.fell_from
         };
         for id in [POLE, bell] {
-            assert_eq!([1, 2].map(|it| owner_for(town, it, id)), [Some("bob".into()), None]);
+            assert_eq!(fell_from(town, id), Some("bob".into()));
             assert_eq!(town.by(ADA, id, hang(ADA, 0)), Err(Refusal::NotOwner));
         }
         town.service(POLE, extras(|it| it.layer = Some(Layer::PUBLIC)));
-        assert_eq!(owner_for(town, 1, POLE), None);
+        assert_eq!(fell_from(town, POLE), None);
         town.by(ADA, POLE, Edit::DeleteWithChildren).unwrap();
     }
 }
@@ -298,4 +298,44 @@ fn a_sold_vehicle_stays_on_a_parcel_that_its_buyer_is_given_afterwards() {
     assert!(town.rule(2, 2, parcel(500, Some(&["bob"]))));
     town.by(ADA, ADA, Edit::Delete).unwrap();
     assert_eq!(town.x_m(CART), 510);
+}
+
+#[test]
+fn its_player_may_still_delete_it_and_may_move_it_if_she_has_its_layer() {
+    for has_layer in [false, true] {
+        let town = &mut town_with_riders(&[]);
+        town.by(ADA, POLE, hang(CART, 0)).unwrap();
+        for edit in [sell_to(Some("bob")), extras(|it| it.layer = Some(Layer(7))), Edit::Delete] {
+            town.service(CART, edit);
+        }
+        if has_layer {
+            town.service(
+                ADA,
+                extras(|it| it.access = Some(meridian_world::Access::Grant(Layer(7)))),
+            );
+        }
+        assert_eq!(town.by(ADA, POLE, go(101)).is_ok(), has_layer);
+        town.by(ADA, POLE, Edit::Delete).unwrap();
+    }
+}
+
+#[test]
+fn a_thing_that_was_sold_elsewhere_is_not_left_on_its_buyers_parcel() {
+    let town = &mut town_with_riders(&[]);
+    town.give_bob(500);
+    town.by(ADA, POLE, hang(ADA, 0)).unwrap();
+    town.service(POLE, sell_to(Some("bob")));
+    town.by(ADA, ADA, go(510)).and(town.by(ADA, ADA, Edit::Delete)).unwrap();
+    assert_eq!(town.x_m(POLE), 100);
+}
+
+#[test]
+#[should_panic(expected = "known issue S13")]
+fn a_slow_part_that_a_service_hangs_on_a_pack_inside_a_parcel_does_not_go_back_with_that() {
+    let town = &mut town_with_riders(&[]);
+    town.give_bob(500);
+    town.by(ADA, POLE, hang(ADA, 0)).and(town.by(ADA, ADA, go(510))).unwrap();
+    [limit(WALKING), hang(POLE, 0)].into_iter().for_each(|it| town.service(GEM, it));
+    town.by(ADA, ADA, Edit::Delete).unwrap();
+    assert!(town.read(GEM).data.parent().is_none() || town.x_m(POLE) > 490, "known issue S13");
 }

@@ -246,3 +246,13 @@ fn an_id_is_free_again_once_all_that_was_saved_is_cleared() {
     [&b"7"[..], b""].into_iter().for_each(|it| town.service(ADA, for_avatar(property(GOLD, it))));
     assert_eq!(town.edit(ADA, create(100)), Ok(()));
 }
+
+#[test]
+fn nor_one_who_was_jailed_while_playing() {
+    let town = &mut Town::new();
+    for edit in [go(700), limit(HALTED), login(100), Edit::Delete] {
+        town.service(ADA, edit);
+    }
+    town.by(ADA, ADA, login(100)).unwrap();
+    assert_eq!(town.x_m(ADA), 700);
+}

@@ -41,6 +41,8 @@ pub(super) struct Guess {
     /// Where it was then. That is `Some(None)` if only a report can tell.
     logged_out_at: Option<Option<Place>>,
     is_a_services_avatar: bool,
+    /// Where its player had to log in, when a service did.
+    players_place: Option<Option<Place>>,
     /// The session that logged it in, if it is an avatar.
     pub player: Option<Writer>,
     /// Whether that session has a player's token.

@@ -118,7 +118,8 @@ impl Simulation<'_> {
             let stopped = |place| {
                 outages
                     .last_stopped
-                    .contains_key(&(client, self.scenario.world.land.region_at(place)))
+                    .get(&(client, self.scenario.world.land.region_at(place)))
+                    .is_some_and(|&at| at + GLANCE >= refused.at)
             };
             let moves = later
                 .iter()

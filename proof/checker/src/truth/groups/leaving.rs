@@ -39,7 +39,6 @@ impl Rest<'_> {
             closed.has(before, id, stance)
                 && (self.after.unreported.any() || closed.has(before, id, put_down))
         });
-        let is_astray = is_astray && !is_welcome(before, id, stance, self.commit(truth));
         !is_astray && !self.shifts_onto_a_parcel(truth, &stance) || self.may_go_back(before)
     }
 
@@ -74,14 +73,6 @@ impl Rest<'_> {
     }
 }
 
-/// Whether `id` has an owner who may leave it with this `stance` at some time in `span`.
-fn is_welcome(at: &mut Instant, id: ObjectId, stance: Stance, span: Span) -> bool {
-    let account = at.ties(id).rules.owner;
-    account.is_some()
-        && !Closed { truth: at.truth, account, span, certainty: Certainty::Surely }
-            .has(at, id, stance)
-}
-
 /// Whether any of the thing that `id` is a part of stands where there may be a parcel during `span`.
 pub(super) fn may_be_astray(at: &mut Instant, id: ObjectId, span: Span) -> bool {
     let closed = Closed { truth: at.truth, account: None, span, certainty: Certainty::Perhaps };
@@ -111,10 +102,7 @@ pub(in crate::truth) fn check_parking(truth: &Truth, track: &Track, findings: &m
         if is_driven_in
             && !is_put_back
             && !may_be_merged(truth, track, version)
-            && !truth.at_some_instant(&end, |at| {
-                at.upward(driver).contains(&id)
-                    || at.stance(id).is_some_and(|it| is_welcome(at, id, it, era.clone()))
-            })
+            && !truth.at_some_instant(&end, |at| at.upward(driver).contains(&id))
         {
             findings.broke(Promise::Exceeded, era.start, || {
                 format!("object {id} was left on a parcel by {driver}: version {version} ({new})")

@@ -115,7 +115,7 @@ impl Guess {
         let Some((pose, data_crc)) = self.body else { return self.saved.clone() };
         self.player?;
         let protected = Values {
-            place: self.last_place(),
+            place: self.players_place.or(self.last_place()),
             size_mm: Some(pose.size_mm).filter(|&it| (it, self.rights.layer) != (1, CAMERA)),
             data_crc: Some(data_crc),
             properties: self.properties.clone(),
@@ -158,6 +158,10 @@ impl Guess {
         };
         if change.verb != Verb::Update {
             self.is_a_services_avatar = change.verb == Verb::Login && change.player.is_none();
+            self.players_place = inherited
+                .as_ref()
+                .and_then(|it| it.protected.place)
+                .filter(|_| self.is_a_services_avatar);
         }
         self.logged_out_at = self.last_place().filter(|_| !is_present);
         if change.verb != Verb::Update {
