@@ -184,6 +184,8 @@ pub(crate) struct Details<'a> {
     pub created: Version,
     /// What hangs from it, in rising order.
     pub children: Cow<'a, [ObjectId]>,
+    /// What has set out from it for another parent, and may yet come back.
+    pub absent: Vec<ObjectId>,
     /// For an avatar, the session that is logged in as it.
     pub session: Option<WriterId>,
 }
@@ -230,8 +232,10 @@ impl<'a> Event<'a> {
                 let is_away = transition.group.is_some_and(|it| it.is_away);
                 let hanging = data.parent().map(|_| Hanging { layer: transition.layer(), is_away });
                 let (data, children) = (Cow::Borrowed(data), Cow::Borrowed(transition.children));
-                let details =
-                    (sets_data || !reached).then_some(Details { data, created, children, session });
+                let details = (sets_data || !reached).then(|| {
+                    let absent = transition.absent.ids().collect();
+                    Details { data, created, children, absent, session }
+                });
                 Self::Present { id, version, pose, details, departure, hanging }
             }
         }

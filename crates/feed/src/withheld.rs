@@ -26,12 +26,14 @@ pub(crate) struct Newcomer {
     pub object: Object,
     pub created: Version,
     pub children: Vec<ObjectId>,
+    pub absent: Vec<ObjectId>,
     pub hanging: Option<Hanging>,
 }
 
 impl Newcomer {
     pub fn new(object: Object, details: &Details, hanging: Option<Hanging>) -> Self {
-        Self { object, created: details.created, children: details.children.to_vec(), hanging }
+        let (children, absent) = (details.children.to_vec(), details.absent.clone());
+        Self { object, created: details.created, children, absent, hanging }
     }
 }
 
@@ -107,7 +109,13 @@ mod tests {
             let wait = Wait { teller, target, floor: Stamp(floor) };
             let object = Object { id, version, pose, data };
             withheld.insert(
-                Newcomer { object, created: version, children: Vec::new(), hanging: None },
+                Newcomer {
+                    object,
+                    created: version,
+                    children: vec![],
+                    absent: vec![],
+                    hanging: None,
+                },
                 wait,
             );
         }

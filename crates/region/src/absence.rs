@@ -4,7 +4,7 @@
 //! the fields that the rules of groups look at. Stand-ins are put in the forest for the length of one
 //! step, so those rules treat them as they would the real objects. They are never published or served.
 
-use std::collections::{BTreeSet, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use meridian_world::{Data, Extras, Land, Layer, ObjectId, Outfit, Properties, Stamp, Version};
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,18 @@ pub(crate) struct Absence {
     hanging: Option<Group>,
     /// Those that have been detached or deleted meanwhile.
     parted: Vec<Group>,
+}
+
+/// The children that have set out from one object, and may yet come back to it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct AbsentChildren<'a>(pub(crate) Option<&'a BTreeMap<Ticket, Absence>>);
+
+impl AbsentChildren<'_> {
+    /// Their ids.
+    pub fn ids(self) -> impl Iterator<Item = ObjectId> {
+        let hanging = self.0.into_iter().flatten().filter(|(_, absence)| absence.is_hanging());
+        hanging.map(|(ticket, _)| ticket.child)
+    }
 }
 
 /// An absence whose stand-ins are in the forest.

@@ -67,6 +67,7 @@ struct Earlier {
     version: Version,
     parent: Option<ObjectId>,
     child_count: usize,
+    absent_count: usize,
     pose: Option<Pose>,
     bounds: Option<Bounds>,
     /// Its root's.
@@ -103,9 +104,19 @@ impl Before {
         self.0.extend(forest.downward(root.id).map(|it| {
             let (version, pose) = (it.record.version, it.record.pose());
             let (parent, child_count) = (it.record.parent_here(), it.record.children().len());
+            let absent_count = it.record.absent_children().ids().count();
             (
                 it.id,
-                Earlier { version, parent, child_count, pose, bounds, layer, is_visitor: false },
+                Earlier {
+                    version,
+                    parent,
+                    child_count,
+                    absent_count,
+                    pose,
+                    bounds,
+                    layer,
+                    is_visitor: false,
+                },
             )
         }));
     }
@@ -294,9 +305,11 @@ impl<E: Effects> Commit<'_, E> {
         self.forest.measure(root);
         let departure = self.exchange.departure_to(target, self.stamp);
         for step in self.forest.arrivals(root, departure, self.land).take_while(|_| E::HEARD) {
-            let Earlier { version, child_count, pose, bounds, layer, is_visitor, .. } =
-                before[&step.id];
+            let Earlier {
+                version, child_count, absent_count, pose, bounds, layer, is_visitor, ..
+            } = before[&step.id];
             let has_other_children = step.children.len() != child_count
+                || step.absent.ids().count() != absent_count
                 || step.children.iter().any(|child| before[child].parent != Some(step.id));
             // A mirror that hears of a detached group by way of its former parent needs all of it again.
             let sets_data = version != step.version

@@ -5,7 +5,7 @@ use meridian_world::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Admission, Affected, Answer, Command, Emitted, WriterId};
+use crate::{AbsentChildren, Admission, Affected, Answer, Command, Emitted, WriterId};
 
 /// Hears what a committed entry did. Only a region's owner passes it on.
 pub trait Effects {
@@ -90,6 +90,8 @@ pub struct Transition<'a> {
     /// What hangs from it after the step, in rising order. A step that alters this counts as setting the data,
     /// unless a child only [sets out](InGroup::is_away).
     pub children: &'a [ObjectId],
+    /// The children that it keeps room for. A step that ends an absence counts as setting the data.
+    pub absent: AbsentChildren<'a>,
     /// Where it went, if the step took it out of the region.
     pub departure: Option<Departure>,
     /// Absent if the object is on its own, and was so before. Only then are its poses sure to be

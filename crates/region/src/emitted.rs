@@ -9,7 +9,11 @@ use meridian_world::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Found, Line, forest::Forest, format::since_5};
+use crate::{
+    Found, Line,
+    forest::Forest,
+    format::{since_5, since_12},
+};
 
 /// An event, and the moment of its emission.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -40,6 +44,16 @@ pub struct Origin {
     pub line: Line,
     /// The other avatars of the group that were within the event's radius.
     pub riders: Vec<Rider>,
+    /// The versions at which the emitter and each of its ancestors were created.
+    #[serde(with = "since_12")]
+    pub lives: Vec<Version>,
+}
+
+impl Origin {
+    /// The version at which the object so many `levels` above the emitter was created, or 0 if that is not known.
+    pub fn created(&self, levels: usize) -> Version {
+        self.lives.get(levels).copied().unwrap_or_default()
+    }
 }
 
 /// An avatar in an emitter's group. Only views know the world's threshold, so they judge its sight.
@@ -78,6 +92,7 @@ impl Emitted {
                 version: object.version,
                 line: Line::of(forest, id),
                 riders: Vec::new(),
+                lives: forest.upward(id).map(|it| it.record.created).collect(),
             },
         };
         if forest[id].is_in_group() {

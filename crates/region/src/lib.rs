@@ -90,6 +90,7 @@ mod toll;
 mod trespass;
 mod whereabouts;
 
+pub use absence::AbsentChildren;
 pub use absence_check::{AbsenceCheck, Absentee};
 pub use answer::{Answer, Contents, Found};
 #[cfg(feature = "planted-bugs")]

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Absentee, Departure, Emitted, Player, Transition, WriterId,
-    absence::{Absence, Ticket},
+    absence::{Absence, AbsentChildren, Ticket},
     anchor::Anchor,
     cargo::Cargo,
     expiry::{Silence, Uptime},
@@ -215,6 +215,11 @@ impl Record {
         self.links.iter().flat_map(|links| &links.absences)
     }
 
+    #[inline]
+    pub fn absent_children(&self) -> AbsentChildren<'_> {
+        AbsentChildren(self.links.as_ref().map(|links| &links.absences))
+    }
+
     pub fn absence(&self, ticket: Ticket) -> Option<&Absence> {
         self.links.as_ref()?.absences.get(&ticket)
     }
@@ -331,6 +336,7 @@ impl Record {
             events: self.events.all(),
             created: self.created,
             children: self.children(),
+            absent: self.absent_children(),
             departure,
             group: None,
         }

@@ -299,6 +299,8 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         effects.emitted(Emitter { id, is_published, published, bounds, earlier }, &event);
         if !rules.are_since_5() {
             event.origin = Origin::default();
+        } else if !rules.are_since_12() {
+            event.origin.lives = Vec::new();
         }
         record.events.push(event);
     }

@@ -15,6 +15,7 @@
 //!
 //! Whatever is held back or kept, the client never has a child without its parent.
 
+mod former_parents;
 mod held_groups;
 mod lost_children;
 
@@ -27,7 +28,8 @@ use meridian_world::{HashMap, HashSet, Layer, Object, ObjectId, RegionId, Stamp,
 
 use self::held_groups::HeldGroups;
 use crate::{
-    HeldObjects, HeldSet, Key, Known, Source, Step,
+    HeldObjects, HeldSet, Key, Known, Life, Source, Step,
+    groups::Groups,
     objects::{Entry, Objects},
     readings::{Reading, Readings},
 };
@@ -72,6 +74,8 @@ impl Awaited {
 pub(crate) struct Moves {
     pub drops: Vec<u32>,
     pub dropped_ids: Vec<ObjectId>,
+    /// The lives of the brought objects that are dropped, or respawned.
+    pub ended_lives: Vec<(ObjectId, Life)>,
     /// The brought children that are dropped or rebound, each with the parent that the client has for it.
     pub named_children: Vec<(ObjectId, ObjectId)>,
     pub leaves: Vec<Key>,
@@ -87,6 +91,7 @@ impl Moves {
     pub fn clear(&mut self) {
         self.drops.clear();
         self.dropped_ids.clear();
+        self.ended_lives.clear();
         self.named_children.clear();
         self.leaves.clear();
         self.rebinds.clear();
@@ -167,7 +172,7 @@ struct Brought {
     is_settled: bool,
     /// Its id has a new life, which is held back until this one can leave. Only for parents.
     is_outlived: bool,
-    /// It has its news, which hangs it from such a life. Only for children.
+    /// It has its news, which must wait for [a former child](former_parents) of its own or of an ancestor.
     is_held_up: bool,
     /// The client has been sent something that it hangs from, so it may not be where it was last seen.
     is_carried: bool,
@@ -175,13 +180,14 @@ struct Brought {
     read: Option<Box<(Step, Option<Reading>)>>,
 }
 
-/// A pinned parent that has a handle has gone out of view. Only a new view can keep it in the set.
+/// A pinned parent that has a handle has gone out of view, or gone on without its child. Only a new view can keep it as it is.
 pub(crate) struct MustReopen;
 
 /// What admission needs to know of the mirror, and where it notes what it waits for.
 pub(crate) struct Gate<'a> {
     pub objects: &'a Objects,
     pub index: &'a Index,
+    pub groups: &'a Groups,
     pub feeds: &'a Feeds,
     pub readings: &'a Readings,
     /// Whether news that doesn't come must be in a stopped region.
@@ -259,6 +265,11 @@ impl Admission {
         self.position_of(id).is_some()
     }
 
+    /// The life that the client has of one of them.
+    pub fn unnamed_life(&self, id: ObjectId) -> Option<Life> {
+        self.position_of(id).map(|at| self.brought[at].life(&self.held))
+    }
+
     /// Those of them that have a parent, each with it.
     pub fn unnamed_parents(&self) -> impl Iterator<Item = (ObjectId, ObjectId)> {
         self.groups.iter().flat_map(|groups| groups.parents())
@@ -269,22 +280,23 @@ impl Admission {
         self.groups.is_some()
     }
 
-    /// Works out which brought children the mirror can speak for. Call it before each look.
-    pub fn prepare(&mut self, eye: &Eye, gate: &mut Gate) {
+    /// Works out which brought children the mirror can speak for. Call it before each look, with the step in
+    /// which the viewer last `looked`.
+    pub fn prepare(&mut self, eye: &Eye, looked: Step, gate: &mut Gate) -> Result<(), MustReopen> {
         if self.brought.is_empty() && !self.held.is_empty() {
             self.list_brought();
         }
-        let respawned = self.respawned_parents(gate);
+        self.release_parents();
         for at in self.unnamed_children() {
             let key = self.brought[at]
                 .find(gate)
                 .filter(|&key| gate.objects.placed(key, gate.index).is_some());
             self.brought[at].is_settled = key.is_some_and(|key| self.allows(key, eye, gate));
-            self.brought[at].is_held_up = false;
         }
-        if !respawned.is_empty() {
-            self.hold_back_new_lives(&respawned, gate);
+        if self.unnamed_parents().all(|link| self.is_intact(link, looked, gate)) {
+            return Ok(());
         }
+        self.hold_back_parents(looked, gate)
     }
 
     /// Where each brought child is among those that no frame has named yet.
@@ -315,7 +327,7 @@ impl Admission {
             let entry = gate.objects.entry(key);
             let brought = self.position_of(entry.object.id).map(|at| &self.brought[at]);
             let known = brought.map(|it| it.known(&self.held));
-            !brought.is_some_and(|it| it.is_outlived)
+            !brought.is_some_and(Brought::is_held_back)
                 && (is_current((key, entry), known, self.floor, gate)
                     || known.is_none() && eye.has(key))
         })
@@ -350,11 +362,14 @@ impl Admission {
             if let Some(brought) = claims.find(key).map(|at| &mut self.brought[at]) {
                 let known = brought.known(&self.held);
                 brought.is_in_view = true;
-                if !brought.is_outlived && is_current((key, entry), Some(known), self.floor, gate) {
+                if !brought.is_held_back()
+                    && is_current((key, entry), Some(known), self.floor, gate)
+                {
                     let lacks = lack(known, entry, || gate.index.layer(key));
                     moves.rebinds.push((brought.position, key, lacks));
                     if lacks == Carry::StateAndData && brought.has_new_life(key, &self.held, gate) {
                         moves.respawned.push(key);
+                        moves.ended_lives.push((brought.id, brought.life(&self.held)));
                     }
                     brought.is_rebound = true;
                     continue;
@@ -446,6 +461,7 @@ impl Admission {
             self.floor = self.floor.max(gone_by);
             moves.drops.push(brought.position);
             moves.dropped_ids.push(brought.id);
+            moves.ended_lives.push((brought.id, brought.life(&self.held)));
             false
         });
         if self.brought.is_empty() {
@@ -476,10 +492,20 @@ impl Brought {
         }
     }
 
-    /// Whether the mirror's object is of a later life than the client's. Being carried doesn't change that.
+    #[inline]
+    fn life(&self, held: &HeldObjects) -> Life {
+        held.known(self.position as usize).life()
+    }
+
+    /// Whether the mirror's object is of a later life than the client's.
     #[inline]
     fn has_new_life(&self, key: Key, held: &HeldObjects, gate: &Gate) -> bool {
-        held.known(self.position as usize).is_before(gate.objects.created(key))
+        self.life(held).is_before(gate.objects.created(key))
+    }
+
+    #[inline]
+    fn is_held_back(&self) -> bool {
+        self.is_outlived || self.is_held_up
     }
 
     /// Whether the last view's news puts it out of sight, and this mirror has not brought it into view.
@@ -608,7 +634,7 @@ pub(crate) fn lack(known: Known, entry: &Entry, layer: impl Fn() -> Layer) -> Ca
             return Carry::StateAndData;
         }
         Known::AtLeast(version) => (version, Carry::Nothing),
-        Known::Observed { last, lacks } => (last.version, lacks),
+        Known::Observed { last, lacks, .. } => (last.version, lacks),
     };
     if version == entry.object.version {
         lacks

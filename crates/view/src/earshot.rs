@@ -1,7 +1,7 @@
 //! Whether an event is for one viewer.
 //!
 //! It is judged like a state: the viewer must see its object as that was when it was emitted. And the
-//! object must be in the set, before the frame or after it.
+//! object must be in the set, before the frame or after it. Another life of its id doesn't count.
 //!
 //! The frame is seen from where the viewer is now, which may be far from where it was at the emission.
 //! So an event is also for a viewer who has come with its object: one that had the object in its set,
@@ -12,10 +12,10 @@ use std::cell::OnceCell;
 
 use meridian_index::{Eye, Index, Mask};
 use meridian_region::Emitted;
-use meridian_world::{Area, Bounds, ObjectId, Threshold, Viewpoint};
+use meridian_world::{Area, Bounds, HashMap, ObjectId, Threshold, Viewpoint};
 
 use crate::{
-    Key, Source, Standpoint, Step,
+    Key, Life, Source, Standpoint, Step,
     admission::{Admission, Feeds, Moves},
     event_log::Logged,
     groups::Groups,
@@ -42,10 +42,14 @@ pub(crate) struct Earshot<'a> {
     pub eye: &'a Eye,
     pub admission: &'a Admission,
     pub moves: &'a Moves,
+    /// The step of its last look.
+    pub looked: Step,
     /// An object that enters with this frame brings only the events that came after this step.
     pub latecomer_until: Step,
     /// What enters, and all that has or had a handle, by key. Few frames need either.
     pub lists: [OnceCell<Mask>; 2],
+    /// The brought lives that end in this frame, likewise.
+    pub ended_lives: OnceCell<HashMap<ObjectId, Life>>,
 }
 
 impl Earshot<'_> {
@@ -148,13 +152,39 @@ impl Earshot<'_> {
 
     fn has_object_of(&self, &Logged { id, came, is_repeat, ref event, .. }: &Logged) -> bool {
         let is_old = is_repeat || came <= self.latecomer_until;
-        let is_named = |key| match is_old && self.enters(key, event) {
-            true => false,
-            false => self.admission.is_complete() && self.is_in_sight(key) || self.has_handle(key),
+        // A subscriber is [shown](crate::last_states) a later life than it holds, for the sake of its events.
+        let is_shown = |life: Life| {
+            life.has_emitted(event) || self.from.area.is_some() && life.0 <= event.origin.version
+        };
+        let is_named = |key| {
+            let is_held =
+                || self.admission.is_complete() && self.is_in_sight(key) || self.has_handle(key);
+            let is_mirrored = self.objects.life(key).has_emitted(event);
+            if is_mirrored && self.objects.respawned(key) <= self.looked {
+                return !(is_old && self.enters(key, event)) && is_held();
+            }
+            let stays = || self.has_handle(key) && !self.moves.leaves.contains(&key);
+            match is_mirrored && stays() {
+                true => !(is_old && self.enters(key, event)),
+                false => self.life_under_handle(key).is_some_and(is_shown),
+            }
         };
         self.objects.last_key(id).is_some_and(is_named)
-            || self.admission.has_unnamed(id)
-            || self.moves.dropped_ids.contains(&id)
+            || self.brought_life(id).is_some_and(is_shown)
+    }
+
+    /// The life that the client had under this handle before the frame.
+    fn life_under_handle(&self, key: Key) -> Option<Life> {
+        let is_rebound = || self.moves.rebinds.iter().any(|&(_, it, _)| it == key);
+        (self.has_handle(key) && !self.is_new_to_set(key) && !is_rebound())
+            .then(|| self.objects.life_at(key, self.looked))
+    }
+
+    /// The life that the client has brought of an id, if that has yet to be named or leaves in this frame.
+    fn brought_life(&self, id: ObjectId) -> Option<Life> {
+        let ended =
+            self.ended_lives.get_or_init(|| self.moves.ended_lives.iter().copied().collect());
+        self.admission.unnamed_life(id).or_else(|| ended.get(&id).copied())
     }
 
     /// One that the mirror has lost is in no set, though it may last have been in sight.
@@ -165,10 +195,14 @@ impl Earshot<'_> {
 
     /// Whether the object that emitted `event` enters. A new life does, though the viewer holds its key.
     fn enters(&self, key: Key, event: &Emitted) -> bool {
-        let all = || mask_of(self.moves.enters.iter().copied());
-        self.lists[0].get_or_init(all).contains(key as usize)
+        self.is_new_to_set(key)
             || self.objects.created(key) <= event.origin.version
                 && self.moves.respawned.contains(&key)
+    }
+
+    fn is_new_to_set(&self, key: Key) -> bool {
+        let all = || mask_of(self.moves.enters.iter().copied());
+        self.lists[0].get_or_init(all).contains(key as usize)
     }
 
     fn has_handle(&self, key: Key) -> bool {

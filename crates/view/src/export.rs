@@ -64,8 +64,9 @@ impl View {
         [looked, since]: [Step; 2],
         is_owed: bool,
     ) -> Known {
+        let life = self.objects.life_at(key, looked);
         if self.objects.respawned(key) > looked {
-            return Known::deleted_before(self.objects.created(key));
+            return Known::deleted_before(life, self.objects.created(key));
         }
         let last = self.objects.observe_key(key, &self.index);
         let is_gone = self.objects.is_removed(key);
@@ -81,8 +82,8 @@ impl View {
         match (last.pose, lacks) {
             // One that has no place may be anywhere, so the next view must find out.
             (None, Carry::Nothing) => Known::AtLeast(last.version),
-            (None, _) if !is_gone => Known::AtLeast(self.objects.created(key)),
-            _ => Known::Observed { last, lacks },
+            (None, _) if !is_gone => Known::AtLeast(life.0),
+            _ => Known::Observed { last, lacks, life },
         }
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use meridian_protocol::frame::{Carry, Handle, Rebind, Values, Writer};
 use meridian_world::{Object, ObjectId};
 
-use crate::DigestKey;
+use crate::{DigestKey, Life};
 
 /// What a client calls an object of its set.
 #[derive(Clone, Copy, Debug)]
@@ -19,6 +19,7 @@ pub(crate) enum Name {
 pub(crate) struct Member {
     pub name: Name,
     pub parent: Option<ObjectId>,
+    pub life: Life,
 }
 
 #[derive(Debug, Default)]
@@ -37,7 +38,7 @@ impl<'a> ExtraFrame<'a> {
     /// the `spare` one. Returns the member that it then is.
     pub fn send(
         &mut self,
-        object: &'a Object,
+        (object, life): (&'a Object, Life),
         member: Option<Member>,
         spare: Handle,
         key: DigestKey,
@@ -55,7 +56,7 @@ impl<'a> ExtraFrame<'a> {
         }
         member.into_iter().for_each(|it| self.subtract(object.id, it, key));
         self.digest = self.digest.wrapping_add(key.terms(object));
-        Member { name: Name::Handle(handle), parent: object.data.parent() }
+        Member { name: Name::Handle(handle), parent: object.data.parent(), life }
     }
 
     /// Has a `member` leave.

@@ -86,15 +86,12 @@ impl View {
         }
         let is_newcomer = self.objects.born(avatar) > viewer.looked;
         let is_riding = self.objects.entry(avatar).object.data.parent().is_some();
-        viewer.admission.prepare(&viewer.eye, &mut gate);
+        let is_prepared = viewer.admission.prepare(&viewer.eye, viewer.looked, &mut gate).is_ok();
         if (is_newcomer || is_riding) && !viewer.admission.allows(avatar, &viewer.eye, &mut gate) {
             return None;
         }
         // Only an object that has no handle can wait for its new parent, so the view must start again.
-        if viewer.must_reopen
-            || self.holds_a_waiting_child(viewer, &mut gate)
-            || self.has_respawned_a_pinned_parent(viewer)
-        {
+        if viewer.must_reopen || self.holds_a_waiting_child(viewer, &mut gate) || !is_prepared {
             viewer.reopen();
             return None;
         }
@@ -125,10 +122,11 @@ impl View {
 
     #[inline]
     fn gate<'a>(&'a self, (avatar, from): (Key, Viewpoint), awaited: &'a mut Awaited) -> Gate<'a> {
-        let Self { objects, index, feeds, readings, now, .. } = self;
+        let Self { objects, index, groups, feeds, readings, now, .. } = self;
         Gate {
             objects,
             index,
+            groups,
             feeds,
             readings,
             is_cut_off: self.is_cut_off(),
@@ -226,13 +224,19 @@ impl View {
             leaving.contains(&it.id)
                 && viewer.sent_versions.get(it.id).unwrap_or_default() < it.event.origin.version
         };
+        let is_of_another_life = |it: &Logged| {
+            self.objects
+                .last_key(it.id)
+                .is_some_and(|key| !self.objects.life(key).has_emitted(&it.event))
+        };
         let mut digest = 0;
-        if audible.iter(&self.events).any(is_lacking) {
+        if audible.iter(&self.events).any(|it| is_lacking(it) || is_of_another_life(it)) {
             let mut prelude = Prelude::new(self, viewer, from, moves, parents);
             prelude.show(audible.iter(&self.events));
             prelude.write(frames, out);
             digest = prelude.take_out_of(moves, keys);
             audible.retain(&self.events, |it| prelude.is_for_main_frame(it));
+            audible.count_dropped(prelude.dropped());
         }
         viewer.sent_versions.apply(changes);
         digest
@@ -273,7 +277,7 @@ impl View {
         Draft { from, moves, .. }: &Draft,
         audible: &mut Audible,
     ) {
-        let Viewer { avatar, hearing, eye, admission, ration, trail, .. } = viewer;
+        let Viewer { avatar, hearing, eye, admission, ration, trail, looked, .. } = viewer;
         let here = Standpoint { place: from.place, threshold: from.threshold };
         let earshot = Earshot {
             threshold: self.threshold,
@@ -288,8 +292,10 @@ impl View {
             eye,
             admission,
             moves,
+            looked: *looked,
             latecomer_until: self.now.saturating_sub(self.config.tick()),
             lists: Default::default(),
+            ended_lives: OnceCell::new(),
         };
         let distance_to = |it: &_| earshot.distance_to(it);
         // A subscriber is promised an object's state before the events that came from that state.
@@ -420,6 +426,10 @@ impl View {
         }
         let moves = &mut *draft.moves;
         let filling = Filling { objects: &self.objects, index: &self.index };
+        let put_off = match moves.respawned.is_empty() {
+            true => Vec::new(),
+            false => self.put_off_new_lives((viewer, draft.from), &scratch.audible, moves),
+        };
         let mut count = moves.enters.len();
         if self.fills_in_order(viewer, moves) {
             let urgent = filling.sort(moves, viewpoint);
@@ -428,6 +438,7 @@ impl View {
         // What hangs from these may be in the set already, so they enter in the frame in which they leave.
         count += moves.respawned.len();
         moves.enters.splice(..0, moves.respawned.iter().copied());
+        moves.enters.extend(put_off);
         let moves = &*draft.moves;
         let ((first, mut rest), digest) = (moves.enters.split_at(count), Cell::new(viewer.digest));
         let enters = |keys| {
@@ -453,7 +464,7 @@ impl View {
         audible.append_to(&self.events, out);
         frames.push((start..out.len(), digest.get()));
         while !rest.is_empty() {
-            count = filling.cut(rest, filling.count_to_fill(rest, 2 * count));
+            count = filling.cut(rest, filling.count_to_fill(rest, (2 * count).max(1)));
             let (start, next) = (out.len(), rest.split_off(..count).unwrap_or_default());
             let writer = self.begin_frame(viewer, (avatar, viewpoint.1), out);
             writer.drops(&[]).leaves(&[]).rebinds(iter::empty()).enters(enters(next)).updates(0);
@@ -481,6 +492,9 @@ impl View {
         let all = OnceCell::new();
         let is_later =
             |key: Key| all.get_or_init(|| mask_of(later.iter().copied())).contains(key as usize);
-        audible.split_off(&self.events, |id| self.objects.last_key(id).is_some_and(is_later))
+        audible.split_off(&self.events, |it| {
+            let key = self.objects.last_key(it.id);
+            key.is_some_and(|key| is_later(key) && self.objects.life(key).has_emitted(&it.event))
+        })
     }
 }

@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 use meridian_index::{Index, prefetch};
 use meridian_world::{
     HashMap, Land, Layer, MAX_GROUP_DEPTH, Object, ObjectId, Offset, Place, Pose, Threshold,
-    Transform, Version,
+    Transform, Version, Viewpoint,
 };
 
 use crate::{
@@ -33,6 +33,8 @@ pub(crate) struct Groups {
     children: HashMap<ObjectId, Vec<Child>>,
     /// The children that each object lists, in rising order.
     listed: HashMap<ObjectId, Box<[ObjectId]>>,
+    /// Those that each keeps room for, since they are away and may come back.
+    absent: HashMap<ObjectId, Box<[ObjectId]>>,
     /// Of each child that is away.
     trips: HashMap<Key, Trip>,
     /// Each recent change of parent, with the parent before it.
@@ -67,8 +69,8 @@ struct Child {
 
 impl Groups {
     pub fn new(land: Land, threshold: Threshold) -> Self {
-        let (children, listed, trips, reparented) = Default::default();
-        Self { land, threshold, children, listed, trips, reparented, longest_ride: 0 }
+        let (children, listed, absent, trips, reparented) = Default::default();
+        Self { land, threshold, children, listed, absent, trips, reparented, longest_ride: 0 }
     }
 
     /// Whether an object's changes need [`Groups::place`].
@@ -114,6 +116,36 @@ impl Groups {
             Some(trip) => trip.keeps_its_place,
             None => self.listed.get(&parent).is_some_and(|all| all.binary_search(&id).is_ok()),
         }
+    }
+
+    /// Whether a `parent` that is in the mirror has this `child`, or may get it back.
+    pub fn keeps(&self, parent: ObjectId, child: ObjectId) -> bool {
+        self.listed.get(&parent).is_some_and(|all| all.binary_search(&child).is_ok())
+            || self.absent.get(&parent).is_some_and(|all| all.contains(&child))
+    }
+
+    pub fn set_absent(&mut self, id: ObjectId, absent: &[ObjectId]) {
+        match absent {
+            [] => self.absent.remove(&id),
+            _ => self.absent.insert(id, absent.into()),
+        };
+    }
+
+    /// Whether an object is visible, or anything that hangs from it.
+    pub fn is_in_sight(
+        &self,
+        key: Key,
+        from: &Viewpoint,
+        objects: &Objects,
+        index: &Index,
+    ) -> bool {
+        let is_visible = |key| objects.observe_key(key, index).is_visible(from);
+        let mut is_seen = is_visible(key);
+        if !is_seen {
+            let id = objects.entry(key).object.id;
+            self.visit_descendants(id, MAX_GROUP_DEPTH, &mut |key| is_seen |= is_visible(key));
+        }
+        is_seen
     }
 
     /// Since when a child has been away, if it is.
@@ -211,6 +243,7 @@ impl Groups {
     pub fn remove(&mut self, key: Key, now: Step, objects: &Objects, index: &mut Index) {
         let Object { id, ref data, .. } = objects.entry(key).object;
         self.trips.remove(&key);
+        self.set_absent(id, &[]);
         self.set_children(id, &[], now, objects, index);
         if !self.includes(&objects.entry(key).object) {
             return index.remove(key);

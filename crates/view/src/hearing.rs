@@ -95,14 +95,19 @@ impl Audible {
         self.chosen.iter().map(|&(_, number)| log.get(number))
     }
 
+    /// So many more can't be sent.
+    pub fn count_dropped(&mut self, count: usize) {
+        self.dropped += count;
+    }
+
     /// Leaves out the events that may not be sent after all.
     pub fn retain(&mut self, log: &EventLog, is_kept: impl Fn(&Logged) -> bool) {
         self.chosen.retain(|&(_, number)| is_kept(log.get(number)));
     }
 
-    /// Takes out the events of the objects that are `meant`, and the count of those that are dropped.
-    pub fn split_off(&mut self, log: &EventLog, is_meant: impl Fn(ObjectId) -> bool) -> Self {
-        let chosen = self.chosen.extract_if(.., |(_, it)| is_meant(log.get(*it).id)).collect();
+    /// Takes out the events that are `meant`, and the count of those that are dropped.
+    pub fn split_off(&mut self, log: &EventLog, is_meant: impl Fn(&Logged) -> bool) -> Self {
+        let chosen = self.chosen.extract_if(.., |(_, it)| is_meant(log.get(*it))).collect();
         Self { chosen, dropped: std::mem::take(&mut self.dropped) }
     }
 

@@ -8,7 +8,7 @@ use meridian_world::{ObjectId, Place, Stamp, Threshold, Version};
 use serde::{Deserialize, Serialize};
 
 pub use self::objects::HeldObjects;
-use crate::{Bookmark, Heard, Step};
+use crate::{Bookmark, Heard, Life, Step};
 
 /// A client's set between two views.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +53,8 @@ pub enum Known {
         last: Observation,
         /// How much of that version the client has yet to be sent.
         lacks: Carry,
+        /// The life that the client has. The news may be of a later one.
+        life: Life,
     },
 }
 
@@ -84,8 +86,17 @@ impl Known {
     pub fn least_version(self) -> Version {
         match self {
             Self::AtLeast(version) => version,
-            Self::Observed { last, lacks: Carry::Nothing } => last.version,
-            Self::Observed { .. } => Version(0),
+            Self::Observed { last, lacks: Carry::Nothing, .. } => last.version,
+            Self::Observed { life, .. } => life.0,
+        }
+    }
+
+    /// The life that the client has.
+    #[inline]
+    pub(crate) fn life(self) -> Life {
+        match self {
+            Self::AtLeast(version) => Life(version),
+            Self::Observed { life, .. } => life,
         }
     }
 }

@@ -4,6 +4,9 @@
 //! each event carries its emitter's state and those of its ancestors, so a *prelude* of extra frames shows
 //! what the client lacks of them. The main frame then takes the set on from there.
 //!
+//! A state of a later life than the client holds is a leave and an enter. The old life's events go before that,
+//! and what hung from it leaves or comes off with it.
+//!
 //! In a fault a state may be impossible to show, for example under a parent of which the client has a later
 //! version. The event is then not sent.
 
@@ -13,7 +16,7 @@ use meridian_protocol::frame::{Handle, append_events};
 use meridian_world::{HashMap, HashSet, Object, ObjectId, Version, Viewpoint, world_pose};
 
 use crate::{
-    Key, View, Viewer,
+    Key, Life, View, Viewer,
     admission::Moves,
     digest::SentParents,
     event_log::Logged,
@@ -33,8 +36,8 @@ pub(crate) struct Prelude<'a> {
     sent: HashMap<ObjectId, Version>,
     /// The version at which it has let each parent go.
     left: HashMap<ObjectId, Version>,
-    /// Of these objects, the client still has an earlier life.
-    respawned: Vec<Key>,
+    /// How many events it can't show, since something must go on hanging from an earlier life.
+    dropped: usize,
     parts: Vec<Part<'a>>,
     /// A handle that is no key and has not been given out.
     spare: Handle,
@@ -46,7 +49,7 @@ struct Part<'a> {
     frame: ExtraFrame<'a>,
     /// The objects that it places or removes. A later state of one would alter what it shows.
     placed: HashSet<ObjectId>,
-    /// Those of the parents that leave in it.
+    /// Those of the objects that leave in it, and of the lives that the next one ends.
     events: Vec<&'a Logged>,
 }
 
@@ -66,21 +69,35 @@ impl<'a> Prelude<'a> {
         for &key in staying.iter().chain(&moves.leaves) {
             members.insert(
                 id_of(key),
-                Member { name: Name::Handle(key), parent: parents.parent(key) },
+                Member {
+                    name: Name::Handle(key),
+                    parent: parents.parent(key),
+                    life: view.objects.life_at(key, viewer.looked),
+                },
             );
         }
         moves.enters.iter().for_each(|&key| _ = members.remove(&id_of(key)));
         let brought_parents = HashMap::from_iter(moves.named_children.iter().copied());
+        let ended_lives = HashMap::from_iter(moves.ended_lives.iter().copied());
         let rebound = moves.rebinds.iter().map(|&(position, key, _)| (id_of(key), position));
         let dropped = moves.dropped_ids.iter().copied().zip(moves.drops.iter().copied());
         for (id, position) in rebound.chain(dropped) {
+            let mirrored = || view.objects.last_key(id).map(|key| view.objects.life(key));
+            let life = ended_lives
+                .get(&id)
+                .copied()
+                .or_else(mirrored)
+                .expect("it is dropped or has a key");
             let parent = brought_parents.get(&id).copied();
-            members.insert(id, Member { name: Name::Position(position), parent });
+            members.insert(id, Member { name: Name::Position(position), parent, life });
         }
         let staying = staying.into_iter().map(id_of).collect();
         let ((sent, left, parts), spare) = (Default::default(), view.objects.key_count() as Handle);
-        let respawned = moves.respawned.clone();
-        Self { view, viewer, from, members, staying, sent, left, respawned, parts, spare }
+        Self { view, viewer, from, members, staying, sent, left, dropped: 0, parts, spare }
+    }
+
+    pub fn dropped(&self) -> usize {
+        self.dropped
     }
 
     /// Whether an event may be sent, and the prelude has not done that.
@@ -94,9 +111,19 @@ impl<'a> Prelude<'a> {
     }
 
     /// Whether the client will have the state that an event came from, or a later one, by the main frame's end.
-    fn has_state_of(&self, Logged { id, event, .. }: &Logged) -> bool {
-        self.staying.contains(id)
-            || self.version_held(*id).unwrap_or_default() >= event.origin.version
+    fn has_state_of(&self, logged: &Logged) -> bool {
+        let life = self.staying_key(logged.id).map(|key| self.view.objects.life(key));
+        life.is_some_and(|it| it.has_emitted(&logged.event)) || self.holds_state_of(logged)
+    }
+
+    /// Whether it has that already.
+    fn holds_state_of(&self, Logged { id, event, .. }: &Logged) -> bool {
+        self.members.get(id).is_some_and(|it| it.life.has_emitted(event))
+            && self.version_held(*id).unwrap_or_default() >= event.origin.version
+    }
+
+    fn staying_key(&self, id: ObjectId) -> Option<Key> {
+        self.view.objects.last_key(id).filter(|_| self.staying.contains(&id))
     }
 
     /// Shows the states that the client lacks for these `events`.
@@ -115,7 +142,13 @@ impl<'a> Prelude<'a> {
                 self.members.get(&it.id)?.parent.filter(|&old| it.data.parent() != Some(old))
             };
             let former_parents = Vec::from_iter(line.iter().filter_map(former_parent));
-            self.send_line(line, &former_parents);
+            let lives = (0..).map(|level| Life::created_at(logged.event.origin.created(level)));
+            let states = Vec::from_iter(line.iter().zip(lives));
+            if !self.end_earlier_lives(&states, events.clone()) {
+                self.dropped += 1;
+                continue;
+            }
+            self.send_line(&states, &former_parents);
             if !self.from.reaches(&logged.event.pose) {
                 // The emitter is shown only for what hangs from it, which must still do so after the frame.
                 self.hold_in_frame(Vec::from_iter(self.children_of(logged.id)));
@@ -197,19 +230,88 @@ impl<'a> Prelude<'a> {
         last.version >= state.version && (is_gone || self.staying.contains(&state.id))
     }
 
-    fn send_line(&mut self, line: &'a [Object], former_parents: &[ObjectId]) {
-        let lacking =
-            Vec::from_iter(line.iter().filter(|it| self.version_held(it.id) != Some(it.version)));
+    /// Begins a frame in which these `states` can take the place of earlier lives, if the client has any. Returns
+    /// whether that can be done.
+    fn end_earlier_lives(
+        &mut self,
+        states: &[(&'a Object, Life)],
+        events: impl Iterator<Item = &'a Logged> + Clone,
+    ) -> bool {
+        let is_later = |(state, life): &&(&Object, Life)| {
+            self.members.get(&state.id).is_some_and(|it| it.life.is_before(life.0))
+        };
+        let mut leaving = Vec::from_iter(states.iter().filter(is_later).map(|(it, _)| it.id));
+        let (replaced, mut freed, mut next) = (leaving.len(), Vec::new(), 0);
+        while let Some(&parent) = leaving.get(next) {
+            next += 1;
+            if self.is_pinned(parent) {
+                return false;
+            }
+            for child in
+                self.children_of(parent).filter(|&id| states.iter().all(|it| it.0.id != id))
+            {
+                let is_unshown =
+                    |it: &Logged| it.id == child && !self.has_state_of(it) && !self.has_sent(it);
+                if events.clone().any(is_unshown) {
+                    return false;
+                }
+                match self.staying_key(child) {
+                    None => leaving.push(child),
+                    Some(key) if self.is_only_put_down(key) => freed.push(key),
+                    Some(_) => return false,
+                }
+            }
+        }
+        if replaced == 0 {
+            return true;
+        }
+        let is_due = |it: &&Logged| {
+            leaving.contains(&it.id) && self.holds_state_of(it) && !self.has_sent(it)
+        };
+        let last_words = Vec::from_iter(events.filter(is_due));
+        if !last_words.is_empty() {
+            self.parts.push(Part { events: last_words, ..Part::default() });
+            self.send_camera();
+        }
+        self.parts.push(Part::default());
+        leaving[replaced..].iter().for_each(|&id| _ = self.remove(id));
+        freed.into_iter().for_each(|key| self.send_mirrored(key));
+        true
+    }
+
+    /// Whether a member now stands on its own, in the life that the client has.
+    fn is_only_put_down(&self, key: Key) -> bool {
+        let Object { id, data, .. } = &self.view.objects.entry(key).object;
+        data.parent().is_none() && !self.members[id].life.is_before(self.view.objects.created(key))
+    }
+
+    fn is_pinned(&self, id: ObjectId) -> bool {
+        self.viewer.admission.unnamed_parents().any(|(_, parent)| parent == id)
+    }
+
+    fn send_line(&mut self, states: &[(&'a Object, Life)], former_parents: &[ObjectId]) {
+        let lacking = states.iter().filter(|(it, _)| self.version_held(it.id) != Some(it.version));
         let may_leave = former_parents.iter().flat_map(|&id| self.upward(id));
-        let is_altered =
-            lacking.iter().map(|it| it.id).chain(may_leave).any(|id| self.is_placed(id));
+        let is_altered = lacking.map(|(it, _)| it.id).chain(may_leave).any(|id| self.is_placed(id));
         if self.parts.is_empty() || is_altered {
             self.parts.push(Part::default());
         }
-        // Every frame is seen from the camera as it is now.
-        let camera = self.view.get(self.viewer.avatar).filter(|it| self.lacks_camera(it));
-        lacking.into_iter().chain(camera).for_each(|it| self.send(it));
-        self.hold_in_frame(line.iter().map(|it| it.id));
+        for &(state, life) in states {
+            if self.version_held(state.id) < Some(state.version) {
+                self.send(state, life);
+            }
+        }
+        self.send_camera();
+        self.hold_in_frame(states.iter().map(|(it, _)| it.id));
+    }
+
+    /// Every frame is seen from the camera as it is now.
+    fn send_camera(&mut self) {
+        let objects = &self.view.objects;
+        let camera = objects.find(self.viewer.avatar, None);
+        if let Some(key) = camera.filter(|&key| self.lacks_camera(&objects.entry(key).object)) {
+            self.send_mirrored(key);
+        }
     }
 
     fn is_placed(&self, id: ObjectId) -> bool {
@@ -232,48 +334,54 @@ impl<'a> Prelude<'a> {
         }
     }
 
-    fn send(&mut self, state: &'a Object) {
+    fn send_mirrored(&mut self, key: Key) {
+        self.send(&self.view.objects.entry(key).object, self.view.objects.life(key));
+    }
+
+    fn send(&mut self, state: &'a Object, life: Life) {
+        self.spare += 1;
+        let handle = self.staying_key(state.id).unwrap_or(self.spare);
         let Some(Part { frame, .. }) = self.parts.last_mut() else { return };
-        let key = self.view.objects.last_key(state.id).filter(|_| self.staying.contains(&state.id));
-        let objects = &self.view.objects;
-        let is_new_life = |key: &mut Key| {
-            objects.entry(*key).object.id == state.id && objects.created(*key) <= state.version
-        };
-        if self.respawned.extract_if(.., is_new_life).count() > 0
-            && let Some(old) = self.members.remove(&state.id)
-        {
+        let mut member = self.members.get(&state.id).copied();
+        if let Some(old) = member.take_if(|it| it.life.is_before(life.0)) {
             frame.remove(state.id, old, self.view.digest_key);
         }
-        self.spare += 1;
-        let (member, handle) = (self.members.get(&state.id).copied(), key.unwrap_or(self.spare));
-        self.members.insert(state.id, frame.send(state, member, handle, self.view.digest_key));
+        self.members
+            .insert(state.id, frame.send((state, life), member, handle, self.view.digest_key));
         self.sent.insert(state.id, state.version);
+    }
+
+    /// Has a member leave in the last frame.
+    fn remove(&mut self, id: ObjectId) -> Option<Member> {
+        self.left.extend(self.version_held(id).map(|version| (id, version)));
+        let (member, part) = self.members.remove(&id).zip(self.parts.last_mut())?;
+        part.frame.remove(id, member, self.view.digest_key);
+        part.placed.insert(id);
+        Some(member)
     }
 
     /// A parent that is in the set only for one child's sake must leave in the frame in which that comes off.
     /// It enters again if it is needed later. Unless the main frame has it, its `events` go with it.
     fn let_go(&mut self, id: ObjectId, events: impl Iterator<Item = &'a Logged> + Clone) {
-        let is_pinned = || self.viewer.admission.unnamed_parents().any(|(_, parent)| parent == id);
         // No state may follow a leave unless it is at least as new as the leave's cause.
         let is_shown_inside = |it: &Logged| !self.has_state_of(it) && self.puts_inside(it, id);
         if self.is_in_area(id)
             || self.is_placed(id)
             || self.has_children(id)
-            || is_pinned()
+            || self.is_pinned(id)
             || events.clone().any(is_shown_inside)
         {
             return;
         }
-        let is_due = |it: &&Logged| it.id == id && self.is_for_main_frame(it);
-        let due = Vec::from_iter(events.clone().filter(is_due));
-        let version = self.version_held(id);
-        let Some((member, part)) = self.members.remove(&id).zip(self.parts.last_mut()) else {
-            return;
+        let life = self.staying_key(id).map(|key| self.view.objects.life(key));
+        let is_due = |it: &&Logged| {
+            it.id == id
+                && self.is_for_main_frame(it)
+                && !life.is_some_and(|life| life.has_emitted(&it.event))
         };
-        part.frame.remove(id, member, self.view.digest_key);
-        part.placed.insert(id);
-        part.events.extend(due.into_iter().filter(|_| !self.staying.contains(&id)));
-        self.left.extend(version.map(|version| (id, version)));
+        let due = Vec::from_iter(events.clone().filter(is_due));
+        let Some((member, part)) = self.remove(id).zip(self.parts.last_mut()) else { return };
+        part.events.extend(due);
         member.parent.into_iter().for_each(|parent| self.let_go(parent, events.clone()));
     }
 
@@ -319,7 +427,11 @@ impl<'a> Prelude<'a> {
         moves.rebinds.retain(|(_, key, _)| is_untouched(key));
         updates.iter_mut().chain([&mut moves.restated]).for_each(|keys| keys.retain(is_untouched));
         (moves.drops, moves.leaves) = Default::default();
-        moves.respawned.clone_from(&self.respawned);
+        let is_outlived = |&key: &Key| {
+            let member = self.members.get(&object(key).id);
+            member.is_some_and(|it| it.life.is_before(self.view.objects.created(key)))
+        };
+        moves.respawned = eye.seen().iter().map(|slot| eye.key(slot)).filter(is_outlived).collect();
         for (id, member) in &self.members {
             match (member.name, self.staying.contains(id)) {
                 (Name::Position(position), false) => moves.drops.push(position),

@@ -8,7 +8,7 @@ use meridian_protocol::frame::Drift;
 use meridian_region::IdTable;
 use meridian_world::{Data, HashMap, Layer, Object, ObjectId, Pose, Stamp, Version};
 
-use crate::{Key, Source, Step, records::History};
+use crate::{Key, Life, Source, Step, life::EndedLives, records::History};
 
 /// How long a removed object keeps its key. It may come back before a viewer has noticed, and until
 /// then the key still says which object a client's handle stands for.
@@ -33,7 +33,7 @@ const _: () = assert!(size_of::<Entry>() == 128 && std::mem::offset_of!(Entry, s
 
 /// When a key was given to its object, and when that was removed, if it has been.
 #[derive(Clone, Copy, Debug)]
-struct Life {
+struct Tenure {
     born: Step,
     removed: Option<Step>,
     /// If it has been removed: a read found it gone, so it may have gone long before its stamp.
@@ -89,7 +89,8 @@ impl Entry {
 #[derive(Debug, Default)]
 pub(crate) struct Objects {
     entries: Vec<Entry>,
-    lives: Vec<Life>,
+    lives: Vec<Tenure>,
+    ended_lives: EndedLives,
     /// Those that linger too.
     keys: IdTable<Key>,
     /// By key, about what its data takes on the wire.
@@ -295,7 +296,7 @@ impl Objects {
         self.keys.insert(object.id, key);
         let (history, data_version) = (History::default(), object.version);
         let entry = Entry { object, source, history, data_version };
-        let life = Life {
+        let life = Tenure {
             born: now,
             removed: None,
             was_read: false,
@@ -344,13 +345,25 @@ impl Objects {
 
     /// The step since which an avatar is known to have seen the layers that it sees now.
     pub fn granted(&self, avatar: Key) -> Step {
-        let Life { born, regranted, respawned, .. } = self.lives[avatar as usize];
+        let Tenure { born, regranted, respawned, .. } = self.lives[avatar as usize];
         born.max(regranted).max(respawned)
     }
 
     /// The version at which an object was created, or 0 if that is not known.
     pub fn created(&self, key: Key) -> Version {
         self.lives[key as usize].created.unwrap_or_default()
+    }
+
+    /// The life that the mirror has of an object, or last had.
+    #[inline]
+    pub fn life(&self, key: Key) -> Life {
+        Life::created_at(self.created(key))
+    }
+
+    /// The one that it had in step `then`.
+    #[inline]
+    pub fn life_at(&self, key: Key, then: Step) -> Life {
+        if self.respawned(key) > then { self.ended_lives.at(key, then) } else { self.life(key) }
     }
 
     /// The step in which the object took the place of an earlier one with its id, or 0.
@@ -361,12 +374,13 @@ impl Objects {
     /// Returns whether that has happened `now`.
     pub fn set_created(&mut self, key: Key, created: Version, now: Step) -> bool {
         let life = &mut self.lives[key as usize];
-        let is_respawn = life.created.is_some_and(|old| old < created);
-        life.created = life.created.max(Some(created));
-        if is_respawn {
+        // A forced recovery may take an object back to an earlier life.
+        let ended = life.created.replace(created).filter(|&old| old < created);
+        if let Some(old) = ended {
             life.respawned = now;
+            self.ended_lives.push(key, Life::created_at(old), now);
         }
-        is_respawn
+        ended.is_some()
     }
 
     /// Notes that an object is in the mirror on the public layer.
@@ -416,6 +430,7 @@ impl Objects {
     }
 
     pub fn free_old_keys(&mut self, now: Step) {
+        self.ended_lives.forget_old(now);
         while let Some((then, key)) = self.lingering.pop_front_if(|(then, _)| now - *then >= LINGER)
         {
             let object = &mut self.entries[key as usize].object;

@@ -5,37 +5,55 @@
 
 use meridian_feed::Observation;
 use meridian_protocol::frame::Carry;
-use meridian_world::{HashSet, Version};
+use meridian_world::{HashSet, Version, Viewpoint};
 
-use crate::{Known, View, Viewer, admission::Moves};
+use crate::{Key, Known, Life, View, Viewer, admission::Moves, hearing::Audible};
 
 impl Known {
-    /// For a client that holds a life before the one that was `created` at this version.
-    pub(crate) fn deleted_before(created: Version) -> Self {
-        let last = Observation { version: Version(created.0 - 1), ..Observation::of(None) };
-        Self::Observed { last, lacks: Carry::StateAndData }
-    }
-
-    /// Whether the client surely holds such a life.
-    ///
-    /// It may have a later version than it claims, but only by updates, and those never begin a life.
-    #[inline]
-    pub(crate) fn is_before(self, created: Version) -> bool {
-        let (Self::AtLeast(version) | Self::Observed { last: Observation { version, .. }, .. }) =
-            self;
-        (Version(1)..created).contains(&version)
+    /// For a client that holds a `life` before the one that was `created` at this version.
+    pub(crate) fn deleted_before(life: Life, created: Version) -> Self {
+        let last =
+            Observation { version: Version(created.0.saturating_sub(1)), ..Observation::of(None) };
+        Self::Observed { last, lacks: Carry::StateAndData, life }
     }
 }
 
 impl View {
-    /// Whether a parent that has a handle has a new life, while a child that no frame has named hangs from it.
-    #[inline]
-    pub(crate) fn has_respawned_a_pinned_parent(&self, viewer: &Viewer) -> bool {
-        let Viewer { admission, eye, looked, .. } = viewer;
-        admission.unnamed_parents().any(|(_, parent)| {
-            let key = self.objects.find(parent, None);
-            key.is_some_and(|key| self.objects.respawned(key) > *looked && eye.has(key))
-        })
+    /// A frame's events come after its enters, so last words would pass for the new life's. Takes the new lives
+    /// of objects that have any out of `moves`, with all that hangs from them, to enter in the next frame of the run.
+    ///
+    /// One that the viewer or the rest of the set needs can't wait, and stays.
+    #[cold]
+    pub(crate) fn put_off_new_lives(
+        &self,
+        (viewer, from): (&Viewer, &Viewpoint),
+        audible: &Audible,
+        moves: &mut Moves,
+    ) -> Vec<Key> {
+        let speakers = audible.iter(&self.events).filter_map(|it| {
+            self.objects
+                .last_key(it.id)
+                .filter(|&key| !self.objects.life(key).has_emitted(&it.event))
+        });
+        let speakers = HashSet::from_iter(speakers);
+        let is_visible = |key| self.objects.observe_key(key, &self.index).is_visible(from);
+        let mut tops = HashSet::from_iter(moves.respawned.iter().copied().filter(|&key| {
+            speakers.contains(&key) && self.index.upward(key).nth(1).is_none_or(is_visible)
+        }));
+        if tops.is_empty() {
+            return Vec::new();
+        }
+        let entering = HashSet::from_iter(moves.enters.iter().chain(&moves.respawned).copied());
+        for key in viewer.eye.seen().iter().map(|slot| viewer.eye.key(slot)) {
+            if !entering.contains(&key) || Some(key) == viewer.avatar_key {
+                self.index.upward(key).for_each(|needed| _ = tops.remove(&needed));
+            }
+        }
+        let waits = |key: &mut Key| self.index.upward(*key).any(|it| tops.contains(&it));
+        let mut later = Vec::from_iter(moves.respawned.extract_if(.., waits));
+        later.extend(moves.enters.extract_if(.., waits));
+        later.sort_by_key(|&key| self.index.upward(key).last());
+        later
     }
 
     /// Has the respawned objects leave, instead of being restated or rebound. Returns their share of the digest,

@@ -89,14 +89,14 @@ impl View {
 
     fn observed(&self, id: ObjectId, claimed: Known) -> Option<Known> {
         let key = self.objects.last_key(id)?;
-        let last = self.objects.observe_key(key, &self.index);
+        let (last, life) = (self.objects.observe_key(key, &self.index), claimed.life());
         if self.objects.is_removed(key) {
-            return Some(Known::Observed { last, lacks: Carry::StateAndData });
-        } else if claimed.is_before(self.objects.created(key)) {
-            return Some(Known::deleted_before(self.objects.created(key)));
+            return Some(Known::Observed { last, lacks: Carry::StateAndData, life });
+        } else if life.is_before(self.objects.created(key)) {
+            return Some(Known::deleted_before(life, self.objects.created(key)));
         }
         // One that has no place may be anywhere.
         let lacks = lack(claimed, self.objects.entry(key), || last.layer);
-        last.pose.map(|_| Known::Observed { last, lacks })
+        last.pose.map(|_| Known::Observed { last, lacks, life })
     }
 }

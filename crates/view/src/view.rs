@@ -152,7 +152,8 @@ impl View {
         let key = self.objects.find(avatar, None)?;
         let place = self.objects.placed(key, &self.index)?.place;
         let from = Viewpoint::of(self.get(avatar)?, place, self.threshold);
-        let is_seen = id == avatar || self.is_in_sight(id, &from, MAX_GROUP_DEPTH);
+        let is_in_sight = |key| self.groups.is_in_sight(key, &from, &self.objects, &self.index);
+        let is_seen = id == avatar || self.objects.find(id, None).is_some_and(is_in_sight);
         Some((from, is_seen))
     }
 
@@ -162,14 +163,6 @@ impl View {
         let key = self.objects.find(avatar, viewer.and_then(|it| it.avatar_key))?;
         let extras = self.objects.entry(key).object.data.extras();
         extras.area.is_none().then(|| (&extras.settings.layers, self.index.layer(key)))
-    }
-
-    /// Whether the object is visible, or anything that hangs from it so many levels down.
-    fn is_in_sight(&self, id: ObjectId, from: &Viewpoint, levels: usize) -> bool {
-        let Some(key) = self.objects.find(id, None) else { return false };
-        self.objects.observe_key(key, &self.index).is_visible(from)
-            || levels > 0
-                && self.groups.children_of(id).any(|it| self.is_in_sight(it, from, levels - 1))
     }
 
     /// Whether the viewer's client holds this object, and the mirror can't yet say where it is.
@@ -598,6 +591,10 @@ impl Scene for View {
         }
         let id = self.objects.entry(key).object.id;
         self.groups.set_children(id, children, self.now + 1, &self.objects, &mut self.index);
+    }
+
+    fn set_absent(&mut self, key: Key, absent: &[ObjectId]) {
+        self.groups.set_absent(self.objects.entry(key).object.id, absent);
     }
 
     fn set_hanging(&mut self, key: Key, Hanging { layer, is_away }: Hanging) {

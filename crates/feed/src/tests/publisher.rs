@@ -170,6 +170,7 @@ fn an_object_that_comes_into_reach_brings_its_recent_events() {
     let mut edition = publisher.edition(region.id());
     edition.add(&Transition {
         children: &[],
+        absent: Default::default(),
         created: Version(1),
         session: None,
         id: ObjectId(7),

@@ -29,6 +29,10 @@ impl HeldGroups {
         self.parents.iter().map(|(&child, &parent)| (child, parent))
     }
 
+    pub fn parent_of(&self, child: ObjectId) -> Option<ObjectId> {
+        self.parents.get(&child).copied()
+    }
+
     pub fn earlier_wait(&self, child: ObjectId) -> Step {
         self.waits.get(&child).copied().unwrap_or(0)
     }

@@ -5,7 +5,7 @@
 //! the child is *lost*: it leaves in the same frame as the parent, and enters again when the mirror can place it.
 
 use meridian_feed::Observation;
-use meridian_world::{HashSet, MAX_GROUP_DEPTH, ObjectId};
+use meridian_world::{HashSet, ObjectId};
 
 use super::{Admission, Gate, Moves};
 use crate::{Known, Step};
@@ -24,87 +24,8 @@ impl Admission {
         earlier.saturating_add(now - self.began)
     }
 
-    /// Where each brought parent is that has had a new life since. None of those is held back any more.
-    pub(super) fn respawned_parents(&mut self, gate: &Gate) -> Vec<usize> {
-        let mut parents =
-            Vec::from_iter(self.unnamed_parents().filter_map(|(_, it)| self.position_of(it)));
-        parents.sort_unstable();
-        parents.dedup();
-        parents.retain(|&at| {
-            let parent = &mut self.brought[at];
-            parent.is_outlived = false;
-            parent.find(gate).is_some_and(|key| parent.has_new_life(key, &self.held, gate))
-        });
-        parents
-    }
-
-    /// A `respawned` parent waits for its children as a deleted one does, or they would hang from its new life.
-    /// Whatever is known to hang from that life waits with it. If that is the viewer's avatar, so do its frames.
-    #[cold]
-    pub(super) fn hold_back_new_lives(&mut self, respawned: &[usize], gate: &mut Gate) {
-        let (mut placed, mut waiting) = (Vec::new(), Vec::new());
-        for at in self.unnamed_children() {
-            let child = &mut self.brought[at];
-            if let Some(key) = child.find(gate).filter(|_| child.is_settled) {
-                placed.push((at, key));
-            } else if child.gone_by(&self.held, self.floor, self.began, gate).is_none() {
-                waiting.push(child.id);
-            }
-        }
-        let index = gate.index;
-        let above = placed.iter().flat_map(|&(_, key)| index.upward(key).skip(1));
-        let needed = HashSet::from_iter(above.chain(index.upward(gate.avatar)));
-        // A child that is held up pins its own former parent, which may have a new life too.
-        let lost = loop {
-            let pinned = self.pinned_by(waiting.iter().copied());
-            let (mut held_back, mut lost) = (Vec::new(), Vec::new());
-            for &at in respawned {
-                let parent = &self.brought[at];
-                let Some(key) = parent.find(gate).filter(|_| pinned.contains(&parent.id)) else {
-                    continue;
-                };
-                let children = self.waiting_on(parent.id, &waiting);
-                if needed.contains(&key) && children.iter().all(|&it| self.is_lost(it, gate)) {
-                    lost.extend(children);
-                } else {
-                    self.brought[at].is_outlived = true;
-                    held_back.push(key);
-                }
-            }
-            let count = waiting.len();
-            let is_held_up = |key| index.upward(key).skip(1).any(|it| held_back.contains(&it));
-            for (at, _) in placed.extract_if(.., |&mut (_, key)| is_held_up(key)) {
-                let child = &mut self.brought[at];
-                (child.is_settled, child.is_held_up) = (false, true);
-                if child.gone_by(&self.held, self.floor, self.began, gate).is_none() {
-                    waiting.push(child.id);
-                }
-            }
-            if waiting.len() == count {
-                break lost;
-            }
-        };
-        for child in lost {
-            if let Some(at) = self.position_of(child) {
-                self.brought[at].is_settled = true;
-            }
-        }
-    }
-
-    /// The `waiting` children that only others of those link to a `parent`.
-    fn waiting_on(&self, parent: ObjectId, waiting: &[ObjectId]) -> Vec<ObjectId> {
-        let mut line = vec![parent];
-        for _ in 0..MAX_GROUP_DEPTH {
-            let is_next = |(child, above): &(ObjectId, ObjectId)| {
-                line.contains(above) && !line.contains(child) && waiting.contains(child)
-            };
-            line.extend(Vec::from_iter(self.unnamed_parents().filter(is_next).map(|it| it.0)));
-        }
-        line.split_off(1)
-    }
-
     /// Whether a stopped region must have all news of a child that waits.
-    fn is_lost(&self, child: ObjectId, gate: &Gate) -> bool {
+    pub(super) fn is_lost(&self, child: ObjectId, gate: &Gate) -> bool {
         let has_news = self.position_of(child).is_some_and(|at| self.brought[at].is_held_up);
         gate.is_cut_off && !has_news && self.wait_of(child, gate.now) >= PATIENCE_STEPS
     }

@@ -10,10 +10,10 @@ use meridian_protocol::frame::Carry;
 use meridian_world::{Layer, MAX_SIZE_MM, ObjectId, Place, Pose, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{Known, radix};
+use crate::{Known, Life, radix};
 
-/// An object's id and version, the kind of knowledge, and its layer, size and three coordinates.
-const COLUMNS: usize = 8;
+/// An object's id and version, the kind of knowledge, its layer, size and three coordinates, and its life.
+const COLUMNS: usize = 9;
 /// Every number is read and written as so many bytes, so the last row is padded with as many.
 const WORD: usize = size_of::<u64>();
 
@@ -71,7 +71,8 @@ impl HeldObjects {
         let (layer, size_mm) = (Layer(small(3)), small(4).min(MAX_SIZE_MM));
         let place = Place::new(small(5), small(6), small(7));
         let pose = (size_mm > 0).then_some(Pose { place, size_mm, ..Pose::default() });
-        Known::Observed { last: Observation { version, pose, layer }, lacks }
+        let life = Life(Version(self.number(position, 8)));
+        Known::Observed { last: Observation { version, pose, layer }, lacks, life }
     }
 
     /// A hint that that will soon be asked for.
@@ -149,20 +150,22 @@ fn pack(
 struct Row {
     id: u64,
     version: u64,
+    life: u64,
     /// The kind is 0 for [`Known::AtLeast`], and a size of 0 stands for no pose.
-    small: [u32; COLUMNS - 2],
+    small: [u32; COLUMNS - 3],
 }
 
 impl Row {
     #[inline(always)]
     fn new(ObjectId(id): ObjectId, known: Known) -> Self {
         match known {
-            Known::AtLeast(Version(version)) => Self { id, version, small: [0; _] },
-            Known::Observed { last: Observation { version, pose, layer }, lacks } => {
+            Known::AtLeast(Version(version)) => Self { id, version, life: 0, small: [0; _] },
+            Known::Observed { last: Observation { version, pose, layer }, lacks, life } => {
                 let Pose { place: Place { x, y, z }, size_mm, .. } = pose.unwrap_or_default();
                 Self {
                     id,
                     version: version.0,
+                    life: life.0.0,
                     small: [1 + lacks as u32, layer.0, size_mm, x, y, z],
                 }
             }
@@ -181,6 +184,7 @@ impl Row {
             x.into(),
             y.into(),
             z.into(),
+            self.life,
         ]
     }
 }
@@ -203,11 +207,13 @@ mod tests {
         });
         let lacks = prop::sample::select(&[Carry::Nothing, Carry::State, Carry::StateAndData][..]);
         let news = prop::option::of((prop::option::of(pose), any::<u32>().prop_map(Layer), lacks));
-        (number().prop_map(Version), news).prop_map(|(version, news)| match news {
+        (number().prop_map(Version), number(), news).prop_map(|(version, life, news)| match news {
             None => Known::AtLeast(version),
-            Some((pose, layer, lacks)) => {
-                Known::Observed { last: Observation { version, pose, layer }, lacks }
-            }
+            Some((pose, layer, lacks)) => Known::Observed {
+                last: Observation { version, pose, layer },
+                lacks,
+                life: Life(Version(life)),
+            },
         })
     }
 

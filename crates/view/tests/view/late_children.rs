@@ -35,7 +35,8 @@ fn watch_of(client: &mut Client, floor: Stamp) -> HeldSet {
 
 /// The mirror loses the friend, and can't say when. No read of it is ever answered.
 pub fn lose_the_friend(stage: &mut Stage) {
-    let (key, _) = stage.live.remove(&FRIEND).unwrap();
+    let (key, friend) = stage.live.remove(&FRIEND).unwrap();
+    stage.absent.extend(friend.data.parent().map(|parent| (FRIEND, parent.0)));
     stage.view.remove_as_read(key, Observation::of(None), stage.source.stamp);
 }
 

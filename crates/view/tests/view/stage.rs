@@ -37,6 +37,8 @@ pub struct Stage {
     attached: BTreeSet<u64>,
     /// Children that have come off their parents, though the view has yet to be told of that.
     pub parted: BTreeSet<u64>,
+    /// Children that are not in the mirror, each with the parent that still keeps room for it.
+    pub absent: BTreeMap<u64, u64>,
     /// Shared by the mirrors of one world.
     accepted: Rc<RefCell<Accepted>>,
 }
@@ -90,6 +92,7 @@ impl Stage {
             created: HashMap::default(),
             attached: BTreeSet::new(),
             parted: BTreeSet::new(),
+            absent: BTreeMap::new(),
             accepted: Rc::default(),
         }
     }
@@ -160,6 +163,8 @@ impl Stage {
             .filter(|it| it.data.parent() == Some(ObjectId(id)) && !self.parted.contains(&it.id.0));
         let created = self.created.get(&id).copied().unwrap_or_default();
         self.view.set_details(key, created, &Vec::from_iter(children.map(|it| it.id)));
+        let absent = self.absent.iter().filter(|(_, parent)| **parent == id);
+        self.view.set_absent(key, &Vec::from_iter(absent.map(|(child, _)| ObjectId(*child))));
     }
 
     /// Says what a feed does with each whole state of an object that is in its region.
@@ -231,7 +236,9 @@ impl Stage {
         let others = self.live.values().map(|(_, other)| other).filter(|it| it.id != object.id);
         let fellows = others.filter(|it| line_of(it.id).last() == line.last());
         let riders = fellows.filter_map(|it| event.rider(it, pose_of(it).place)).collect();
-        event.origin = Origin { version: object.version, line: Line(line), riders };
+        let created = |it: &Object| self.created.get(&it.id.0).copied().unwrap_or_default();
+        let lives = line.iter().map(created).collect();
+        event.origin = Origin { version: object.version, line: Line(line), riders, lives };
         event
     }
 

@@ -1,0 +1,67 @@
+//! A child that is known to have left its parent is not carried on by it.
+
+use meridian_world::{Object, ObjectId};
+
+use crate::{
+    events::hang,
+    late_children::{assert_current, watch},
+    riders::size_after_a_step,
+    stage::{AVATAR, Client, Stage, east},
+};
+
+const BUS: u64 = 2;
+const SEAT: u64 = 3;
+const CRATE: u64 = 4;
+const SHIP: u64 = 5;
+
+fn pass(stage: &mut Stage, client: &mut Client, steps: usize) {
+    (0..steps).for_each(|_| _ = size_after_a_step(stage, client));
+}
+
+/// The crate has left a `parent` on the bus for good, and the bus has driven on. The crate's own news is late.
+/// Also returns the bus as it was before.
+fn scene(parent: u64, has_view_moved: bool) -> (Stage, Client, Object) {
+    let mut stage = Stage::new();
+    [AVATAR, BUS, SHIP].into_iter().for_each(|id| stage.put(id, east(0)));
+    hang(&mut stage, SEAT, BUS, 0);
+    hang(&mut stage, CRATE, parent, 0);
+    let (mut client, bus) = (watch(&mut stage, AVATAR), stage.live[&BUS].1.clone());
+    stage.tick_clock();
+    stage.tell_of_trip(stage.live[&CRATE].1.clone());
+    if has_view_moved {
+        let floor = stage.source.stamp;
+        crate::late_children::reconnect(&mut stage, &mut client, floor);
+    }
+    stage.tick_clock();
+    stage.parted.insert(CRATE);
+    stage.tell_of_ties(parent);
+    pass(&mut stage, &mut client, 2);
+    [BUS, SHIP].into_iter().for_each(|id| stage.put(id, east(40)));
+    pass(&mut stage, &mut client, 40);
+    (stage, client, bus)
+}
+
+#[test]
+fn its_former_ancestors_wait_for_its_news_and_nothing_else_does() {
+    for (parent, has_view_moved) in [(BUS, false), (SEAT, false), (BUS, true), (SEAT, true)] {
+        let (mut stage, mut client, bus) = scene(parent, has_view_moved);
+        assert_eq!((client.ids().len(), client.set.get(ObjectId(BUS))), (5, Some(&bus)));
+        assert_current(&stage, &client, SHIP);
+
+        stage.tick_clock();
+        hang(&mut stage, CRATE, SHIP, 0);
+        pass(&mut stage, &mut client, 1);
+        [BUS, SEAT, CRATE].into_iter().for_each(|id| assert_current(&stage, &client, id));
+    }
+}
+
+#[test]
+fn if_a_stopped_region_has_that_news_they_go_on_without_it() {
+    for parent in [BUS, SEAT] {
+        let (mut stage, mut client, _) = scene(parent, false);
+        stage.view.set_cut_off(true);
+        pass(&mut stage, &mut client, 10);
+        assert_eq!(client.ids(), [AVATAR, BUS, SEAT, SHIP]);
+        assert_current(&stage, &client, BUS);
+    }
+}
