@@ -6,7 +6,9 @@ use std::{
 };
 
 use meridian_region::{Found, WriterId};
-use meridian_world::{Land, Moment, ObjectId, Place, RegionId, ServerId, Stamp, World, timing};
+use meridian_world::{
+    Area, Land, Moment, ObjectId, Place, RegionId, ServerId, Stamp, World, timing,
+};
 
 use crate::{
     Ask, Delivery, Interest, Move, Orphan, Scene, Takeover, ToPublisher,
@@ -26,6 +28,9 @@ const SILENCE_A_PUBLISHER_BESIDE_A_STOP: Duration = Duration::from_millis(5);
 
 /// So many objects of one region may skip the line of its slices at a time.
 const MAX_URGENT: usize = 256;
+
+/// A mirror makes sure of the regions within so many of their sides of a viewer. Asking all would cost a large cluster too much.
+const CONFIRMED_SIDES: u64 = 4;
 
 /// One server's copy of all that can be seen from its interest.
 #[derive(Debug)]
@@ -434,6 +439,21 @@ impl<K: Copy> Mirror<K> {
             urgent.extend((urgent.len() < MAX_URGENT).then_some(id));
         }
         region.is_some_and(|region| self.leases.require(moment, region))
+    }
+
+    /// Whether the mirror is sure to have all that the running regions around `place` had acknowledged by a `moment`
+    /// of the steady clock. Those that have yet to say so are asked.
+    pub fn confirm_around(&mut self, moment: Moment, place: Place) -> bool {
+        let reach_mm = (CONFIRMED_SIDES * u64::from(self.land.region_side_mm)).min(u32::MAX.into());
+        let mut is_sure = true;
+        for (region, feed) in self.land.regions().zip(&self.feeds) {
+            let is_near =
+                self.land.area_of(region).gap_squared(Area::under(place)) <= reach_mm.pow(2);
+            if is_near && !feed.is_overdue {
+                is_sure &= self.leases.confirm(moment, region) && !feed.is_partial;
+            }
+        }
+        is_sure
     }
 
     /// Has a lease on the region under `place` asked for, ahead of the need.

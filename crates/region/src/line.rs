@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::forest::Forest;
 
 /// A state takes about this much beyond its data.
-const STATE_BYTES: usize = 32;
+pub(crate) const STATE_BYTES: usize = 32;
 
 /// An object, its parent, and so on up to its root, all at one moment. It may have been cut short.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! An object's last few events, which travel with it.
+//! An object's events of the last second, which travel with it.
 //!
 //! Two regions' feeds reach a mirror in either order. So a region that takes an object over repeats
 //! its recent events, and a mirror can't hear of a later one first. A snapshot repeats them too.
@@ -6,13 +6,19 @@
 use meridian_world::{EventOrder, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Emitted, Line};
+use crate::{Emitted, Line, format::Rules, line::STATE_BYTES};
 
-/// A handoff takes a few dozen milliseconds, in which few objects emit more than this.
+/// Each object keeps this much, however many others of its group have events.
 const MAX_KEPT: usize = 32;
 const MAX_KEPT_BYTES: usize = 8 << 10;
+/// A burst is kept whole if it weighs no more than this, which a group shares. That is many times what a viewer's budget lets through.
+const BURST_BYTES: usize = 1 << 20;
+/// About what an event weighs beyond its payload, its riders and its states.
+const EVENT_BYTES: usize = 128;
 /// Beyond this, older events lose the states that they came from. A later state will do as well.
 const MAX_STATE_BYTES: usize = 8 << 10;
+/// So many events' states are more than that.
+const MAX_STATES: usize = MAX_STATE_BYTES / STATE_BYTES + 1;
 
 /// Oldest first. It is one pointer, since nearly every record has none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -26,24 +32,37 @@ impl RecentEvents {
         EventOrder { stamp, index: last.map_or(0, |last| last.order.index + 1) }
     }
 
-    pub fn push(&mut self, event: Emitted) {
-        self.trim(event.order.stamp);
+    pub fn push(&mut self, event: Emitted, rules: Rules) {
+        // A long list is gone through only now and then, so that a burst doesn't take quadratic time.
+        let (count, stamp) = (self.all().len(), event.order.stamp);
+        let is_due = count < MAX_KEPT || count.is_multiple_of(MAX_KEPT);
+        if is_due || self.all()[count - 1].order.stamp != stamp {
+            self.trim(stamp);
+        }
         let events = self.0.get_or_insert_default();
-        let mut bytes = event.payload.len();
-        let fitting = events.iter().rev().take(MAX_KEPT - 1).take_while(|event| {
-            bytes += event.payload.len();
-            bytes <= MAX_KEPT_BYTES
-        });
-        let excess = events.len() - fitting.count();
-        events.drain(..excess);
         let mut state_bytes = event.origin.line.bytes();
-        for line in events.iter_mut().rev().map(|it| &mut it.origin.line) {
+        for line in events.iter_mut().rev().map(|it| &mut it.origin.line).take(MAX_STATES) {
             state_bytes += line.bytes();
             if state_bytes > MAX_STATE_BYTES {
                 *line = Line::default();
             }
         }
         events.push(event);
+        if is_due {
+            self.limit(if rules.are_since_12() { BURST_BYTES } else { 0 });
+        }
+    }
+
+    /// Drops the oldest events that are beyond both the object's own allowance and `burst_bytes`.
+    fn limit(&mut self, burst_bytes: usize) {
+        let Some(events) = &mut self.0 else { return };
+        let (mut bytes, mut weight) = (0, 0);
+        let fitting = events.iter().rev().enumerate().take_while(|(newer, event)| {
+            (bytes, weight) = (bytes + event.payload.len(), weight + weight_of(event));
+            *newer < MAX_KEPT && bytes <= MAX_KEPT_BYTES || weight <= burst_bytes
+        });
+        let excess = events.len() - fitting.count();
+        events.drain(..excess);
     }
 
     #[inline]
@@ -51,10 +70,21 @@ impl RecentEvents {
         self.0.as_deref().map_or(&[], Vec::as_slice)
     }
 
-    /// Holds a group's events to the states that one object's may have, since one move hands them all off.
+    /// Holds a group's events to what one object's may weigh, since one move hands them all off.
     pub fn limit_group<'a>(lists: impl Iterator<Item = &'a mut Self>) {
-        let mut all =
-            Vec::from_iter(lists.flat_map(|it| it.0.iter_mut().flat_map(|it| it.iter_mut())));
+        let weigh = |list: &Self| list.all().iter().map(weight_of).sum::<usize>();
+        let mut lists = Vec::from_iter(lists.filter(|it| it.0.is_some()));
+        // The lightest come first, and leave the rest of their shares to the others.
+        let (mut room, count) = (BURST_BYTES, lists.len());
+        let mut by_weight = Vec::from_iter(&mut lists);
+        by_weight.sort_by_cached_key(|it| weigh(it));
+        for (done, list) in by_weight.into_iter().enumerate() {
+            list.limit(room / (count - done));
+            room = room.saturating_sub(weigh(list));
+        }
+        let mut all = Vec::from_iter(
+            lists.into_iter().flat_map(|it| it.0.iter_mut().flat_map(|it| it.iter_mut())),
+        );
         all.sort_by_key(|it| std::cmp::Reverse(it.order));
         let mut bytes = 0;
         for line in all.into_iter().map(|it| &mut it.origin.line) {
@@ -70,4 +100,8 @@ impl RecentEvents {
         self.0.iter_mut().for_each(|events| events.retain(|event| !event.has_expired(now)));
         self.0.take_if(|events| events.is_empty());
     }
+}
+
+fn weight_of(event: &Emitted) -> usize {
+    EVENT_BYTES + event.payload.len() + STATE_BYTES * event.origin.riders.len()
 }

@@ -317,6 +317,6 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         } else if !rules.are_since_12() {
             event.origin.lives = Vec::new();
         }
-        record.events.push(event);
+        record.events.push(event, *rules);
     }
 }

@@ -168,9 +168,13 @@ impl Avatar {
         self.confirmed_at.is_some_and(|then| now - then > LONGEST_SILENCE)
     }
 
-    /// Whether it is absent, and no login is on its way.
+    /// Whether it is absent, and no login is on its way. One that another session has taken over is still there.
     pub fn is_gone(&self) -> bool {
-        self.is_absent() && self.unanswered == 0
+        let is_taken_over = matches!(
+            self.login,
+            Login::Lost { why: Refusal::Superseded, .. } | Login::Ousted { .. }
+        );
+        self.is_absent() && !is_taken_over && self.unanswered == 0
     }
 
     /// The client has submitted a legal change to it.

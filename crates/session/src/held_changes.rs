@@ -74,6 +74,10 @@ impl HeldChanges {
         matches!(self.queue.first(), Some((_, Check::Doubted { .. })))
     }
 
+    pub fn count(&self) -> usize {
+        self.queue.len()
+    }
+
     pub fn layers(&self) -> &Layers {
         &self.layers
     }

@@ -7,6 +7,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod coverage;
+mod denials;
 mod frames;
 mod hosted_view;
 mod lookups;

@@ -14,6 +14,7 @@ use meridian_world::{
 
 use crate::{
     Review,
+    denials::{Denials, Question},
     frames::{Due, FrameWriter, Written, neighbours},
     hosted_view::{Footing, HostedView},
     mirror_state::MirrorState,
@@ -96,6 +97,7 @@ pub struct ViewServer {
     counting: Counting,
     /// Whether any view may have lost its footing since the last step.
     has_coverage_changed: bool,
+    denials: Denials,
     outbox: Outbox,
     counters: ViewCounters,
 }
@@ -123,6 +125,7 @@ impl ViewServer {
             counts: BTreeMap::new(),
             counting: Counting::default(),
             has_coverage_changed: false,
+            denials: Denials::default(),
             outbox: Outbox::default(),
             counters: ViewCounters::default(),
         }
@@ -141,27 +144,13 @@ impl ViewServer {
         message: ToView,
     ) {
         let Conditions { now, config, is_overloaded, .. } = *conditions;
-        let name = match message {
-            ToView::Sees { heir: Some(heir), .. } => heir,
-            _ => name_of(session),
-        };
-        let mut premise = None;
-        let reply = match (message, self.views.get_mut(name)) {
+        let reply = match (message, self.views.get_mut(name_of(session))) {
             (ToView::Open(opening), _) => self.open(conditions, session, &opening),
             (ToView::Adopt { from, writer }, _) => Some(self.adopt(now, from, writer, session)),
             (ToView::Close, _) => return self.close(name_of(session)),
-            (ToView::Sees { avatar, id, clearance, .. }, view) => {
-                let is_cleared =
-                    clearance.as_ref().is_none_or(|it| self.state.may_show((avatar, None), it));
-                premise =
-                    clearance.filter(|_| is_cleared).and_then(|it| self.state.premise(avatar, &it));
-                // A mirror that lacks the avatar, or may be behind the client, says nothing yet.
-                // Without the view it can't tell whether it is behind.
-                let is_behind =
-                    || view.is_none_or(|it| self.state.view.awaits_news_of(it.viewer(), id));
-                let sight = self.state.view.sight_of(avatar, id).filter(|_| is_cleared);
-                let sight = sight.filter(|(_, is_seen)| *is_seen || !is_behind());
-                sight.map(|(from, is_seen)| FromView::Seen(id, is_seen.then(|| Box::new(from))))
+            (ToView::Sees { heir, avatar, id, clearance }, _) => {
+                let came = [self.state.clock.real_now(); 2];
+                return self.answer(Question { session, heir, avatar, id, clearance, came });
             }
             (_, None) => Some(FromView::Unknown),
             (ToView::Poll { credit, terms }, Some(view)) => {
@@ -171,8 +160,31 @@ impl ViewServer {
             (ToView::Stop, Some(view)) => return view.stop(),
         };
         if let Some(reply) = reply {
-            self.outbox.push_given((session, reply), premise);
+            self.outbox.push((session, reply));
         }
+    }
+
+    /// A mirror that lacks the avatar, or may be behind the client, says nothing yet. Without the view it can't tell
+    /// whether it is behind.
+    fn answer(&mut self, question: Question) {
+        let Question { session, heir, avatar, id, ref clearance, came: [asked, _] } = question;
+        let state = &mut self.state;
+        let is_cleared = clearance.as_ref().is_none_or(|it| state.may_show((avatar, None), it));
+        let Some((from, is_seen)) = state.view.sight_of(avatar, id).filter(|_| is_cleared) else {
+            return;
+        };
+        if !is_seen {
+            let view = self.views.get_mut(heir.unwrap_or(name_of(session)));
+            if view.is_none_or(|it| state.view.awaits_news_of(it.viewer(), id)) {
+                return;
+            } else if !state.mirror.confirm_around(asked, from.place) {
+                return self.denials.put_off(question);
+            }
+        }
+        self.denials.withdraw(&question);
+        let premise = clearance.as_ref().and_then(|it| state.premise(avatar, it));
+        let reply = FromView::Seen(id, is_seen.then(|| Box::new(from)));
+        self.outbox.push_given((session, reply), premise);
     }
 
     fn open(
@@ -493,6 +505,7 @@ impl ViewServer {
     /// A step begins, with the cluster's clock at `clock`.
     pub fn note_step(&mut self, now: Moment, clock: Stamp, health: Health) {
         self.state.note_step(now, clock, health == Health::Healthy);
+        self.denials.take(self.state.clock.real_now()).for_each(|it| self.answer(it));
     }
 
     /// The objects that have come, changed region or gone since the last call, in order.

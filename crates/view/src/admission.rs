@@ -296,7 +296,7 @@ impl Admission {
         if self.unnamed_parents().all(|link| self.is_intact(link, looked, gate)) {
             return Ok(());
         }
-        self.hold_back_parents(looked, gate)
+        self.hold_back_parents(eye, looked, gate)
     }
 
     /// Where each brought child is among those that no frame has named yet.
@@ -547,6 +547,9 @@ impl Brought {
         began: Step,
         gate: &mut Gate,
     ) -> Option<Stamp> {
+        if self.find(gate).is_some_and(|key| self.has_new_life(key, held, gate)) {
+            return Some(floor);
+        }
         let key = gate.objects.find(self.id, None);
         let placed = key.filter(|&key| gate.objects.placed(key, gate.index).is_some());
         // One whose parent the mirror lacks may be anywhere.

@@ -7,9 +7,16 @@ use meridian_world::{EventOrder, HashMap, ObjectId, Stamp};
 
 use crate::Step;
 
-/// Beyond either of these, the oldest events go early.
-const MAX_EVENTS: usize = 1 << 16;
-const MAX_BYTES: usize = 64 << 20;
+/// Beyond this, the oldest events go as soon as every viewer has had its turn.
+const USUAL: Room = Room { events: 1 << 16, bytes: 64 << 20 };
+/// Beyond this they go at once.
+const MOST: Room = Room { events: 1 << 20, bytes: 512 << 20 };
+
+#[derive(Clone, Copy)]
+struct Room {
+    events: usize,
+    bytes: usize,
+}
 
 #[derive(Debug)]
 pub(crate) struct Logged {
@@ -32,6 +39,8 @@ pub(crate) struct EventLog {
     events: VecDeque<Logged>,
     /// How many events have been forgotten, which is the number of the first that is kept.
     first: u64,
+    /// What that was when the log was last too full to wait for viewers.
+    pushed_out: u64,
     bytes: usize,
     /// The newest event of each object that has any here.
     newest: HashMap<ObjectId, EventOrder>,
@@ -49,15 +58,31 @@ impl EventLog {
         self.newest.insert(logged.id, order);
         self.bytes += logged.bytes;
         self.events.push_back(logged);
-        while self.events.len() > MAX_EVENTS || self.bytes > MAX_BYTES {
+        while self.exceeds(MOST) {
+            self.forget_oldest();
+            self.pushed_out = self.first;
+        }
+    }
+
+    fn exceeds(&self, room: Room) -> bool {
+        self.events.len() > room.events || self.bytes > room.bytes
+    }
+
+    /// Forgets the events from before the step `old`. Every viewer has had its turn at those from before `served`.
+    pub fn forget_before(&mut self, [old, served]: [Step; 2]) {
+        while let Some(came) = self.events.front().map(|oldest| oldest.came)
+            && (came < old || came < served && self.exceeds(USUAL))
+        {
             self.forget_oldest();
         }
     }
 
-    pub fn forget_before(&mut self, step: Step) {
-        while self.events.front().is_some_and(|oldest| oldest.came < step) {
-            self.forget_oldest();
-        }
+    pub fn pushed_out(&self) -> u64 {
+        self.pushed_out
+    }
+
+    pub fn has_any_of(&self, id: ObjectId) -> bool {
+        self.newest.contains_key(&id)
     }
 
     fn forget_oldest(&mut self) {

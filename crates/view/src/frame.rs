@@ -305,7 +305,11 @@ impl View {
         };
         let must_wait =
             |it: &Logged| from.area.is_some() && (admission.has_unnamed(it.id) || is_ahead(it));
+        // It can no longer be told whom those were for, and a player must not learn of hidden ones.
+        let missed =
+            if from.area.is_some() && *looked > 0 { hearing.missed(&self.events) } else { 0 };
         hearing.listen(&self.events, audible, distance_to, must_wait);
+        audible.count_dropped(missed);
         if let Some(budget) = ration.budget_bytes_per_s().filter(|_| audible.len() > 0) {
             let clock = (self.now, self.config.step_ms);
             hearing.ration(clock, budget, &self.events, audible);
@@ -397,7 +401,9 @@ impl View {
     /// Whether some of the enters may come after the frame that has the updates.
     #[inline]
     pub(crate) fn may_take_a_run(&self, viewer: &Viewer, moves: &Moves) -> bool {
+        let has_spoken = |&key: &Key| self.events.has_any_of(self.objects.entry(key).object.id);
         moves.enters.len() > FIRST_ENTERS && self.fills_in_order(viewer, moves)
+            || moves.respawned.iter().any(has_spoken)
     }
 
     fn write(

@@ -131,21 +131,20 @@ impl Groups {
         };
     }
 
-    /// Whether an object is visible, or anything that hangs from it.
-    pub fn is_in_sight(
+    /// An object if it is visible, and each that hangs from it and is.
+    pub fn in_sight(
         &self,
         key: Key,
         from: &Viewpoint,
         objects: &Objects,
         index: &Index,
-    ) -> bool {
-        let is_visible = |key| objects.observe_key(key, index).is_visible(from);
-        let mut is_seen = is_visible(key);
-        if !is_seen {
-            let id = objects.entry(key).object.id;
-            self.visit_descendants(id, MAX_GROUP_DEPTH, &mut |key| is_seen |= is_visible(key));
-        }
-        is_seen
+    ) -> Vec<Key> {
+        let mut keys = vec![key];
+        self.visit_descendants(objects.entry(key).object.id, MAX_GROUP_DEPTH, &mut |key| {
+            keys.push(key)
+        });
+        keys.retain(|&key| objects.observe_key(key, index).is_visible(from));
+        keys
     }
 
     /// Since when a child has been away, if it is.

@@ -135,6 +135,11 @@ impl Hearing {
         self.earlier.heard.shown
     }
 
+    /// How many events have been pushed out of a full log before they could be considered.
+    pub fn missed(&self, log: &EventLog) -> usize {
+        log.pushed_out().saturating_sub(self.next).min(u64::from(u32::MAX / 2)) as usize
+    }
+
     /// Considers the events that have come since the last call. `distance_to` says how far each is,
     /// squared, if it is for this viewer. Those that `must_wait` are put off.
     #[inline]

@@ -314,10 +314,6 @@ impl<'a> Turn<'a> {
             } else if !viewer.admission.is_complete() {
                 row.party.correct(seat, &viewer.eye);
             }
-            // A list may still have an entry from before an object left, and can't speak of it until it is back.
-            if view.may_take_a_run(viewer, moves) {
-                row.lists.iter_mut().for_each(|list| list.lose_followers(bit));
-            }
             let (owed, mut entered) = (&mut row.debts.owed, 0);
             if settled & bit != 0 {
                 for &(slot, _) in look.entered_slots() {
@@ -345,6 +341,10 @@ impl<'a> Turn<'a> {
                 }
             }
             view.restate(viewer, &spare[0], moves);
+            // A list may still have an entry from before an object left, and can't speak of it until it is back.
+            if view.may_take_a_run(viewer, moves) {
+                row.lists.iter_mut().for_each(|list| list.lose_followers(bit));
+            }
             if view.index.has_groups() {
                 let named =
                     look.entered_slots().iter().map(|&(slot, _)| slot).chain(spare[0].iter());

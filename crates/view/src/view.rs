@@ -40,6 +40,8 @@ const RECOVERY_MS: u32 = 2_000;
 const JUMP_MM: u64 = 4_000;
 /// Events are kept for longer than it takes a view to move here, or a client to reconnect.
 const EVENTS_KEPT_MS: u32 = 1_000;
+/// In normal operation, every viewer has been sent an event by then.
+const EVENTS_SERVED_MS: u32 = 300;
 /// In normal operation, an event reaches two mirrors and their viewers within this much of each other.
 const MIRRORS_DIFFER_MS: u32 = 160;
 /// So many viewers are fetched at a time.
@@ -152,7 +154,8 @@ impl View {
         let key = self.objects.find(avatar, None)?;
         let place = self.objects.placed(key, &self.index)?.place;
         let from = Viewpoint::of(self.get(avatar)?, place, self.threshold);
-        let is_in_sight = |key| self.groups.is_in_sight(key, &from, &self.objects, &self.index);
+        let is_in_sight =
+            |key| !self.groups.in_sight(key, &from, &self.objects, &self.index).is_empty();
         let is_seen = id == avatar || self.objects.find(id, None).is_some_and(is_in_sight);
         Some((from, is_seen))
     }
@@ -331,7 +334,8 @@ impl View {
         self.readings.forget_old(self.now);
         self.frame_notes.forget_old(self.now);
         self.groups.forget_old(self.now);
-        self.events.forget_before(self.now.saturating_sub(self.config.steps_in(EVENTS_KEPT_MS)));
+        let ago = |ms| self.now.saturating_sub(self.config.steps_in(ms));
+        self.events.forget_before([EVENTS_KEPT_MS, EVENTS_SERVED_MS].map(ago));
         self.records.begin(self.now + 1);
         self.shrink_if_unused();
     }

@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 
+use meridian_index::Eye;
 use meridian_protocol::frame::Carry;
 use meridian_world::{HashSet, MAX_GROUP_DEPTH, ObjectId};
 
@@ -51,23 +52,28 @@ impl Admission {
     #[cold]
     pub(super) fn hold_back_parents(
         &mut self,
+        eye: &Eye,
         looked: Step,
         gate: &mut Gate,
     ) -> Result<(), MustReopen> {
         let (mut placed, mut waiting) = (Vec::new(), Vec::new());
         for at in self.unnamed_children() {
             let child = &mut self.brought[at];
-            if let Some(key) = child.find(gate).filter(|_| child.is_settled) {
+            let key = child.find(gate);
+            // The look would find so later, and then no longer go by the last view's word that it is gone.
+            child.is_in_view |= key.is_some_and(|key| !gate.reasons_for(key).is_empty());
+            if let Some(key) = key.filter(|_| child.is_settled) {
                 placed.push((at, key));
             } else if child.gone_by(&self.held, self.floor, self.began, gate).is_none() {
                 waiting.push(child.id);
             }
         }
-        self.give_up_parted_children(&mut waiting, looked, gate)?;
+        self.give_up_parted_children(&mut waiting, eye, looked, gate)?;
         // A child that is held up needs its own former parent, which may have gone on too.
+        let mut held_back = HashSet::default();
         loop {
-            let mut held_back = HashSet::default();
-            for (at, key) in self.bearers(&waiting, looked, gate)?.into_keys() {
+            let count = held_back.len();
+            for (at, key) in self.bearers(&waiting, eye, looked, gate)?.into_keys() {
                 let parent = &mut self.brought[at];
                 match parent.has_new_life(key, &self.held, gate) {
                     true => parent.is_outlived = true,
@@ -75,7 +81,10 @@ impl Admission {
                 }
                 held_back.insert(key);
             }
-            let (index, count) = (gate.index, placed.len());
+            if held_back.len() == count {
+                return Ok(());
+            }
+            let index = gate.index;
             let is_held_up = |key| index.upward(key).any(|it| held_back.contains(&it));
             for (at, _) in placed.extract_if(.., |&mut (_, key)| is_held_up(key)) {
                 let child = &mut self.brought[at];
@@ -84,9 +93,6 @@ impl Admission {
                     waiting.push(child.id);
                 }
             }
-            if placed.len() == count {
-                return Ok(());
-            }
         }
     }
 
@@ -94,14 +100,15 @@ impl Admission {
     fn give_up_parted_children(
         &mut self,
         waiting: &mut Vec<ObjectId>,
+        eye: &Eye,
         looked: Step,
         gate: &mut Gate,
     ) -> Result<(), MustReopen> {
         let mut lost = HashSet::default();
-        for ((_, key), children) in self.bearers(waiting, looked, gate)? {
+        for ((_, key), children) in self.bearers(waiting, eye, looked, gate)? {
             // A feed that is behind the client may only have yet to list the child.
             if gate.passes(gate.objects.entry(key).source, self.floor)
-                && gate.is_in_view(key)
+                && !gate.reasons_for(key).is_empty()
                 && children.iter().all(|&it| self.is_lost(it, gate))
             {
                 lost.extend(children);
@@ -119,8 +126,9 @@ impl Admission {
     fn bearers(
         &self,
         waiting: &[ObjectId],
+        eye: &Eye,
         looked: Step,
-        gate: &Gate,
+        gate: &mut Gate,
     ) -> Result<Bearers, MustReopen> {
         let (mut bearers, Some(groups)) = (Bearers::new(), &self.groups) else {
             return Ok(Bearers::new());
@@ -132,11 +140,17 @@ impl Admission {
                 is_intact &= self.is_intact((child, parent), looked, gate);
                 child = parent;
                 let Some(key) = self.key_of(parent, gate) else { continue };
-                let has_changed = |key| gate.objects.entry(key).history.changed > looked;
+                let objects = gate.objects;
+                let has_changed = |key| objects.entry(key).history.changed > looked;
                 match self.position_of(parent) {
                     // It is about to be rebound, and takes the child along to its new ancestors.
                     Some(at)
-                        if is_intact && self.brought[at].is_settled && gate.is_in_view(key) =>
+                        if is_intact
+                            && self.brought[at].is_settled
+                            && gate
+                                .reasons_for(key)
+                                .into_iter()
+                                .any(|it| self.allows(it, eye, gate)) =>
                     {
                         break;
                     }
@@ -160,9 +174,10 @@ impl Admission {
 }
 
 impl Gate<'_> {
-    /// Whether an object belongs in the viewer's set, for its own sake or for that of anything that hangs from it.
-    fn is_in_view(&self, key: Key) -> bool {
-        self.index.upward(self.avatar).any(|it| it == key)
-            || self.groups.is_in_sight(key, &self.from, self.objects, self.index)
+    /// The objects for whose sake this one belongs in the viewer's set: itself, or what hangs from it.
+    fn reasons_for(&self, key: Key) -> Vec<Key> {
+        let mut reasons = self.groups.in_sight(key, &self.from, self.objects, self.index);
+        reasons.extend(self.index.upward(self.avatar).any(|it| it == key).then_some(self.avatar));
+        reasons
     }
 }

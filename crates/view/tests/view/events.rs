@@ -667,3 +667,17 @@ fn take_off_and_emit(stage: &mut Stage, id: u64, stamp: u64) {
     stage.edit(id, |it| (it.pose.place, it.data) = (east(19), it.data.clone().with_parent(None)));
     stage.view.hear(ObjectId(id), event(stage, id, stamp, 1), false);
 }
+
+#[test]
+fn no_burst_pushes_an_event_out_of_the_log_before_a_subscriber_has_had_its_turn() {
+    for (count, data_bytes) in [(70_000, 0), (65_000, 1024)] {
+        let (mut stage, mut client) = scene();
+        subscribe(&mut stage, [0, 200]);
+        stage.edit(BELL, |bell| bell.data = vec![1; data_bytes][..].into());
+        stage.step([&mut client]);
+        (0..count).for_each(|number| ring(&mut stage, 10 + number));
+        (0..4).for_each(|_| stage.step([]));
+        stage.step([&mut client]);
+        assert_eq!((client.heard.len() as u64, client.dropped), (count, 0));
+    }
+}

@@ -203,7 +203,7 @@ pub(crate) struct Track {
     /// Each absence during which unanswered changes may have made and deleted it in one entry, and when.
     pub(super) unseen_lives: Vec<(u64, Time)>,
     /// Whether a forced recovery lost it, or brought an earlier version back.
-    pub(super) is_rolled_back: bool,
+    pub is_rolled_back: bool,
     /// The versions that are such earlier ones.
     pub(super) restorations: BTreeSet<u64>,
     /// Those that only a recovery has committed, from a copy that may have been left behind.
@@ -465,6 +465,15 @@ impl Track {
     pub fn may_be_absent(&self, version: u64) -> bool {
         self.states.get(version as usize).is_some_and(|it| !it.is_present())
             && !self.surely_present.contains(&version)
+    }
+
+    /// Whether the id was surely deleted between two versions, in either order. A forced recovery may undo a deletion.
+    pub fn are_of_other_lives(&self, one: u64, other: u64) -> bool {
+        let (first, last) = (one.min(other), one.max(other));
+        let between = self.states.get(first as usize + 1..last as usize).unwrap_or_default();
+        !self.is_rolled_back
+            && last < self.untraced_from
+            && between.iter().any(|it| it.presence == Presence::Absent)
     }
 
     /// Whether this avatar, in the state `eye`, sees `object` in the state `state`. `rule` is the world's.

@@ -133,6 +133,25 @@ impl HeldGroups {
         left(parent).and(Some(parent))
     }
 
+    /// The ancestors of `id` that the last frame has sent, each with its version. Whatever has left in that frame counts
+    /// as still on its parent.
+    pub fn sent_above(&self, id: ObjectId) -> impl Iterator<Item = (ObjectId, u64)> {
+        let parent_of = |id: &ObjectId| {
+            let held = self.held.get(id).or_else(|| self.before.get(id)?.as_ref());
+            held.map(|it| ObjectId(it.parent))
+        };
+        let ancestors = std::iter::successors(parent_of(&id), parent_of).take(MAX_DEPTH);
+        let sent = ancestors.filter(|it| self.before.contains_key(it));
+        sent.filter_map(|it| Some((it, self.held.get(&it)?.version)))
+    }
+
+    /// The parent that `id` had in the set, if `id` has left in the last frame and is still out.
+    pub fn parent_left_behind(&self, id: ObjectId) -> Option<ObjectId> {
+        let before =
+            self.before.get(&id)?.filter(|it| it.parent != 0 && !self.held.contains_key(&id));
+        before.map(|it| ObjectId(it.parent))
+    }
+
     /// Whether the last frame has named `id`, which the set didn't have before.
     pub fn is_new(&self, id: ObjectId) -> bool {
         self.before.get(&id).is_some_and(Option::is_none)

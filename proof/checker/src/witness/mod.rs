@@ -7,6 +7,7 @@ pub(crate) mod groups;
 mod hearing;
 mod membership;
 mod pair;
+mod partings;
 mod sights;
 mod skew;
 

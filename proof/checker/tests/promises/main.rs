@@ -6,6 +6,7 @@ mod flicker;
 mod format;
 mod groups;
 mod layers;
+mod lives;
 mod lost_children;
 mod misses;
 mod players;

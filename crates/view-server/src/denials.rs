@@ -1,0 +1,50 @@
+//! Questions about objects that a mirror doesn't show, which wait until it is known to have missed nothing.
+//!
+//! A "no" becomes a refusal, which must be true even if a feed is late. So the regions around the avatar must first
+//! confirm that they have sent all that they had acknowledged when the question came. The wait is the same whether the
+//! object is hidden, far away or not there, so it tells a player nothing.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use meridian_relay::{Clearance, Heir, ViewId};
+use meridian_world::{Moment, ObjectId, ServerId};
+
+use crate::view_table::{Name, name_of};
+
+/// A session repeats a question at every tick. One that hasn't for this long has given up, even in an overload.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// Whether an avatar sees an object.
+pub(crate) struct Question {
+    pub session: (ServerId, ViewId),
+    pub heir: Option<Heir>,
+    pub avatar: ObjectId,
+    pub id: ObjectId,
+    pub clearance: Option<Box<Clearance>>,
+    /// When it first came and when it last did, by the steady clock.
+    pub came: [Moment; 2],
+}
+
+/// Players' windows bound it.
+#[derive(Default)]
+pub(crate) struct Denials(BTreeMap<(Name, ObjectId), Question>);
+
+impl Denials {
+    pub fn put_off(&mut self, mut question: Question) {
+        let key = (name_of(question.session), question.id);
+        if let Some(earlier) = self.0.get(&key) {
+            question.came[0] = earlier.came[0];
+        }
+        self.0.insert(key, question);
+    }
+
+    /// The object has been found in sight after all.
+    pub fn withdraw(&mut self, question: &Question) {
+        self.0.remove(&(name_of(question.session), question.id));
+    }
+
+    /// Takes out all that are still being asked.
+    pub fn take(&mut self, now: Moment) -> impl Iterator<Item = Question> + use<> {
+        std::mem::take(&mut self.0).into_values().filter(move |it| now - it.came[1] <= PATIENCE)
+    }
+}

@@ -1,0 +1,99 @@
+//! Is a child carried on by a parent that it has left?
+
+use std::collections::BTreeSet;
+
+use meridian_world::{HashMap, ObjectId};
+
+use super::groups::{Held, HeldGroups};
+use crate::{
+    spans::{DEADLINE, NEVER, SECOND, Time},
+    truth::{Presence, Truth},
+};
+
+/// A region waits this long to hear whether a child that has set out has a new parent. If it hasn't heard by then,
+/// it moves the old parent as if the child might come back.
+const DOUBT_AFTER: Time = 3 * SECOND;
+
+/// How each child in a witness's set is going to leave the parent that it has there.
+#[derive(Default)]
+pub(super) struct Partings {
+    by_child: HashMap<ObjectId, Parting>,
+    in_order: BTreeSet<(Time, ObjectId)>,
+    /// The children that a subscriber has been shown carried, each since when.
+    on_trial: HashMap<ObjectId, Time>,
+}
+
+#[derive(Clone, Copy)]
+struct Parting {
+    /// The first version that may have another parent, or none.
+    version: u64,
+    /// By then it has surely left.
+    by: Time,
+    /// In any frame before this, the old parent's later versions are from a region that knew so.
+    known_until: Time,
+}
+
+impl Partings {
+    /// Takes an object's new state in the set, or `None` for a leave.
+    pub fn note(&mut self, id: ObjectId, held: Option<Held>, truth: &Truth) {
+        let held = held.filter(|it| it.parent != 0);
+        if let Some(&old) = self.by_child.get(&id) {
+            if held.is_some_and(|it| it.version < old.version) {
+                return;
+            }
+            self.by_child.remove(&id);
+            self.on_trial.remove(&id);
+            self.in_order.remove(&(old.by, id));
+        }
+        if let Some(parting) = held.and_then(|it| Parting::after(id, it, truth)) {
+            self.by_child.insert(id, parting);
+            self.in_order.insert((parting.by, id));
+        }
+    }
+
+    /// The children that the frame read `at` has left on a version of an ancestor from after their parting.
+    ///
+    /// A subscriber's frame may show only the states that an event came from, and leave the rest to those that follow at once.
+    pub fn carried(
+        &mut self,
+        at: Time,
+        is_subscriber: bool,
+        groups: &HeldGroups,
+        truth: &Truth,
+    ) -> Vec<ObjectId> {
+        for &(by, child) in self.in_order.iter().take_while(|(by, _)| *by < at) {
+            let is_later = |(id, version)| {
+                let track =
+                    truth.track(id).filter(|it| version < it.untraced_from && !it.is_rolled_back);
+                track.is_some_and(|it| {
+                    (by..NEVER).contains(&it.era(version, truth.clock_error).start)
+                })
+            };
+            if at < self.by_child[&child].known_until && groups.sent_above(child).any(is_later) {
+                self.on_trial.entry(child).or_insert(at);
+            }
+        }
+        let convicted =
+            self.on_trial.extract_if(|_, since| !is_subscriber || at > *since + DEADLINE);
+        convicted.map(|(child, _)| child).collect()
+    }
+}
+
+impl Parting {
+    fn after(id: ObjectId, held: Held, truth: &Truth) -> Option<Self> {
+        let track = truth.track(id).filter(|it| !it.is_rolled_back && !truth.is_recovered)?;
+        let stays = |&version: &u64| {
+            !track.may_be_absent(version)
+                && track.possible(version).iter().all(|it| it.parent == held.parent)
+        };
+        let end = track.untraced_from.min(track.states.len() as u64);
+        let version = (held.version + 1..end).find(|it| !stays(it)).unwrap_or(u64::MAX);
+        let state =
+            track.states.get(version as usize).filter(|it| it.presence != Presence::Doubtful);
+        let Some(state) = state else {
+            return Some(Self { version, by: NEVER, known_until: NEVER });
+        };
+        let known_until = if state.parent == 0 { NEVER } else { state.from + DOUBT_AFTER };
+        Some(Self { version, by: track.commit(version, truth.clock_error).end, known_until })
+    }
+}

@@ -1,0 +1,77 @@
+//! A refusal that rests on what a player sees must be true, whatever its view or session has yet to learn.
+
+use meridian_access::Grant;
+use meridian_world::{ExtrasPatch, Layer};
+
+use super::*;
+
+fn player(avatar: ObjectId, at_ms: u64, place: Place, entrance: usize) -> Role {
+    let (cup, grant) = (ObjectId(avatar.0 + 1), Grant::new("ada", meridian_access::Role::Player));
+    let (objects, layers) = (Some((cup, cup)), vec![Layer(7)].into());
+    let grant = Some(Grant { avatar: Some(avatar), objects, layers, ..grant });
+    Role { grant, entrance: Some(entrance), ..Role::viewer(after_opening(at_ms), avatar, place) }
+}
+
+fn refusals_by(scenario: &Scenario, until_ms: u64) -> u64 {
+    let mut simulation = Simulation::new(scenario);
+    simulation.open();
+    simulation.play_until(after_opening(until_ms));
+    let counters = (0..scenario.machines.len()).map(|server| simulation.counters(server));
+    counters.map(|it| it.sessions.refusals().map(|(_, count)| count).sum::<u64>()).sum()
+}
+
+#[test]
+fn a_boarding_waits_for_a_late_feed_and_is_refused_only_if_the_bus_is_out_of_sight() {
+    for (is_in_sight, delay_ms) in [(true, 100), (true, 300), (false, 300)] {
+        let mut scenario = Scenario::strip(5, 5, 1);
+        let placement = scenario.placement();
+        let first = (0..4).find(|&at| placement[at][0] != placement[at + 1][0]).unwrap();
+        let [there, here] = [first, first + 1].map(|it| RegionId(it as u32));
+        let [publisher, door] = [first, first + 1].map(|it| placement[it][0]);
+        let [bus, avatar] =
+            [(there, 9), (here, 0)].map(|(it, nth)| scenario.ids_of(it).nth(nth).unwrap());
+
+        let mut builder = Role { entrance: Some(publisher), ..Role::default() };
+        builder.create(
+            after_opening(2010),
+            bus,
+            spot(there, 123_000),
+            if is_in_sight { 9000 } else { 100 },
+        );
+        let mut ada = player(avatar, 0, spot(here, 0), door);
+        ada.submit(after_opening(2010 + delay_ms), avatar, Edit::Update(Patch::attach(bus)));
+        scenario.roles = vec![builder, ada];
+        let stall = Fault::Cut {
+            from: vec![publisher],
+            to: vec![door],
+            is_both_ways: false,
+            is_held: true,
+        };
+        (scenario.healed, scenario.quiet) = (after_opening(2700), after_opening(4000));
+        scenario.faults.push((after_opening(2000)..scenario.healed, stall));
+        assert_eq!(refusals_by(&scenario, 3500), u64::from(!is_in_sight), "after {delay_ms} ms");
+    }
+}
+
+#[test]
+fn a_session_keeps_its_layers_until_it_is_closed_for_a_takeover() {
+    for takeover_ms in (2000..2100).step_by(20) {
+        let mut scenario = Scenario::strip(2, 3, takeover_ms);
+        let (owner, place) = (scenario.placement()[0][0], spot(RegionId(0), 0));
+        let (door, avatar, cup) = ((owner + 1) % 3, ObjectId(1000), ObjectId(1001));
+        let mut first = player(avatar, 0, place, door);
+        first.create(after_opening(500), cup, place, 100);
+        for ms in (1900..2600).step_by(5) {
+            let hide = ExtrasPatch { layer: Some(Layer(7)), ..ExtrasPatch::default() };
+            first.submit(after_opening(ms), cup, Edit::Update(hide.into()));
+        }
+        scenario.roles = vec![first, player(avatar, takeover_ms, place, owner)];
+        (scenario.healed, scenario.quiet) = (after_opening(4000), after_opening(4000));
+        // So the first session can't follow its view.
+        let cut = Fault::CutFromClients { servers: vec![owner] };
+        scenario.faults.push((after_opening(0)..after_opening(1990), cut));
+        let slow = Fault::SlowLinks { servers: vec![door], delay: Duration::from_millis(10) };
+        scenario.faults.push((after_opening(0)..scenario.healed, slow));
+        assert_eq!(refusals_by(&scenario, 3900), 0, "at {takeover_ms} ms");
+    }
+}
