@@ -102,6 +102,11 @@ impl Delivery {
         self.pages.iter().map(|page| (page.region, page.stamp))
     }
 
+    /// Whether it answers a [`ToPublisher::Renew`].
+    pub fn has_lease(&self) -> bool {
+        self.pages.iter().any(|page| matches!(page.kind, PageKind::Lease { .. }))
+    }
+
     /// The size of its events.
     pub fn bytes(&self) -> usize {
         self.pages.iter().flat_map(|page| &page.parts).map(Bytes::len).sum()

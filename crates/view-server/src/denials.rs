@@ -30,6 +30,10 @@ pub(crate) struct Question {
 pub(crate) struct Denials(BTreeMap<(Name, ObjectId), Question>);
 
 impl Denials {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn put_off(&mut self, mut question: Question) {
         let key = (name_of(question.session), question.id);
         if let Some(earlier) = self.0.get(&key) {

@@ -484,9 +484,13 @@ impl ViewServer {
         self.state.mirror.set_publishers(now, servers);
     }
 
-    /// Keeps a delivery for the next step.
+    /// Keeps a delivery for the next step, unless a refusal may be waiting for it.
     pub fn handle_delivery(&mut self, from: ServerId, delivery: Delivery) {
+        let is_awaited = !self.denials.is_empty() && delivery.has_lease();
         self.state.queue(from, delivery);
+        if is_awaited {
+            self.take_feeds(self.state.clock.now());
+        }
     }
 
     /// `server` has no subscription from this one.
@@ -500,12 +504,12 @@ impl ViewServer {
         for spoilt in self.outbox.settle(|premise| self.state.judge(premise)) {
             self.close(spoilt);
         }
+        self.denials.take(self.state.clock.real_now()).for_each(|it| self.answer(it));
     }
 
     /// A step begins, with the cluster's clock at `clock`.
     pub fn note_step(&mut self, now: Moment, clock: Stamp, health: Health) {
         self.state.note_step(now, clock, health == Health::Healthy);
-        self.denials.take(self.state.clock.real_now()).for_each(|it| self.answer(it));
     }
 
     /// The objects that have come, changed region or gone since the last call, in order.

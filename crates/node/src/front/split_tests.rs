@@ -62,3 +62,28 @@ fn it_is_sent_away_if_a_layer_that_it_sees_may_have_been_revoked() {
     let mut closes = town.farewells.iter().filter_map(|it| it.last_notice()?.close);
     assert!(closes.any(|it| it.reason() == Reason::Unavailable));
 }
+
+#[test]
+fn nor_when_its_server_is_back_from_a_split_or_a_pause_and_the_region_has_yet_to_speak() {
+    for is_paused in [false, true] {
+        let town = &mut Town::quiet();
+        let whole = town.fronts[0].parts.map.clone();
+        let (ada, chest) = far_from_her_avatar(town, &[]);
+        if is_paused {
+            town.now = town.now + std::time::Duration::from_millis(2100);
+            town.submit(ada, chest, Edit::Delete);
+        } else {
+            let mut map = (*whole).clone();
+            map.members.insert(ServerId(2), map.members[&ServerId(1)].clone());
+            town.fronts[0].handle_map(town.now, map.into());
+            town.step_apart(105);
+            town.submit(ada, chest, Edit::Delete);
+            town.step_apart(10);
+            town.fronts[0].handle_map(town.now, whole);
+        }
+        town.step_apart(100);
+        assert_eq!(town.answers(ada), [], "paused: {is_paused}");
+        town.run(100);
+        assert!(matches!(town.answers(ada)[..], [Ok(_)]), "paused: {is_paused}");
+    }
+}

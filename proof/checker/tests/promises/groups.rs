@@ -57,9 +57,11 @@ fn neither_a_change_of_parent_nor_a_parents_deletion_is_a_cause_for_a_leave() {
 fn a_late_child_leaves_with_a_revocation_only_if_its_version_was_never_on_another_layer() {
     let access =
         |it| Edit::Update(ExtrasPatch { access: Some(it), ..ExtrasPatch::default() }.into());
-    for (published_ms, revoked, broken) in
-        [(3040, 7, &[Late][..]), (2900, 7, &[Flicker, Late]), (3040, 8, &[Flicker, Late])]
-    {
+    for (published_ms, revoked, broken) in [
+        (3040, 7, &[WrongState, Late][..]),
+        (2900, 7, &[Flicker, Late]),
+        (3040, 8, &[WrongState, Flicker, Late]),
+    ] {
         let mut story = Story::new();
         story.write(500, CART, create(110_000));
         story.write(500, POST, create(120_000));
@@ -134,7 +136,7 @@ fn a_child_that_was_deleted_while_hidden_may_not_come_with_its_published_parent(
     let lamp = story.version(LAMP, 1);
     story.frame(3100).events.push(Event::Enter(lamp));
     story.frame(3200).events.push(Event::Leave(ObjectId(LAMP)));
-    story.check(&[Revealed]);
+    story.check(&[WrongState, Revealed]);
 }
 
 #[test]

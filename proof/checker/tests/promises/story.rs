@@ -212,14 +212,26 @@ impl Story {
                 |it| std::iter::successors(Some(it), |it: &&Object| shown(it.data.parent()?.0));
             let due: BTreeSet<_> = visible.flat_map(upward).map(|it| it.id).collect();
             let is_visible = |object: &&Object| due.contains(&object.id);
-            let event = |&id: &u64| match self.as_of(id, shown_ms(id, at_ms)).filter(is_visible) {
-                None => set.remove(&id).map(|_| Event::Leave(ObjectId(id))),
-                Some(object) => match set.insert(id, object.version) {
+            let mut events = Vec::new();
+            for &id in self.versions.keys() {
+                let object = self.as_of(id, shown_ms(id, at_ms)).filter(is_visible);
+                let leaves = |held: &Version| {
+                    let deletions = self
+                        .entries
+                        .iter()
+                        .filter(|it| it.change.id.0 == id && it.change.edit.is_deletion());
+                    let mut versions = deletions.filter_map(|it| it.answer?.1.ok());
+                    object.is_none_or(|object| versions.any(|it| *held < it && it < object.version))
+                };
+                if set.get(&id).is_some_and(leaves) {
+                    set.remove(&id);
+                    events.push(Event::Leave(ObjectId(id)));
+                }
+                events.extend(object.and_then(|object| match set.insert(id, object.version) {
                     None => Some(Event::Enter(object.clone())),
                     Some(held) => (held != object.version).then(|| Event::Update(object.clone())),
-                },
-            };
-            let mut events: Vec<_> = self.versions.keys().filter_map(event).collect();
+                }));
+            }
             let settings = &avatar.data.extras().settings;
             if std::mem::replace(&mut told, settings.clone()) != *settings {
                 events.push(Event::Settings(settings.clone()));
