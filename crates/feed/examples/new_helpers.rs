@@ -103,7 +103,7 @@ impl Crowd {
             }
             ToPublisher::Grant { shared_by } => self.publisher.grant(from, shared_by),
             ToPublisher::Rewind { .. } | ToPublisher::Ask(_) => panic!("nothing was lost"),
-            ToPublisher::Renew { .. } => panic!("no lease is needed"),
+            ToPublisher::Renew { .. } | ToPublisher::Echo { .. } => panic!("no lease is needed"),
         }
     }
 

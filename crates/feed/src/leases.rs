@@ -26,20 +26,11 @@ pub(crate) struct Leases {
 
 #[derive(Debug, Default)]
 struct Lease {
-    /// When it was last needed to hold.
-    needed_at: Option<Moment>,
-    /// It is asked for until a request from this moment or later has been answered.
-    wanted_from: Option<Moment>,
+    needed_at: Moment,
     /// Which owner was last asked, and when.
     asked: Option<(ServerId, Moment)>,
     /// It holds until then, even if the region changes owner.
     ends: Moment,
-}
-
-impl Lease {
-    fn is_answered_since(&self, moment: Moment) -> bool {
-        moment + timing::FEED_LEASE <= self.ends
-    }
 }
 
 impl Leases {
@@ -50,16 +41,9 @@ impl Leases {
     /// Whether the lease on `region` covers a `moment`, which may be past. From now on it is kept up.
     pub fn require(&mut self, moment: Moment, region: RegionId) -> bool {
         let lease = self.leases.entry(region).or_default();
-        lease.needed_at = lease.needed_at.max(Some(moment));
-        self.needed_at = self.needed_at.max(lease.needed_at);
+        lease.needed_at = lease.needed_at.max(moment);
+        self.needed_at = self.needed_at.max(Some(lease.needed_at));
         moment < lease.ends
-    }
-
-    /// Whether `region` has answered a request that was made at a `moment`, or later. If not, it is asked until it has.
-    pub fn confirm(&mut self, moment: Moment, region: RegionId) -> bool {
-        let lease = self.leases.entry(region).or_default();
-        lease.wanted_from = lease.wanted_from.max(Some(moment));
-        lease.is_answered_since(moment)
     }
 
     /// The region's feed has brought the answer to a request that was made at `asked_at`.
@@ -79,11 +63,10 @@ impl Leases {
     ) -> BTreeMap<ServerId, Vec<RegionId>> {
         if let Some(needed_at) = self.needed_at.take() {
             for &region in &self.nearby {
-                self.leases.entry(region).or_default().needed_at = Some(needed_at);
+                self.leases.entry(region).or_default().needed_at = needed_at;
             }
         }
-        let is_recent = |then: Option<Moment>| then.is_some_and(|then| now - then < LINGER);
-        self.leases.retain(|_, lease| is_recent(lease.needed_at.max(lease.wanted_from)));
+        self.leases.retain(|_, lease| now - lease.needed_at < LINGER);
         let mut by_owner = BTreeMap::<_, Vec<_>>::new();
         for (&region, lease) in &mut self.leases {
             let Some(owner) = owner_of(region) else { continue };
@@ -91,11 +74,7 @@ impl Leases {
             let is_due = lease.asked.is_none_or(|(server, then)| {
                 server != owner || now >= then.next_beat(timing::LEASE_RENEWAL, Duration::ZERO)
             });
-            let wanted = lease.wanted_from.filter(|&it| !lease.is_answered_since(it));
-            let is_unasked = wanted
-                .zip(lease.asked)
-                .is_some_and(|(from, (_, then))| then < from && now - then >= timing::STEP);
-            if is_unasked || is_due && (wanted.is_some() || is_recent(lease.needed_at)) {
+            if is_due {
                 lease.asked = Some((owner, now));
                 by_owner.entry(owner).or_default().push(region);
             }

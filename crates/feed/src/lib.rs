@@ -17,6 +17,7 @@
 mod backfill;
 mod cohort;
 mod config;
+mod echoes;
 mod edition;
 #[cfg(test)]
 mod fuzz;

@@ -44,6 +44,13 @@ pub enum ToPublisher {
         /// The time by my clock.
         asked_at: Moment,
     },
+    /// Send this time back at once, in the feed of each of these regions that you own.
+    Echo {
+        /// The regions.
+        regions: Vec<RegionId>,
+        /// The time by my clock.
+        asked_at: Moment,
+    },
 }
 
 /// What a mirror needs to hear from one region.
@@ -102,9 +109,9 @@ impl Delivery {
         self.pages.iter().map(|page| (page.region, page.stamp))
     }
 
-    /// Whether it answers a [`ToPublisher::Renew`].
-    pub fn has_lease(&self) -> bool {
-        self.pages.iter().any(|page| matches!(page.kind, PageKind::Lease { .. }))
+    /// Whether it answers a [`ToPublisher::Echo`].
+    pub fn has_echo(&self) -> bool {
+        self.pages.iter().any(|page| matches!(page.kind, PageKind::Echo { .. }))
     }
 
     /// The size of its events.
@@ -145,6 +152,8 @@ pub(crate) enum PageKind {
     Replayed,
     /// The answer to a [`ToPublisher::Renew`]. All that the region had acknowledged by then has been sent.
     Lease { asked_at: Moment },
+    /// The answer to a [`ToPublisher::Echo`]. All that the sender had acknowledged by then has been sent.
+    Echo { asked_at: Moment },
 }
 
 /// The part of a region's log that a new owner publishes again.

@@ -12,6 +12,7 @@ use meridian_world::{
 
 use crate::{
     Ask, Delivery, Interest, Move, Orphan, Scene, Takeover, ToPublisher,
+    echoes::Echoes,
     leases::Leases,
     merge::Merge,
     message::{Page, PageKind, short_name},
@@ -43,6 +44,7 @@ pub struct Mirror<K> {
     has_overdue_regions: bool,
     merge: Merge<K>,
     leases: Leases,
+    echoes: Echoes,
     /// Stamps that viewers are waiting for regions to pass.
     awaited: BTreeMap<RegionId, Ask>,
     /// Revisions for which regions have told all, but of which something may still be withheld.
@@ -105,6 +107,7 @@ impl<K: Copy> Mirror<K> {
             has_overdue_regions: false,
             merge: Merge::new(world),
             leases: Leases::default(),
+            echoes: Echoes::default(),
             awaited: BTreeMap::new(),
             told: BTreeMap::new(),
             gaps: 0,
@@ -284,6 +287,10 @@ impl<K: Copy> Mirror<K> {
                 self.leases.extend(page.region, asked_at);
                 return true;
             }
+            PageKind::Echo { asked_at } if is_followed => {
+                self.echoes.hear(page.region, asked_at);
+                return true;
+            }
             PageKind::Resigned if feed.owner.is_some_and(|(owner, _)| owner == sender.0) => {
                 feed.owner = None;
                 return true;
@@ -450,7 +457,7 @@ impl<K: Copy> Mirror<K> {
             let is_near =
                 self.land.area_of(region).gap_squared(Area::under(place)) <= reach_mm.pow(2);
             if is_near && !feed.is_overdue {
-                is_sure &= self.leases.confirm(moment, region) && !feed.is_partial;
+                is_sure &= self.echoes.require(moment, region) && !feed.is_partial;
             }
         }
         is_sure
@@ -461,12 +468,19 @@ impl<K: Copy> Mirror<K> {
         self.leases.require(now, self.land.region_at(place));
     }
 
-    /// The requests for leases that are due. They must leave no earlier than `now`, by the steady clock.
+    /// The requests for leases and echoes that are due. They must leave no earlier than `now`, by the steady clock.
     pub fn poll_renewals(&mut self, now: Moment) -> Vec<(ServerId, ToPublisher)> {
         let owner_of =
             |region: RegionId| self.feeds[region.index()].owner.map(|(server, _)| server);
         let due = self.leases.poll_renewals(now, owner_of).into_iter();
-        due.map(|(owner, regions)| (owner, ToPublisher::Renew { regions, asked_at: now })).collect()
+        let renewals =
+            due.map(|(owner, regions)| (owner, ToPublisher::Renew { regions, asked_at: now }));
+        let due = self.echoes.poll(now, owner_of).into_iter();
+        renewals
+            .chain(
+                due.map(|(owner, regions)| (owner, ToPublisher::Echo { regions, asked_at: now })),
+            )
+            .collect()
     }
 
     /// The regions that have had no owner for so long that nothing waits for them.

@@ -181,8 +181,17 @@ impl Publisher {
     /// Answers `server`'s [`Renew`](crate::ToPublisher::Renew) for an open region. The caller must be sure
     /// that the region has had no other owner since the request came.
     pub fn renew_lease(&mut self, server: ServerId, region: &Region, asked_at: Moment) {
+        self.tell(server, region, PageKind::Lease { asked_at });
+    }
+
+    /// Answers `server`'s [`Echo`](crate::ToPublisher::Echo) for an open region.
+    pub fn echo(&mut self, server: ServerId, region: &Region, asked_at: Moment) {
+        self.tell(server, region, PageKind::Echo { asked_at });
+    }
+
+    fn tell(&mut self, server: ServerId, region: &Region, kind: PageKind) {
         if let Some(them) = find(&mut self.subscribers, server) {
-            them.send_events(region, PageKind::Lease { asked_at });
+            them.send_events(region, kind);
             self.owed.insert(server);
         }
     }

@@ -142,7 +142,9 @@ impl Stage {
                     self.publisher.subscribe(from, (subscription, revision, interest), owned);
                 }
                 ToPublisher::Grant { shared_by } => self.publisher.grant(from, shared_by),
-                ToPublisher::Renew { .. } => panic!("no lease is needed"),
+                ToPublisher::Renew { .. } | ToPublisher::Echo { .. } => {
+                    panic!("no lease is needed")
+                }
                 ToPublisher::Ask(mut asks) => {
                     _ = self.publisher.ask(from, &self.region, asks.remove(0).1)
                 }

@@ -64,7 +64,7 @@ impl Server {
                 let owned = self.is_owner.then_some(&self.region).into_iter();
                 self.publisher.subscribe(VIEW_SERVER, (subscription, revision, interest), owned);
             }
-            ToPublisher::Renew { .. } => panic!("no lease is needed"),
+            ToPublisher::Renew { .. } | ToPublisher::Echo { .. } => panic!("no lease is needed"),
             ToPublisher::Ask(mut asks) => {
                 let (_, ask) = asks.remove(0);
                 let past = ask.past;

@@ -241,7 +241,9 @@ impl Run {
                         publisher.rewind(VIEW_SERVER, stream, number, rewinds);
                     }
                     ToPublisher::Grant { shared_by } => publisher.grant(VIEW_SERVER, shared_by),
-                    ToPublisher::Renew { .. } => panic!("no lease is needed"),
+                    ToPublisher::Renew { .. } | ToPublisher::Echo { .. } => {
+                        panic!("no lease is needed")
+                    }
                     ToPublisher::Ask(mut asks) => {
                         must_commit |= publisher.ask(VIEW_SERVER, region, asks.remove(0).1);
                     }

@@ -776,6 +776,13 @@ impl Host {
                     }
                 }
             }
+            ToPublisher::Echo { regions, asked_at } => {
+                for region in regions {
+                    if self.owned.get(&region).is_some_and(|owned| owned.is_open) {
+                        self.publisher.echo(server, &self.regions[&region], asked_at);
+                    }
+                }
+            }
             ToPublisher::Rewind { stream, number, rewinds } => {
                 self.counters.feed_rewinds += 1;
                 self.publisher.rewind(server, stream, number, rewinds);

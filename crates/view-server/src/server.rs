@@ -486,7 +486,7 @@ impl ViewServer {
 
     /// Keeps a delivery for the next step, unless a refusal may be waiting for it.
     pub fn handle_delivery(&mut self, from: ServerId, delivery: Delivery) {
-        let is_awaited = !self.denials.is_empty() && delivery.has_lease();
+        let is_awaited = !self.denials.is_empty() && delivery.has_echo();
         self.state.queue(from, delivery);
         if is_awaited {
             self.take_feeds(self.state.clock.now());
@@ -527,7 +527,7 @@ impl ViewServer {
         self.state.mirror.poll_requests(now, self.state.mirror.silence())
     }
 
-    /// The requests for leases that are due.
+    /// The requests for leases and echoes that are due.
     pub fn poll_renewals(&mut self) -> Vec<(ServerId, ToPublisher)> {
         self.state.mirror.poll_renewals(self.state.clock.real_now())
     }

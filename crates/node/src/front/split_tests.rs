@@ -70,7 +70,8 @@ fn nor_when_its_server_is_back_from_a_split_or_a_pause_and_the_region_has_yet_to
         let whole = town.fronts[0].parts.map.clone();
         let (ada, chest) = far_from_her_avatar(town, &[]);
         if is_paused {
-            town.now = town.now + std::time::Duration::from_millis(2100);
+            town.step_apart(60);
+            town.now = town.now + std::time::Duration::from_millis(1020);
             town.submit(ada, chest, Edit::Delete);
         } else {
             let mut map = (*whole).clone();
