@@ -12,8 +12,11 @@ fn feed_events() {
         let rotation = Rotation { yaw: 9000, pitch, roll: 0 };
         let pose = Pose { place: Place::new(300_000, 70, 1_800), size_mm: 1_800, rotation };
         let (id, version, children) = (ObjectId(70_000), Version(300), vec![ObjectId(5)].into());
-        let details =
-            data.map(|data| Details { data: Cow::Owned(data), children, ..Details::default() });
+        let details = data.map(|data| Details {
+            data: Cow::Owned(data),
+            load: Some(crate::message::Load { children, absent: Vec::new() }),
+            ..Details::default()
+        });
         Event::Present { id, version, pose, details, departure: None, hanging: None }
     };
     let encode = |events: &[Event]| {

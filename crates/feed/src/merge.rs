@@ -334,8 +334,8 @@ impl<K: Copy> Merge<K> {
             if let Some(key) = known.key {
                 scene.update(key, version, pose, details.map(|it| Data::clone(&it.data)), source);
                 if let Some(details) = details {
-                    scene.set_details(key, details.created, &details.children);
-                    scene.set_absent(key, &details.absent);
+                    scene.set_details(key, details.created, details.children());
+                    scene.set_absent(key, details.absent());
                 }
                 if let Some(hanging) = hanging {
                     scene.set_hanging(key, hanging);

@@ -196,12 +196,29 @@ pub(crate) struct Details<'a> {
     pub data: Cow<'a, Data>,
     /// The version at which it was created, or 0 if that is not known.
     pub created: Version,
+    /// Most objects have none.
+    pub load: Option<Load<'a>>,
+    /// For an avatar, the session that is logged in as it.
+    pub session: Option<WriterId>,
+}
+
+/// An object's children.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Load<'a> {
     /// What hangs from it, in rising order.
     pub children: Cow<'a, [ObjectId]>,
     /// What has set out from it for another parent, and may yet come back.
     pub absent: Vec<ObjectId>,
-    /// For an avatar, the session that is logged in as it.
-    pub session: Option<WriterId>,
+}
+
+impl Details<'_> {
+    pub fn children(&self) -> &[ObjectId] {
+        self.load.as_ref().map_or(&[], |it| &it.children)
+    }
+
+    pub fn absent(&self) -> &[ObjectId] {
+        self.load.as_ref().map_or(&[], |it| &it.absent)
+    }
 }
 
 /// How an object that has a parent stood, as its region told of it.
@@ -247,8 +264,10 @@ impl<'a> Event<'a> {
                 let hanging = data.parent().map(|_| Hanging { layer: transition.layer(), is_away });
                 let (data, children) = (Cow::Borrowed(data), Cow::Borrowed(transition.children));
                 let details = (sets_data || !reached).then(|| {
-                    let absent = transition.absent.ids().collect();
-                    Details { data, created, children, absent, session }
+                    let absent = Vec::from_iter(transition.absent.ids());
+                    let load =
+                        (children.len() + absent.len() > 0).then_some(Load { children, absent });
+                    Details { data, created, load, session }
                 });
                 Self::Present { id, version, pose, details, departure, hanging }
             }

@@ -32,7 +32,7 @@ pub(crate) struct Newcomer {
 
 impl Newcomer {
     pub fn new(object: Object, details: &Details, hanging: Option<Hanging>) -> Self {
-        let (children, absent) = (details.children.to_vec(), details.absent.clone());
+        let (children, absent) = (details.children().to_vec(), details.absent().to_vec());
         Self { object, created: details.created, children, absent, hanging }
     }
 }

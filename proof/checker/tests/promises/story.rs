@@ -216,12 +216,9 @@ impl Story {
             for &id in self.versions.keys() {
                 let object = self.as_of(id, shown_ms(id, at_ms)).filter(is_visible);
                 let leaves = |held: &Version| {
-                    let deletions = self
-                        .entries
-                        .iter()
-                        .filter(|it| it.change.id.0 == id && it.change.edit.is_deletion());
-                    let mut versions = deletions.filter_map(|it| it.answer?.1.ok());
-                    object.is_none_or(|object| versions.any(|it| *held < it && it < object.version))
+                    object.is_none_or(|it| {
+                        it.version > held.next() && self.was_deleted(id, *held..it.version)
+                    })
                 };
                 if set.get(&id).is_some_and(leaves) {
                     set.remove(&id);
@@ -246,6 +243,12 @@ impl Story {
         };
         self.stored = last.map(|it| (self.run.world.land.region_at(root(&it)), it)).collect();
         self
+    }
+
+    fn was_deleted(&self, id: u64, between: std::ops::Range<Version>) -> bool {
+        let versions = self.versions[&id].iter().map(|(_, it)| it.as_ref().map(|it| it.version));
+        let since = versions.skip_while(|it| *it != Some(between.start));
+        since.take_while(|it| *it != Some(between.end)).any(|it| it.is_none())
     }
 
     /// Has the history say that each acknowledged change was committed 10 ms after it was scheduled.
