@@ -16,6 +16,7 @@ mod line;
 mod pipeline;
 mod replacement;
 mod rules;
+mod salvage;
 mod sorter;
 
 use std::collections::BTreeMap;
@@ -23,12 +24,13 @@ use std::collections::BTreeMap;
 pub use backup::Backup;
 pub use export::{ExportError, export};
 pub use file::FileError;
-pub use import::{ImportError, Imported, import, list_ids};
+pub use import::{Import, ImportError, Imported, import, list_ids};
 pub use item::Item;
 pub use line::FORMAT;
-use meridian_world::{Area, Layers, ObjectId};
+use meridian_world::{Area, HashMap, Layers, ObjectId, RegionId, Stamp};
 pub use replacement::{Replaced, Replacement};
 pub use rules::Rules;
+pub use salvage::Salvage;
 pub use sorter::TempFileError;
 
 /// The layers that are revoked for each avatar, whether or not it is logged in.
@@ -41,9 +43,16 @@ pub struct Export {
     rules: Rules,
     /// Unless it has the whole world.
     area: Option<Area>,
+    /// If it was taken from a live world: what tells each region's rulings in it from later ones.
+    ruled_until: HashMap<RegionId, Stamp>,
 }
 
 impl Export {
+    fn of(items: sorter::Sorter<Item>) -> Self {
+        let (revoked, rules, area, ruled_until) = Default::default();
+        Self { items: items.finish(), revoked, rules, area, ruled_until }
+    }
+
     /// How many objects it has.
     pub fn objects(&self) -> usize {
         self.items.len()
