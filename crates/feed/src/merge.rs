@@ -177,6 +177,23 @@ impl<K: Copy> Mirrored<K> {
     }
 }
 
+/// Tells a scene the rest of the state that it has just been given.
+#[inline(always)]
+fn describe<K: Copy>(
+    key: K,
+    details: Option<&Details>,
+    hanging: Option<Hanging>,
+    scene: &mut impl Scene<Key = K>,
+) {
+    if let Some(details) = details {
+        scene.set_details(key, details.created, details.children());
+        scene.set_absent(key, details.absent());
+    }
+    if let Some(hanging) = hanging {
+        scene.set_hanging(key, hanging);
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 struct Progress {
     passed: Stamp,
@@ -333,13 +350,7 @@ impl<K: Copy> Merge<K> {
             }
             if let Some(key) = known.key {
                 scene.update(key, version, pose, details.map(|it| Data::clone(&it.data)), source);
-                if let Some(details) = details {
-                    scene.set_details(key, details.created, details.children());
-                    scene.set_absent(key, details.absent());
-                }
-                if let Some(hanging) = hanging {
-                    scene.set_hanging(key, hanging);
-                }
+                describe(key, details, hanging, scene);
             } else if let Some((old, Wait { floor, .. })) = self.withheld.remove(id) {
                 let moved = || Newcomer { object: object(old.object.data), hanging, ..old };
                 self.withheld.insert(details.map_or_else(moved, newcomer), wait(floor));

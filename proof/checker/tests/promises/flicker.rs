@@ -25,8 +25,10 @@ fn blink(story: Story) -> Story {
     });
     let newest = story.versions[&CART].iter().rfind(|(at_ms, _)| *at_ms < 5150).unwrap().1.clone();
     story.frame(5100).events.push(Event::Leave(ObjectId(CART)));
-    story.frame(5200).events.retain(|event| !matches!(event, Event::Update(it) if it.id.0 == CART));
-    story.frame(5200).events.retain(|event| !matches!(event, Event::Leave(ObjectId(CART))));
+    story.frame(5200).events.retain(|event| match event {
+        Event::Enter(it) | Event::Update(it) => it.id.0 != CART,
+        other => !matches!(other, Event::Leave(ObjectId(CART))),
+    });
     story.frame(5200).events.push(Event::Enter(newest.unwrap()));
     story
 }
