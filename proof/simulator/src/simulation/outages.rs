@@ -65,16 +65,25 @@ fn may_delete_or_hide(Change { edit, .. }: &Change) -> bool {
     edit.is_deletion()
         || edit.layer().is_some()
         || edit.attachment().parent.is_some()
+        // Whether the group would be too large may depend on them.
+        || edit.attachment().offset.is_some()
         || matches!(edit, Edit::Login(..))
 }
 
 /// Whether a change names a parent whose creation, among the `earlier` ones, was refused as unavailable
 /// without its writer knowing yet. It may be refused too, even if the region is back by then.
 fn names_a_refused_creation(refused: &Submitted, earlier: &[Submitted]) -> bool {
-    earlier.iter().any(|it| {
+    awaited_creations(refused, earlier).any(|it| it.was_unavailable)
+}
+
+/// The `earlier` creations of the parent that a change names, if they had no answer when it was submitted.
+fn awaited_creations<'a>(
+    refused: &Submitted,
+    earlier: &'a [Submitted],
+) -> impl Iterator<Item = &'a Submitted> {
+    earlier.iter().filter(|it| {
         Some(it.change.id) == refused.change.edit.parent()
             && matches!(it.change.edit, Edit::Create(..) | Edit::Login(..))
-            && it.was_unavailable
             && it.answered_at >= Some(refused.at)
     })
 }
@@ -129,6 +138,14 @@ impl Simulation<'_> {
         if is_player && (may_wait_for_a_view(&refused.change) || next.is_some_and(is_merged))
             || names_a_refused_creation(refused, own)
         {
+            return;
+        }
+        // The refusal of a parent's creation may have been lost with a connection, and the creation sent again.
+        let may_have_been_refused = |it: &Submitted| {
+            let is_resent = it.answered_at.is_some_and(|at| at - it.at > NEWS_TIME);
+            is_resent && self.find_fault_with(client, it, own, "").is_none()
+        };
+        if awaited_creations(refused, own).any(may_have_been_refused) {
             return;
         }
         let what = format!("change {sequence} of client {client} to {}", refused.change.id);

@@ -351,8 +351,19 @@ fn is_left_behind(before: &mut Instant, id: ObjectId) -> bool {
         let next = before.ask(moved, |version, _| version + 1);
         let Some(track) = before.truth.track(moved) else { return false };
         let authors = track.authors.range((next, ObjectId(0))..(next + 1, ObjectId(0)));
+        let mut states = track.possible(next).to_vec();
+        // A change that gives the object an offset and another holder is judged before that takes it off its parent.
+        for step in track.steps.get(&next).into_iter().flatten().flatten() {
+            if let &Step::Rehung {
+                cause: Cause::HolderChanged, was: Some((place, rotation)), ..
+            } = step
+                && let Some((parent, &after)) = before.parent(moved).zip(states.first())
+            {
+                states.push(State { parent: parent.0, place, rotation, ..after });
+            }
+        }
         authors.filter(|it| it.1 != id).any(|&(_, driver)| {
-            track.possible(next).iter().any(|after| {
+            states.iter().any(|after| {
                 let passage = Passage { rider: id, driver, moved, after };
                 passage.is_too_large(before)
                     || passage.is_forbidden(before)

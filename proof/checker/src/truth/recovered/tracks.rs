@@ -47,9 +47,13 @@ pub(super) fn track(
         // A region that deletes an object and creates it again in one entry reports only the creation.
         let may_be_respawned = commits.peek().is_some_and(|&(&next, after)| {
             let is_deletion = |it: &Submission| {
-                let may_be_made = it.is_open() && Some(it.scheduled) <= after.committed;
+                // An answer from after a recovery says nothing of what the lost part of a log had.
+                let may_be_undone =
+                    after.committed < Some(forced.end) && it.answered >= forced.start;
+                let may_be_made =
+                    (it.is_open() || may_be_undone) && Some(it.scheduled) <= after.committed;
                 it.verb == Verb::Delete
-                    && it.version().map_or(may_be_made, |it| version < it && it < next)
+                    && (may_be_made || it.version().is_some_and(|it| version < it && it < next))
             };
             next > version + 1 && changes.iter().any(is_deletion)
         });

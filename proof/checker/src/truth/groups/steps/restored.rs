@@ -30,15 +30,18 @@ fn is_revived(truth: &Truth, track: &Track, version: u64, step: &Step) -> bool {
         })
 }
 
-/// Whether `version` took the object off a parent that a forced recovery had lost or put back. A child
-/// that was away just then is restored first, and then comes off where the earlier version stood.
+/// Whether `version` took the object off a parent that a forced recovery had lost or put back, or that
+/// had let it go for a version which the recovery undid. A child that was away just then is restored first, and then comes off where the earlier version stood.
 fn is_restored_apart(truth: &Truth, track: &Track, version: u64, step: &Step) -> bool {
     let &Step::Rehung { cause: Cause::ParentDeleted, kept, was: Some(was) } = step else {
         return false;
     };
     let Some(restored) = track.possible(version - 1).first() else { return false };
-    let is_apart = track.restorations.contains(&(version - 1))
-        && truth.track(ObjectId(restored.parent)).is_some_and(|it| it.is_rolled_back);
+    let is_apart = |&original: &u64| {
+        let mut undone = (original + 1..version - 1).flat_map(|it| track.possible(it));
+        truth.track(ObjectId(restored.parent)).is_some_and(|it| it.is_rolled_back)
+            || undone.any(|it| it.parent != restored.parent)
+    };
     let is_original =
         |&it: &u64| track.possible(it).iter().any(|it| it.fingerprint == restored.fingerprint);
     let stood_there = |original: u64| {
@@ -49,7 +52,8 @@ fn is_restored_apart(truth: &Truth, track: &Track, version: u64, step: &Step) ->
             })
         })
     };
-    is_apart && (1..version - 1).filter(is_original).any(stood_there)
+    track.restorations.contains(&(version - 1))
+        && (1..version - 1).filter(is_original).filter(is_apart).any(stood_there)
 }
 
 /// Whether `version` is just what a deletion above the object would have made of its restored state.
