@@ -75,10 +75,6 @@ impl HeldChanges {
         matches!(self.queue.first(), Some((_, Check::Doubted { .. })))
     }
 
-    pub fn count(&self) -> usize {
-        self.queue.len()
-    }
-
     pub fn layers(&self) -> &Layers {
         &self.layers
     }

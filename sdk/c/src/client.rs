@@ -32,6 +32,8 @@ pub struct Client {
     unanswered: usize,
     /// Whether frames are being skipped, and the whole set has yet to be asked for.
     must_catch_up: bool,
+    /// The newest of a service's moves that the game has yet to hear of, and how many it stands for.
+    untold_move: Option<(Object, u32)>,
     /// How many of a service's moves the game has had, and the other thread has yet to be told of.
     moves_to_confirm: u32,
     world: Option<Described>,
@@ -72,6 +74,7 @@ impl Client {
             last_request: 0,
             unanswered: 0,
             must_catch_up: false,
+            untold_move: None,
             moves_to_confirm: 0,
             world: None,
             scene: Scene::new(plan.limits),
@@ -130,6 +133,7 @@ impl Client {
         if let State::Panicked = self.state {
             self.end(&Error::Panicked);
         }
+        let had_avatar = self.scene.get(self.avatar()).is_some();
         let now = Instant::now();
         let gap = now - std::mem::replace(&mut self.polled_at, now);
         self.lag.note_poll(self.inbox.waiting_frames(), gap);
@@ -141,6 +145,15 @@ impl Client {
         {
             left = left.saturating_sub(weight);
             self.take(message);
+        }
+        // It comes first, so that no handler steps unaware after the confirmation. But a game
+        // must have its avatar by then, so it waits a poll if that has only just entered.
+        if matches!(self.state, State::Running(_))
+            && let Some((avatar, count)) = self.untold_move.take_if(|_| had_avatar)
+        {
+            self.events.add_status(meridian_client::Status::Moved(avatar));
+            self.events.put_last_first();
+            self.moves_to_confirm += count;
         }
         if was_behind {
             // If the queue is full, the commands in it have the same effect.
@@ -248,11 +261,11 @@ impl Client {
             News::Dropped(count) => self.events.add(EventKind::Dropped).value = count.into(),
             News::Called(call) => self.events.add_call(*call),
             News::Message(payload) => _ = self.events.add_payload(EventKind::Message, payload),
-            News::Status(status) => {
-                self.moves_to_confirm +=
-                    u32::from(matches!(status, meridian_client::Status::Moved(_)));
-                self.events.add_status(status);
+            News::Status(meridian_client::Status::Moved(avatar)) => {
+                let earlier = self.untold_move.take().map_or(0, |(_, count)| count);
+                self.untold_move = Some((avatar, earlier + 1));
             }
+            News::Status(status) => self.events.add_status(status),
         }
     }
 

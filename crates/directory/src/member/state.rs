@@ -89,6 +89,8 @@ impl State {
         seen.identity = now.identity;
         seen.next_id = seen.next_id.max(now.next_id);
         seen.revision = seen.revision.max(now.revision);
+        self.report.has_seen_world_run |=
+            cache.ledger.is_founder(cache.id, self.report.incarnation);
         self.report.belongs_to = Some((cache.ledger.cluster, cache.id));
         self.cache = Some(cache);
     }
@@ -145,6 +147,9 @@ impl State {
     pub fn current_report(&self, now: Moment) -> Option<Report> {
         let uptime_ms = (now - Moment(0)).as_millis() as u64;
         let mut report = Report { uptime_ms, ..self.report.clone() };
+        if self.examined_at.is_none() {
+            (report.is_starting, report.start_ms) = (true, uptime_ms);
+        }
         match &self.life {
             Life::Halted(why) | Life::Cleared(why) => {
                 report.profile.name.push_str(HALTED);
