@@ -44,6 +44,13 @@ pub enum ToPublisher {
         /// The time by my clock.
         asked_at: Moment,
     },
+    /// Send this time back at once, in the feed of each of these regions that you own.
+    Echo {
+        /// The regions.
+        regions: Vec<RegionId>,
+        /// The time by my clock.
+        asked_at: Moment,
+    },
 }
 
 /// What a mirror needs to hear from one region.
@@ -102,6 +109,11 @@ impl Delivery {
         self.pages.iter().map(|page| (page.region, page.stamp))
     }
 
+    /// Whether it answers a [`ToPublisher::Echo`].
+    pub fn has_echo(&self) -> bool {
+        self.pages.iter().any(|page| matches!(page.kind, PageKind::Echo { .. }))
+    }
+
     /// The size of its events.
     pub fn bytes(&self) -> usize {
         self.pages.iter().flat_map(|page| &page.parts).map(Bytes::len).sum()
@@ -140,6 +152,8 @@ pub(crate) enum PageKind {
     Replayed,
     /// The answer to a [`ToPublisher::Renew`]. All that the region had acknowledged by then has been sent.
     Lease { asked_at: Moment },
+    /// The answer to a [`ToPublisher::Echo`]. All that the sender had acknowledged by then has been sent.
+    Echo { asked_at: Moment },
 }
 
 /// The part of a region's log that a new owner publishes again.
@@ -182,10 +196,29 @@ pub(crate) struct Details<'a> {
     pub data: Cow<'a, Data>,
     /// The version at which it was created, or 0 if that is not known.
     pub created: Version,
-    /// What hangs from it, in rising order.
-    pub children: Cow<'a, [ObjectId]>,
+    /// Most objects have none.
+    pub load: Option<Load<'a>>,
     /// For an avatar, the session that is logged in as it.
     pub session: Option<WriterId>,
+}
+
+/// An object's children.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Load<'a> {
+    /// What hangs from it, in rising order.
+    pub children: Cow<'a, [ObjectId]>,
+    /// What has set out from it for another parent, and may yet come back.
+    pub absent: Vec<ObjectId>,
+}
+
+impl Details<'_> {
+    pub fn children(&self) -> &[ObjectId] {
+        self.load.as_ref().map_or(&[], |it| &it.children)
+    }
+
+    pub fn absent(&self) -> &[ObjectId] {
+        self.load.as_ref().map_or(&[], |it| &it.absent)
+    }
 }
 
 /// How an object that has a parent stood, as its region told of it.
@@ -230,8 +263,12 @@ impl<'a> Event<'a> {
                 let is_away = transition.group.is_some_and(|it| it.is_away);
                 let hanging = data.parent().map(|_| Hanging { layer: transition.layer(), is_away });
                 let (data, children) = (Cow::Borrowed(data), Cow::Borrowed(transition.children));
-                let details =
-                    (sets_data || !reached).then_some(Details { data, created, children, session });
+                let details = (sets_data || !reached).then(|| {
+                    let absent = Vec::from_iter(transition.absent.ids());
+                    let load =
+                        (children.len() + absent.len() > 0).then_some(Load { children, absent });
+                    Details { data, created, load, session }
+                });
                 Self::Present { id, version, pose, details, departure, hanging }
             }
         }
