@@ -111,3 +111,16 @@ fn a_client_that_reads_steadily_is_kept_however_long_its_backlog_lasts() {
     }
     assert!(town.fronts[server].outlet_mut(end).unwrap().backlog_bytes() > 1 << 20);
 }
+
+#[test]
+fn a_burst_of_scans_is_answered_in_full_and_its_region_is_not_copied_for_each() {
+    let (mut town, region) = town_with_distant_crates();
+    (0..20).for_each(|_| _ = town.guests[SERVICE].session.scan(region).unwrap());
+    let mut bytes = 0;
+    for _ in 0..20 {
+        assert_is_from_one_moment(&await_scan(&mut town, |town| {
+            bytes += town.packets.iter().map(|(_, it)| it.len()).sum::<usize>();
+        }));
+    }
+    assert!((4_000_000..15_000_000).contains(&bytes), "{bytes} bytes went between servers");
+}

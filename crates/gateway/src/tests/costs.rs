@@ -1,0 +1,84 @@
+//! Bursts of requests that are small to send, and dear to serve.
+
+use meridian_region::Contents;
+
+use super::*;
+
+impl Stage {
+    fn flush_all(&mut self) -> Vec<(RegionId, Batch)> {
+        let orders = self.gateway.flush((self.now, Stamp(0)), &mut self.front);
+        self.gateway.check_invariants();
+        let batch = |(_, region, command)| match command {
+            Command::Serve(batch) | Command::Pursue { batch, .. } => (region, batch),
+            _ => unreachable!(),
+        };
+        orders.into_iter().map(batch).collect()
+    }
+
+    fn answer_all(&mut self, batches: &[(RegionId, Batch)], answer: &Answer) {
+        for (region, Batch { number, requests, .. }) in batches {
+            let answers = vec![answer.clone(); requests.len()];
+            self.gateway.handle_answers(self.now, *region, *number, answers, &mut self.front);
+        }
+    }
+
+    fn idle() -> Self {
+        let mut stage = Self::new(None);
+        let creation = stage.flush_all();
+        stage.answer_all(&creation, &Answer::Changed(Ok(Version(1)), LAND.home_of(PARENT)));
+        stage
+    }
+
+    fn scan(&mut self, region: RegionId) {
+        let (to, scan) = (Subject::Region(region), Pending::new(Operation::Scan, 0, false));
+        self.gateway.submit(self.now, (self.connection, to), scan, |_| None);
+    }
+}
+
+#[test]
+fn changes_that_may_walk_a_group_go_in_small_batches_and_hold_no_other_writer_up() {
+    let home = LAND.home_of(PARENT);
+    let one_byte = Patch { data: Some([1][..].into()), ..Patch::default() };
+    for edit in [Edit::Update(Patch::detach()), Edit::Delete, Edit::Update(one_byte)] {
+        for objects in [20, 10_000] {
+            let mut stage = Stage::idle();
+            let ids = (2..).map(ObjectId).filter(|&id| LAND.home_of(id) == home).take(objects);
+            for (number, id) in (2..10_002).zip(ids.cycle()) {
+                stage.submit(number, id, edit.clone());
+            }
+            let mut batches = stage.flush_all();
+            stage.connection = ConnectionId::new(2, 0);
+            stage.gateway.open(stage.connection, WriterId(4));
+            stage.submit(1, PARENT, edit.clone());
+            let [light] = stage.flush();
+            batches.push((home, light));
+            while !batches.is_empty() {
+                let sizes = Vec::from_iter(batches.iter().map(|(_, it)| it.requests.len()));
+                assert!(sizes.iter().all(|&it| it <= 128), "{edit:?}: {sizes:?}");
+                assert!(sizes.iter().sum::<usize>() < 2100, "{edit:?}: {sizes:?}");
+                stage.answer_all(&batches, &Answer::Changed(Ok(Version(2)), home));
+                batches = stage.flush_all();
+            }
+            assert_eq!(stage.front.replies.len(), 10_002);
+        }
+    }
+}
+
+#[test]
+fn an_owner_is_asked_for_a_few_scans_at_a_time_and_each_region_has_its_turn() {
+    let (mut stage, last) = (Stage::idle(), RegionId(8));
+    for connection in 2..50 {
+        stage.connection = ConnectionId::new(connection, 0);
+        stage.gateway.open(stage.connection, WriterId(2 * connection as u64));
+        (0..50).for_each(|_| stage.scan(RegionId(0)));
+    }
+    stage.scan(last);
+    let mut is_served = false;
+    for _ in 0..3 {
+        let batches = stage.flush_all();
+        assert!(batches.len() <= 8 && batches.iter().all(|(_, it)| it.requests.len() == 1));
+        is_served |= batches.iter().any(|(region, _)| *region == last);
+        stage.answer_all(&batches, &Answer::Scanned(Box::new(Contents::default())));
+    }
+    assert!(is_served);
+}
