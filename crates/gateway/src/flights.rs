@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meridian_region::{Batch, Command, Request};
+use meridian_region::{Batch, Command, Cost, Request};
 use meridian_world::{Land, Moment, RegionId, ServerId, Stamp, timing};
 
 use crate::{Order, writers::TrackKey};
@@ -21,7 +21,7 @@ pub(crate) struct Flight {
     pub is_pursuit: bool,
     /// Each track, and how many of its requests.
     pub runs: Vec<(TrackKey, usize)>,
-    pub carried_bytes: usize,
+    pub cost: Cost,
 }
 
 struct Sent {

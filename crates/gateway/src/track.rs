@@ -10,7 +10,7 @@ use meridian_region::{
     Absentee, Answer, Batch, Command, Lead, Operation, Replaced, Request, Trace,
 };
 use meridian_world::{
-    Edit, Land, Moment, ObjectId, Place, Refusal, RegionId, Ruling, Stamp, TimeOfDay, timing,
+    Edit, Land, Moment, ObjectId, Place, Refusal, RegionId, Stamp, TimeOfDay, timing,
 };
 use smallvec::SmallVec;
 
@@ -150,14 +150,6 @@ impl Pending {
     pub(crate) fn is_read(&self) -> bool {
         use Operation::{Cut, Read, ReadWithRevocations, Scan};
         matches!(self.operation, Read(_) | ReadWithRevocations(_) | Scan | Cut(_))
-    }
-
-    /// How much it carries besides its few fixed fields.
-    pub(crate) fn carried_bytes(&self) -> usize {
-        match &self.operation {
-            Operation::Change(it) => it.change.edit.carried_bytes(),
-            other => other.ruling().map_or(0, Ruling::size_bytes),
-        }
     }
 
     pub(crate) fn is_creation(&self) -> bool {

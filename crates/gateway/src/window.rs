@@ -1,4 +1,4 @@
-//! How many bytes of changes may be on their way to each owner.
+//! How much may be on its way to each owner, in bytes and in work.
 //!
 //! Whatever a gateway sends waits its turn on a link, and then again on the links to the region's
 //! followers. A backlog that is sent all at once takes so long that it is given up for lost, and sent
@@ -6,55 +6,76 @@
 
 use std::collections::BTreeMap;
 
+use meridian_region::Cost;
 use meridian_world::{RegionId, ServerId, limits};
 
+const WINDOW: Cost = Cost {
+    sent_bytes: limits::CHANGE_WINDOW_BYTES,
+    answer_bytes: limits::ANSWER_WINDOW_BYTES,
+    walks: limits::WINDOW_WALKS,
+};
 /// A region may always have this much on its way, so that no other can keep it waiting.
-const REGION_SHARE_BYTES: usize = 16 << 10;
+const REGION_SHARE: Cost = Cost { sent_bytes: 16 << 10, answer_bytes: 16 << 10, walks: 8 };
 
-/// The data, properties and events in batches that have no answer yet.
+/// The cost of the batches that have no answer yet.
 #[derive(Default)]
 pub(crate) struct Window {
-    by_owner: BTreeMap<ServerId, usize>,
-    by_region: BTreeMap<RegionId, usize>,
+    by_owner: BTreeMap<ServerId, Cost>,
+    by_region: BTreeMap<RegionId, Cost>,
 }
 
 impl Window {
-    pub fn add(&mut self, region: RegionId, owner: ServerId, bytes: usize) {
-        if bytes > 0 {
-            *self.by_owner.entry(owner).or_default() += bytes;
-            *self.by_region.entry(region).or_default() += bytes;
+    pub fn add(&mut self, region: RegionId, owner: ServerId, cost: Cost) {
+        if cost != Cost::default() {
+            *self.by_owner.entry(owner).or_default() += cost;
+            *self.by_region.entry(region).or_default() += cost;
         }
     }
 
     pub fn room(&self, region: RegionId, owner: ServerId) -> Room {
-        let used = |bytes: Option<&usize>| bytes.copied().unwrap_or(0);
-        let share = REGION_SHARE_BYTES.saturating_sub(used(self.by_region.get(&region)));
-        let of = |limit: usize| limit.saturating_sub(used(self.by_owner.get(&owner))).max(share);
         Room {
-            heavy: of(limits::CHANGE_WINDOW_BYTES),
-            light: of(2 * limits::CHANGE_WINDOW_BYTES),
-            taken: 0,
+            to_owner: self.by_owner.get(&owner).copied().unwrap_or_default(),
+            to_region: self.by_region.get(&region).copied().unwrap_or_default(),
+            taken: Cost::default(),
         }
     }
 }
 
 /// What one batch may carry. Writers with little waiting have more room, so that no backlog delays them.
 pub(crate) struct Room {
-    heavy: usize,
-    light: usize,
-    taken: usize,
+    to_owner: Cost,
+    to_region: Cost,
+    taken: Cost,
 }
 
 impl Room {
     /// Takes room for an operation of a writer that has so many `waiting`, and says whether there was any.
-    pub fn take(&mut self, bytes: usize, waiting: usize) -> bool {
-        let limit = if waiting < limits::LIGHT_WRITER_REQUESTS { self.light } else { self.heavy };
-        let fits = bytes == 0 || self.taken < limit;
-        self.taken += if fits { bytes } else { 0 };
+    #[inline]
+    pub fn take(&mut self, cost: Cost, waiting: usize) -> bool {
+        let windows = if waiting < limits::LIGHT_WRITER_REQUESTS { 2 } else { 1 };
+        // A page for each of an owner's regions would be far too much.
+        let has_share = cost.answer_bytes <= REGION_SHARE.answer_bytes;
+        let fits_in = |part: fn(Cost) -> usize| {
+            part(cost) == 0
+                || part(self.to_owner) + part(self.taken) < windows * part(WINDOW)
+                || has_share && part(self.to_region) + part(self.taken) < part(REGION_SHARE)
+        };
+        let fits = !self.is_batch_full()
+            && fits_in(|it| it.sent_bytes)
+            && fits_in(|it| it.answer_bytes)
+            && fits_in(|it| it.walks);
+        if fits {
+            self.taken += cost;
+        }
         fits
     }
 
-    pub fn taken(&self) -> usize {
+    /// A batch is served in one piece, so it has no more work than an entry may.
+    pub fn is_batch_full(&self) -> bool {
+        self.taken.walks >= limits::FULL_ENTRY_WALKS
+    }
+
+    pub fn taken(&self) -> Cost {
         self.taken
     }
 }

@@ -12,7 +12,7 @@ use meridian_world::limits;
 pub(crate) struct Drafts {
     entries: VecDeque<Vec<u8>>,
     size_bytes: usize,
-    attachments_in_last: usize,
+    walks_in_last: usize,
 }
 
 impl Drafts {
@@ -27,19 +27,30 @@ impl Drafts {
         if self.size_bytes >= limits::MAX_WAITING_COMMAND_BYTES {
             return false;
         }
-        let has_room = self.attachments_in_last < limits::FULL_ENTRY_ATTACHMENTS;
-        match self.entries.back_mut() {
-            Some(last) if has_room && last.len() < limits::FULL_ENTRY_BYTES => {
-                last.extend_from_slice(commands)
-            }
-            _ => {
-                self.entries.push_back(commands.to_vec());
-                self.attachments_in_last = 0;
+        // What a new owner inherits comes in one piece.
+        let mut rest = commands;
+        loop {
+            let (command, walks) = Command::split_off_first(&mut rest);
+            self.add_one(command, walks);
+            if rest.is_empty() {
+                return true;
             }
         }
-        self.size_bytes += commands.len();
-        self.attachments_in_last += Command::count_attachments(commands);
-        true
+    }
+
+    fn add_one(&mut self, command: &[u8], walks: usize) {
+        let has_room = walks == 0 || self.walks_in_last < limits::FULL_ENTRY_WALKS;
+        match self.entries.back_mut() {
+            Some(last) if has_room && last.len() < limits::FULL_ENTRY_BYTES => {
+                last.extend_from_slice(command)
+            }
+            _ => {
+                self.entries.push_back(command.to_vec());
+                self.walks_in_last = 0;
+            }
+        }
+        self.size_bytes += command.len();
+        self.walks_in_last += walks;
     }
 
     pub fn first(&self) -> Option<&[u8]> {
@@ -76,13 +87,20 @@ mod tests {
     }
 
     #[test]
-    fn so_is_a_burst_of_attachments_however_small_they_are() {
-        for (patch, count) in [(Patch::default(), 1), (Patch::attach(ObjectId(2)), 3)] {
+    fn so_is_a_burst_of_changes_to_groups_however_small_they_are_and_though_it_comes_in_one_piece()
+    {
+        let step = Patch { place: Some(Default::default()), ..Patch::default() };
+        for (patch, count) in [(step, 1), (Patch::detach(), 2), (Patch::attach(ObjectId(2)), 8)] {
             let change = Change { id: ObjectId(1), edit: Edit::Update(patch), expected: None };
             let request = Request::new(WriterId(1), Operation::Change(Submission::new(change, 1)));
-            let requests = vec![request; limits::FULL_ENTRY_ATTACHMENTS / 2];
+            let requests = vec![request; 16];
             let batch = Batch { gateway: ServerId(0), number: 1, sent: Stamp(1), requests };
-            assert_eq!(entries_of(&vec![Command::Serve(batch).encode(); 6]).len(), count);
+            for command in [Command::Serve(batch.clone()), Command::Pursue { batch, hops_left: 1 }]
+            {
+                let commands = vec![command.encode(); 16];
+                assert_eq!(entries_of(&commands).len(), count);
+                assert_eq!(entries_of(&[commands.concat()]).len(), count);
+            }
         }
     }
 }

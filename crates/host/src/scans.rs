@@ -58,13 +58,18 @@ impl Scans {
     /// Gives a scan its number, and keeps it if there is room.
     fn keep(&mut self, now: Moment, all: Contents) -> u64 {
         self.last_number = self.last_number.wrapping_add(1 << 32 | 1);
-        if self.kept.len() >= MAX_KEPT {
+        if self.is_full() {
             self.kept.retain(|_, it| !it.is_finished);
         }
-        if self.kept.len() < MAX_KEPT {
+        if !self.is_full() {
             self.kept.insert(self.last_number, Kept { all, used_at: now, is_finished: false });
         }
         self.last_number
+    }
+
+    fn is_full(&self) -> bool {
+        let items: usize = self.kept.values().map(|it| it.all.items()).sum();
+        self.kept.len() >= MAX_KEPT || items >= limits::KEPT_SCAN_ITEMS
     }
 
     fn page(&mut self, now: Moment, from: Cursor, max_bytes: usize) -> Option<Page> {
@@ -107,6 +112,14 @@ mod tests {
                 answer = turn(&mut scans, Answer::ScanNotKept(page.next));
             }
         }
+    }
+
+    #[test]
+    fn fewer_scans_are_kept_the_larger_they_are() {
+        let (mut scans, away) = (Scans::new(0), vec![ObjectId(1); limits::KEPT_SCAN_ITEMS]);
+        let huge = Answer::Scanned(Box::new(Contents { away, ..Contents::default() }));
+        assert!(matches!(turn(&mut scans, huge), Answer::ScanPage(_)));
+        assert!(matches!(begin_large_scan(&mut scans), Answer::ScanNotKept(_)));
     }
 
     #[test]

@@ -6,7 +6,7 @@
 use meridian_world::{ServerId, Stamp};
 
 use crate::{
-    Operation, Request,
+    Request,
     command::SERVE,
     packing::{Garbled, Item, REPLACED, Unpacker},
 };
@@ -43,17 +43,19 @@ impl<'a> BatchReader<'a> {
         self.items_left.min(self.rest.len()) + self.unpacker.rows_left()
     }
 
-    /// Counts the unread changes that name a parent. It unpacks no moves.
-    pub fn count_attachments(mut self) -> usize {
-        let items = (0..self.items_left).map_while(|_| {
-            let item: Item;
-            (item, self.rest) = postcard::take_from_bytes(self.rest).ok()?;
-            Some(item)
-        });
-        let is_attachment = |operation: &Operation| matches!(operation, Operation::Change(it) if it.change.edit.parent().is_some());
-        items
-            .filter(|item| matches!(item, Item::Other(operation) if is_attachment(operation)))
-            .count()
+    /// Adds up the unread requests' [walks](crate::Cost::walks), and returns what follows them too. It unpacks no moves.
+    pub fn count_walks(mut self) -> (usize, &'a [u8]) {
+        let mut walks = 0;
+        for _ in 0..self.items_left {
+            let Ok((item, rest)) = postcard::take_from_bytes(self.rest) else {
+                return (walks, &[]);
+            };
+            self.rest = rest;
+            if let Item::Other(operation) = item {
+                walks += operation.cost().walks;
+            }
+        }
+        (walks, self.rest)
     }
 
     /// Puts the next few requests in place of the last, and says whether there were any.

@@ -142,11 +142,6 @@ impl Command {
         }
     }
 
-    /// How many changes name a parent, if an encoded command is a gateway's batch.
-    pub fn count_attachments(encoded: &[u8]) -> usize {
-        BatchReader::open(encoded).map_or(0, BatchReader::count_attachments)
-    }
-
     /// Whether `encoded` is whole commands that are safe to apply on `land`. One that is not must
     /// stay out of the log: it would stop every replica, and again at each restart.
     pub fn is_sound(mut encoded: &[u8], land: &Land) -> bool {

@@ -145,6 +145,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             Operation::Scan => {
                 let mut contents = exchange.contents_with(forest);
                 contents.rules.extend(rulebook.listed(*here, land));
+                forest.table().effort().add_visits(contents.items());
                 Answer::Scanned(Box::new(contents))
             }
             Operation::Rule(copy) => self.rule(|commit| steps::keep(commit, writer, copy)),

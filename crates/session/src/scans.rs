@@ -2,24 +2,39 @@
 //!
 //! A scan is sent only once all of it is here. So if its region changes owner half way, it can
 //! start again, and the client still gets one region at one moment.
+//!
+//! A few regions are scanned at a time. All the requests that have waited for a region share its next scan, which
+//! begins after the last of them came.
 
 use std::collections::{BTreeMap, VecDeque};
 
+use meridian_gateway::{ConnectionId, Subject};
 use meridian_region::{Answer, Contents, Operation, Page};
 use meridian_world::{Refusal, RegionId, limits};
 
+use crate::context::Context;
+
 #[derive(Default)]
 pub(crate) struct Scans {
-    /// The pages that have come, by the region and its owner's number for the scan.
-    fetched: BTreeMap<(RegionId, u64), Contents>,
-    /// What to ask regions next, each under the client's number for its request.
-    questions: Vec<(RegionId, u64, Operation)>,
+    /// Each region whose scan has yet to begin, with the client's numbers for its requests.
+    waiting: VecDeque<(RegionId, VecDeque<u64>)>,
+    fetching: BTreeMap<RegionId, Fetching>,
+    /// What to ask regions next.
+    questions: Vec<(RegionId, Operation)>,
     sending: VecDeque<Sending>,
+    is_backed_up: bool,
+}
+
+struct Fetching {
+    requests: VecDeque<u64>,
+    pages: Contents,
 }
 
 struct Sending {
-    request: u64,
-    all: Contents,
+    region: RegionId,
+    requests: VecDeque<u64>,
+    result: Result<Contents, Refusal>,
+    /// For the first of the requests.
     sent_items: usize,
 }
 
@@ -31,60 +46,93 @@ pub(crate) struct Report {
 }
 
 impl Scans {
-    /// Takes the answer to `asked`, which is `None` if the region has stopped. A refusal or a small
-    /// scan is reported at once.
-    pub fn handle_answer(
+    pub fn add(&mut self, region: RegionId, request: u64) {
+        match self.waiting.iter_mut().find(|it| it.0 == region) {
+            Some((_, requests)) => requests.push_back(request),
+            None => self.waiting.push_back((region, [request].into())),
+        }
+    }
+
+    /// No scan begins while the client has a backlog to read.
+    pub fn set_backed_up(&mut self, is_backed_up: bool) {
+        self.is_backed_up = is_backed_up;
+    }
+
+    /// Asks regions for the next pages, and for the scans that there is room for. A question's number is its region's.
+    pub fn ask(&mut self, connection: ConnectionId, cx: &mut Context) {
+        for (region, operation) in self.take_questions(|it| cx.gateway.has_owner(it)) {
+            cx.ask((connection, Subject::Region(region)), (region.0.into(), operation), None);
+        }
+    }
+
+    /// A region that has no owner takes no room, so it holds up no other.
+    fn take_questions(
         &mut self,
-        request: u64,
-        asked: &Operation,
-        answer: Option<Answer>,
-    ) -> Option<Report> {
-        let mut all = match asked {
-            Operation::ContinueScan(at) => self.fetched.remove(&(at.region, at.scan))?,
-            _ => Contents::default(),
-        };
-        match answer {
-            Some(Answer::Scanned(contents)) => all = *contents,
+        has_owner: impl Fn(RegionId) -> bool,
+    ) -> Vec<(RegionId, Operation)> {
+        let used = self.fetching.keys().filter(|&&it| has_owner(it)).count() + self.sending.len();
+        let room = if self.is_backed_up { 0 } else { limits::SCANS_AT_ONCE.saturating_sub(used) };
+        for _ in 0..room {
+            let is_free = |(region, _): &(RegionId, _)| {
+                !self.fetching.contains_key(region)
+                    && self.sending.iter().all(|it| it.region != *region)
+            };
+            let next = self.waiting.iter().position(is_free);
+            let Some((region, requests)) = next.and_then(|at| self.waiting.remove(at)) else {
+                break;
+            };
+            self.fetching.insert(region, Fetching { requests, pages: Contents::default() });
+            self.questions.push((region, Operation::Scan));
+        }
+        std::mem::take(&mut self.questions)
+    }
+
+    /// Takes the answer to the question with this `number`, which is `None` if the region has stopped. A refusal or a small
+    /// scan is reported at once.
+    pub fn handle_answer(&mut self, number: u64, answer: Option<Answer>) -> Option<Report> {
+        let region = RegionId(number as u32);
+        let Fetching { mut requests, mut pages } = self.fetching.remove(&region)?;
+        let (result, next) = match answer {
+            Some(Answer::Scanned(all)) => (Ok(*all), None),
             Some(Answer::ScanPage(page)) => {
                 let Page { contents, next, is_last } = *page;
-                all.append(contents);
-                if !is_last {
-                    self.fetched.insert((next.region, next.scan), all);
-                    self.questions.push((next.region, request, Operation::ContinueScan(next)));
-                    return None;
-                }
+                pages.append(contents);
+                (Ok(pages), (!is_last).then_some(Operation::ContinueScan(next)))
             }
-            Some(Answer::ScanNotKept(at)) => {
-                self.questions.push((at.region, request, Operation::Scan));
-                return None;
-            }
-            _ => return Some(Report { request, result: Err(Refusal::Unavailable), is_last: true }),
+            Some(Answer::ScanNotKept(_)) => (Ok(Contents::default()), Some(Operation::Scan)),
+            _ => (Err(Refusal::Unavailable), None),
+        };
+        if let Some(next) = next {
+            self.fetching.insert(region, Fetching { requests, pages: result.unwrap_or_default() });
+            self.questions.push((region, next));
+            return None;
         }
-        if all.fits_in(limits::SCAN_PAGE_BYTES) {
-            return Some(Report { request, result: Ok(all), is_last: true });
+        if requests.len() == 1 && result.iter().all(|all| all.fits_in(limits::SCAN_PAGE_BYTES)) {
+            return Some(Report { request: requests.pop_front()?, result, is_last: true });
         }
-        self.sending.push_back(Sending { request, all, sent_items: 0 });
+        self.sending.push_back(Sending { region, requests, result, sent_items: 0 });
         None
     }
 
-    /// Whether there is anything to ask or to send.
+    /// Whether it must be tended in the next step.
     pub fn is_busy(&self) -> bool {
-        !self.questions.is_empty() || !self.sending.is_empty()
-    }
-
-    pub fn take_questions(&mut self) -> Vec<(RegionId, u64, Operation)> {
-        std::mem::take(&mut self.questions)
+        self.is_backed_up
+            || !(self.waiting.is_empty() && self.questions.is_empty() && self.sending.is_empty())
     }
 
     /// The next page for a client that takes pages, or else the next whole scan.
     pub fn poll_report(&mut self, takes_pages: bool) -> Option<Report> {
-        let Sending { request, all, sent_items } = self.sending.front_mut()?;
+        let Sending { requests, result: all, sent_items, .. } = self.sending.front_mut()?;
         let max_bytes = if takes_pages { limits::SCAN_PAGE_BYTES } else { usize::MAX };
-        let page = all.page(*sent_items, max_bytes);
-        *sent_items += page.items();
-        let report =
-            Report { request: *request, result: Ok(page), is_last: *sent_items == all.items() };
-        self.sending.pop_front_if(|_| report.is_last);
+        let result = all.as_ref().map(|all| all.page(*sent_items, max_bytes)).map_err(|why| *why);
+        *sent_items += result.as_ref().map_or(0, Contents::items);
+        let is_last = *sent_items == all.as_ref().map_or(0, Contents::items);
+        let report = Report { request: *requests.front()?, result, is_last };
+        if is_last {
+            requests.pop_front();
+            *sent_items = 0;
+        }
+        self.sending.pop_front_if(|it| it.requests.is_empty());
         Some(report)
     }
 }
@@ -105,18 +153,42 @@ mod tests {
     #[test]
     fn a_scan_that_its_owner_no_longer_has_starts_again_without_its_old_pages() {
         let mut scans = Scans::default();
-        let mut answer = |asked: &Operation, answer| {
-            assert!(scans.handle_answer(7, asked, answer).is_none());
-            scans.take_questions().remove(0).2
+        scans.add(RegionId(3), 7);
+        assert_eq!(scans.take_questions(|_| true), [(RegionId(3), Operation::Scan)]);
+        let mut answer = |answer| {
+            assert!(scans.handle_answer(3, answer).is_none());
+            scans.take_questions(|_| true).remove(0).1
         };
-        let asked @ Operation::ContinueScan(at) = answer(&Operation::Scan, page(1, 10, false))
-        else {
+        let Operation::ContinueScan(at) = answer(page(1, 10, false)) else {
             panic!("it doesn't go on");
         };
-        assert_eq!(answer(&asked, Some(Answer::ScanNotKept(at))), Operation::Scan);
-        let asked = answer(&Operation::Scan, page(2, 20, false));
-        let report = scans.handle_answer(7, &asked, page(2, 21, true)).unwrap();
+        assert_eq!(answer(Some(Answer::ScanNotKept(at))), Operation::Scan);
+        answer(page(2, 20, false));
+        let report = scans.handle_answer(3, page(2, 21, true)).unwrap();
         assert_eq!(report.result.unwrap().away, [20, 21].map(ObjectId));
-        assert!(scans.fetched.is_empty());
+        assert!(scans.fetching.is_empty());
+    }
+
+    #[test]
+    fn a_request_shares_no_scan_that_began_before_it_came() {
+        let (mut scans, mut reports) = (Scans::default(), Vec::new());
+        for request in 1..=3 {
+            scans.add(RegionId(3), request);
+            assert_eq!(scans.take_questions(|_| true).len(), usize::from(request == 1));
+        }
+        reports.extend(scans.handle_answer(3, page(1, 10, true)));
+        assert_eq!(scans.take_questions(|_| true).len(), 1);
+        reports.extend(scans.handle_answer(3, page(2, 20, true)));
+        reports.extend(std::iter::from_fn(|| scans.poll_report(true)));
+        let found = reports.into_iter().map(|it| (it.request, it.result.unwrap().away[0].0));
+        assert_eq!(Vec::from_iter(found), [(1, 10), (2, 20), (3, 20)]);
+    }
+
+    #[test]
+    fn a_few_regions_are_scanned_at_a_time_and_stopped_ones_hold_up_no_other() {
+        let mut scans = Scans::default();
+        (0..256).for_each(|region| scans.add(RegionId(region), 1));
+        let counts = [true, true, false].map(|run| scans.take_questions(|_| run).len());
+        assert_eq!(counts, [limits::SCANS_AT_ONCE, 0, limits::SCANS_AT_ONCE]);
     }
 }

@@ -20,9 +20,12 @@ pub const MAX_BATCH_REQUESTS: usize = 8192;
 pub const CHANGE_WINDOW_BYTES: usize = 1 << 20;
 /// An entry takes no more commands once it has this much. They wait for the next.
 pub const FULL_ENTRY_BYTES: usize = 2 << 20;
-/// The same for so many changes that name a parent, and for a batch too. Each walks its whole group, and in a
-/// group of 50 takes as long as 150 moves.
-pub const FULL_ENTRY_ATTACHMENTS: usize = 32;
+/// The same for requests that may walk through so many groups, and for a batch too. That is up to 25 ms of work.
+pub const FULL_ENTRY_WALKS: usize = 128;
+/// Heavy writers' requests for so many may be on their way from one gateway to one owner.
+pub const WINDOW_WALKS: usize = 16 * FULL_ENTRY_WALKS;
+/// One gateway asks one owner for so much at a time, in reads and in pages of scans and cuts.
+pub const ANSWER_WINDOW_BYTES: usize = 4 << 20;
 /// With more operations waiting, a loss is likely from a full queue, which repeats would keep full.
 pub const MAX_REPEATED_OPERATIONS: usize = 8192;
 /// Commands beyond this, for one region's next entries, are dropped. Their senders try again later.
@@ -44,6 +47,10 @@ pub const QUEUED_BATCHES_OF_FRAMES: usize = 4;
 pub const MAX_PEER_BACKLOG_BYTES: usize = 32 << 20;
 /// A larger scan goes in pages of about this size, between servers and to a client.
 pub const SCAN_PAGE_BYTES: usize = 1 << 20;
+/// One connection has so many regions' scans on their way, or waiting to be sent. Its other scans have yet to begin.
+pub const SCANS_AT_ONCE: usize = 16;
+/// An owner keeps scans of about so many objects and ids for other servers to fetch.
+pub const KEPT_SCAN_ITEMS: usize = 4 << 20;
 /// A page of a cut has about this much, which is a millisecond or two of its owner's time.
 pub const CUT_PAGE_BYTES: usize = 512 << 10;
 /// A region's first page is small, so that a client can ask many regions at once before it knows their sizes.
@@ -73,6 +80,8 @@ const _: () = {
     assert!(MAX_STEPS_OF_INTAKE * CHANGES_PER_STEP < BACKLOG_REQUESTS);
     // Repeats stop long before the queues are full.
     assert!(MAX_REPEATED_OPERATIONS < BACKLOG_REQUESTS);
+    // Answers alone don't fill a link's queue, though light writers have twice the window.
+    assert!(4 * ANSWER_WINDOW_BYTES <= MAX_PEER_BACKLOG_BYTES);
     // Whatever was kept for a new owner fits in its first entries, and any entry fits on a link.
     assert!(2 * MAX_KEPT_COMMAND_BYTES < MAX_WAITING_COMMAND_BYTES);
     assert!(MAX_WAITING_COMMAND_BYTES <= MAX_PEER_BACKLOG_BYTES);
