@@ -11,10 +11,13 @@
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
+use meridian_region::Entry;
 use meridian_world::{Moment, timing};
 
 /// A few milliseconds of work, which is what this adds to a change of owner.
 const BATCH_BYTES: usize = 384 << 10;
+/// A request that may walk through a group counts as this much more. Otherwise a batch could take seconds.
+const BYTES_A_WALK: usize = 512;
 /// An owner publishes an entry before it tells its followers of the commit. So a mirror is seldom
 /// behind them at all, and this is a margin.
 const KEPT_BYTES: usize = 128 << 10;
@@ -32,8 +35,8 @@ const MAX_AGE: Duration = Duration::from_secs(20);
 pub(crate) struct Unapplied {
     /// The oldest steps, which are to be taken as soon as there is time.
     due: VecDeque<Step>,
-    /// The later entries, each after when it came.
-    kept: VecDeque<(Moment, Bytes)>,
+    /// The later entries, each after when it came and what it counts for.
+    kept: VecDeque<(Moment, usize, Bytes)>,
     kept_bytes: usize,
     /// When the newest entry came, even if that has been taken.
     last_arrival: Option<Moment>,
@@ -47,8 +50,9 @@ pub(crate) enum Step {
 
 impl Unapplied {
     pub fn push(&mut self, now: Moment, entry: Bytes) {
-        self.kept_bytes += size_of_entry(&entry);
-        self.kept.push_back((now, entry));
+        let size = size_of::<Bytes>() + entry.len() + BYTES_A_WALK * Entry::walks(&entry);
+        self.kept_bytes += size;
+        self.kept.push_back((now, size, entry));
         self.last_arrival = Some(now);
     }
 
@@ -61,7 +65,7 @@ impl Unapplied {
         let least_bytes = if is_elected { KEPT_BYTES_WHEN_ELECTED } else { KEPT_BYTES };
         if self.kept_bytes >= BATCH_BYTES + least_bytes {
             self.release_while(|_, bytes_after| bytes_after >= least_bytes);
-        } else if self.kept.front().is_some_and(|&(came, _)| now - came > MAX_AGE) {
+        } else if self.kept.front().is_some_and(|&(came, ..)| now - came > MAX_AGE) {
             self.release_all_but_recent(now);
         }
     }
@@ -96,34 +100,51 @@ impl Unapplied {
     /// Oldest first. Nothing may be due.
     pub fn into_entries(self) -> Vec<Bytes> {
         assert!(self.due.is_empty(), "entries are applied in order");
-        self.kept.into_iter().map(|(_, entry)| entry).collect()
+        self.kept.into_iter().map(|(.., entry)| entry).collect()
     }
 
     /// `is_due` is given when an entry came, and the size of those after it.
     fn release_while(&mut self, is_due: impl Fn(Moment, usize) -> bool) {
-        while let Some((_, entry)) = self
-            .kept
-            .pop_front_if(|(came, entry)| is_due(*came, self.kept_bytes - size_of_entry(entry)))
+        while let Some((_, size, entry)) =
+            self.kept.pop_front_if(|(came, size, _)| is_due(*came, self.kept_bytes - *size))
         {
-            self.kept_bytes -= size_of_entry(&entry);
+            self.kept_bytes -= size;
             self.due.push_back(Step::Apply(entry));
         }
     }
 }
 
-fn size_of_entry(entry: &Bytes) -> usize {
-    size_of::<Bytes>() + entry.len()
-}
-
 #[cfg(test)]
 mod tests {
+    use meridian_region::{Batch, Command, Operation, Request, Submission, WriterId};
+    use meridian_world::{Change, Edit, ObjectId, ServerId, Stamp};
+
     use super::*;
+
+    fn empty() -> Bytes {
+        Entry::encode(Stamp(1), &[]).into()
+    }
+
+    #[test]
+    fn a_follower_leaves_few_deletions_for_the_moment_when_it_takes_over() {
+        let change = Change { id: ObjectId(1), edit: Edit::Delete, expected: None };
+        let request = Request::new(WriterId(1), Operation::Change(Submission::new(change, 1)));
+        let batch =
+            Batch { gateway: ServerId(0), number: 1, sent: Stamp(1), requests: vec![request; 128] };
+        let entry = Bytes::from(Entry::encode(Stamp(1), &Command::Serve(batch).encode()));
+        let mut unapplied = Unapplied::default();
+        for _ in 0..100 {
+            unapplied.push(Moment(0), entry.clone());
+            unapplied.release_batch(Moment(0), false);
+            assert!((1..=8).contains(&unapplied.kept.len()));
+        }
+    }
 
     /// How many entries are left unapplied after each of ten, which have 100 kB each.
     fn backlogs(is_elected: bool) -> Vec<usize> {
         let mut unapplied = Unapplied::default();
         let push = |_| {
-            unapplied.push(Moment(0), vec![0; 100_000].into());
+            unapplied.push(Moment(0), Entry::encode(Stamp(1), &vec![100; 100_000]).into());
             unapplied.release_batch(Moment(0), is_elected);
             unapplied.kept.len()
         };
@@ -138,9 +159,9 @@ mod tests {
     #[test]
     fn a_snapshot_is_due_after_just_the_entries_that_came_before_it_was_wanted() {
         let mut unapplied = Unapplied::default();
-        (0..2).for_each(|_| unapplied.push(Moment(0), Bytes::new()));
+        (0..2).for_each(|_| unapplied.push(Moment(0), empty()));
         unapplied.want_snapshot();
-        unapplied.push(Moment(0), Bytes::new());
+        unapplied.push(Moment(0), empty());
         unapplied.release_all();
         let steps = std::iter::from_fn(|| unapplied.pop_due());
         assert!(steps.map(|it| matches!(it, Step::BeginSnapshot)).eq([false, false, true, false]));
@@ -149,7 +170,7 @@ mod tests {
     #[test]
     fn a_new_owner_publishes_only_the_last_second_again() {
         let mut unapplied = Unapplied::default();
-        (0..50).for_each(|at| unapplied.push(Moment(at * 100_000), Bytes::new()));
+        (0..50).for_each(|at| unapplied.push(Moment(at * 100_000), empty()));
         unapplied.release_all_but_recent(Moment(5_600_000));
         assert_eq!(unapplied.kept.len(), 4);
     }

@@ -68,8 +68,11 @@ impl Scans {
     }
 
     fn is_full(&self) -> bool {
-        let items: usize = self.kept.values().map(|it| it.all.items()).sum();
-        self.kept.len() >= MAX_KEPT || items >= limits::KEPT_SCAN_ITEMS
+        let size = |Kept { all, .. }: &Kept| {
+            size_of_val(&all.owned[..]) + size_of_val(&all.away[..]) + size_of_val(&all.rules[..])
+        };
+        self.kept.len() >= MAX_KEPT
+            || self.kept.values().map(size).sum::<usize>() >= limits::KEPT_SCAN_BYTES
     }
 
     fn page(&mut self, now: Moment, from: Cursor, max_bytes: usize) -> Option<Page> {
@@ -116,7 +119,7 @@ mod tests {
 
     #[test]
     fn fewer_scans_are_kept_the_larger_they_are() {
-        let (mut scans, away) = (Scans::new(0), vec![ObjectId(1); limits::KEPT_SCAN_ITEMS]);
+        let (mut scans, away) = (Scans::new(0), vec![ObjectId(1); limits::KEPT_SCAN_BYTES / 8]);
         let huge = Answer::Scanned(Box::new(Contents { away, ..Contents::default() }));
         assert!(matches!(turn(&mut scans, huge), Answer::ScanPage(_)));
         assert!(matches!(begin_large_scan(&mut scans), Answer::ScanNotKept(_)));

@@ -7,7 +7,7 @@ use std::ops::AddAssign;
 
 use meridian_world::{CutRequest, Edit, Ruling, limits};
 
-use crate::{Command, Operation, batch_reader::BatchReader};
+use crate::{Command, Entry, Operation, batch_reader::BatchReader, format::Stored};
 
 /// An attachment walks two groups, several times.
 const ATTACHMENT_WALKS: usize = 4;
@@ -84,5 +84,14 @@ impl Command {
         let first;
         (first, *encoded) = encoded.split_at(encoded.len() - rest.len());
         (first, walks)
+    }
+}
+
+impl Entry {
+    /// The [walks](Cost::walks) of all of an entry's commands.
+    pub fn walks(entry: &[u8]) -> usize {
+        let Stored::Live(rules, mut rest) = Self::open(entry).1 else { return 0 };
+        let next = || (!rest.is_empty()).then(|| Command::split_off_first(&mut rest).1);
+        rules.read(|| std::iter::from_fn(next).sum())
     }
 }

@@ -49,8 +49,8 @@ pub const MAX_PEER_BACKLOG_BYTES: usize = 32 << 20;
 pub const SCAN_PAGE_BYTES: usize = 1 << 20;
 /// One connection has so many regions' scans on their way, or waiting to be sent. Its other scans have yet to begin.
 pub const SCANS_AT_ONCE: usize = 16;
-/// An owner keeps scans of about so many objects and ids for other servers to fetch.
-pub const KEPT_SCAN_ITEMS: usize = 4 << 20;
+/// The lists of the scans that an owner keeps for other servers take about this much memory at most.
+pub const KEPT_SCAN_BYTES: usize = 512 << 20;
 /// A page of a cut has about this much, which is a millisecond or two of its owner's time.
 pub const CUT_PAGE_BYTES: usize = 512 << 10;
 /// A region's first page is small, so that a client can ask many regions at once before it knows their sizes.

@@ -446,12 +446,13 @@ fn a_writer_is_told_when_it_is_not_read_because_each_steps_intake_is_used_up() {
     say(&mut town, line, Kind::Hello(hello));
     let (timestamp, mut sent, mut steps_unread) =
         (notices(&mut town, line).remove(0).timestamp, 0, 0);
-    let deletion = |n| Change { id: ObjectId(1000 + n), edit: Edit::Delete, expected: None };
+    let edit = Edit::Update(Patch { place: Some(Default::default()), ..Patch::default() });
+    let a_move = |n| Change { id: ObjectId(1000 + n), edit: edit.clone(), expected: None };
     for _step in 0..20 {
         let answers_read =
             notices(&mut town, line).iter().flat_map(|it| it.answers()).count() as u64;
         while town.fronts[0].wants_input(line.1) && sent < answers_read + 31_000 {
-            let changes = (sent + 1..=sent + 1000).map(|n| wire::Change::new(n, &deletion(n)));
+            let changes = (sent + 1..=sent + 1000).map(|n| wire::Change::new(n, &a_move(n)));
             let (changes, timestamp) = (changes.collect(), timestamp.clone());
             let submit = wire::Submit { changes, timestamp, answers_read, ..Default::default() };
             say(&mut town, line, Kind::Submit(submit));
