@@ -48,7 +48,7 @@ impl Operation {
                     Edit::Create(..) => 0,
                     _ => 1,
                 };
-                write(it.change.edit.carried_bytes(), walks)
+                write(it.carried_bytes(), walks)
             }
             Self::Rule(_) | Self::StepRuling(_) => {
                 write(self.ruling().map_or(0, Ruling::size_bytes), 1)
