@@ -2,12 +2,12 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use meridian_mesh::Presence;
+use meridian_mesh::{Health, Presence};
 use meridian_placement::Map;
 use meridian_world::{Land, Place, RegionId, ServerId};
 use smallvec::SmallVec;
 
-use crate::{Margins, crowd::Crowd, curve::Curve, teams::Teams};
+use crate::{Margins, availability::serves, crowd::Crowd, curve::Curve, teams::Teams};
 
 /// What each server that can be reached last said, this one included.
 pub(crate) type Heard = BTreeMap<ServerId, Presence>;
@@ -46,16 +46,19 @@ impl Routes {
     /// Works out the routes from what was `heard`, and brings `teams` up to date with that too.
     ///
     /// A region's usual server is the healthiest, then one that is ready, and then the earliest in the map.
+    /// One that is only leaving keeps a region until a healthy one is ready for it.
     pub(crate) fn new(me: ServerId, map: &Map, heard: &Heard, teams: &mut Teams) -> Self {
         let land = map.world.land;
         let count = land.region_count();
         let (mut best, mut offers) = (vec![None; count], vec![SmallVec::new(); count]);
         for (&server, said) in heard {
+            let is_leaving = said.health == Health::Unavailable && !serves(map, server);
             for (regions, is_ready) in [(&said.ready, true), (&said.loading, false)] {
                 for &region in regions {
                     let rank =
                         map.viewer_servers_of(region).position(|it| it == server).map(Reverse);
-                    let offer = Some((said.health, is_ready, rank, Reverse(server)));
+                    let health = if is_leaving && is_ready { Health::Healthy } else { said.health };
+                    let offer = Some((health, is_ready, said.health, rank, Reverse(server)));
                     best[region.index()] = offer.max(best[region.index()]);
                     offers[region.index()].push(server);
                 }

@@ -316,18 +316,20 @@ impl Running {
         loop {
             let left = self.pulse()?.map(|health| (health.owned.len(), health.clients));
             let is_serving = |id: &ServerId| self.map.members[id].standing == Standing::Serving;
-            let obstacle = if left == Some((0, 0)) && !is_serving(&self.id) {
-                tracing::info!("all is handed over");
-                return Ok(());
-            } else if !self.do_others_serve() {
-                "no other server takes work"
-            } else if !self.membership.is_directory_reachable() {
-                "the directory is down"
-            } else if Instant::now() > deadline {
-                "it takes too long"
-            } else {
-                continue;
-            };
+            let views = self.server.probe().with_views(|views| views.counters().views.views);
+            let obstacle =
+                if left == Some((0, 0)) && views.unwrap_or(0) == 0 && !is_serving(&self.id) {
+                    tracing::info!("all is handed over");
+                    return Ok(());
+                } else if !self.do_others_serve() {
+                    "no other server takes work"
+                } else if !self.membership.is_directory_reachable() {
+                    "the directory is down"
+                } else if Instant::now() > deadline {
+                    "it takes too long"
+                } else {
+                    continue;
+                };
             let (regions, clients) = left.unzip();
             tracing::warn!(regions, clients, "stopping without a full hand-over, since {obstacle}");
             return Ok(());

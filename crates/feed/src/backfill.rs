@@ -2,15 +2,26 @@
 //!
 //! A crowded region told in one page would stop its owner for tens of milliseconds, and the mirror's
 //! viewers for hundreds. So it is told in slices, and the feed of changes goes on meanwhile. Each
-//! slice has the objects as they are by then. One that changes before its slice is told at once,
-//! but for the moves that a [cohort](crate::cohort) can do without.
+//! slice has the objects as they are by then. One that changes before its slice is told at once, unless it
+//! only moves, and too much has been told so already. A mirror that lacks the object's present data ignores that move.
 
 use std::collections::VecDeque;
 
 use meridian_region::{Region, Transition};
-use meridian_world::{Bounds, HashSet, ObjectId};
+use meridian_world::{Bounds, HashSet, ObjectId, Place};
 
-use crate::message::Event;
+use crate::{message::Event, priority::Priority};
+
+/// Whether a step of an object that is still untold can wait for its slice.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Patience {
+    /// The object must be told in full now.
+    None,
+    /// It has only moved. It is told now if less than this much data has been since the last slice.
+    Beyond { early_bytes: usize },
+    /// It is only carried along, so it waits if this parent does.
+    With(ObjectId),
+}
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Backfill {
@@ -20,6 +31,9 @@ pub(crate) struct Backfill {
     roots: VecDeque<ObjectId>,
     /// How many roots have had their turn.
     position: u64,
+    /// The data of the objects that moves have had told since the last slice.
+    early_bytes: usize,
+    priority: Priority,
 }
 
 impl Backfill {
@@ -35,10 +49,24 @@ impl Backfill {
         }
     }
 
-    /// Whether the object was untold. If so, the caller must now tell of it in full.
+    /// Whether the object was untold, and can wait no longer. If so, the caller must now tell of it in full.
     #[inline]
-    pub fn take(&mut self, id: ObjectId) -> bool {
-        self.untold.remove(&id)
+    pub fn take(&mut self, step: &Transition<'_>, patience: impl FnOnce() -> Patience) -> bool {
+        if !self.has(step.id) {
+            return false;
+        }
+        match patience() {
+            Patience::With(parent) if self.has(parent) => return false,
+            Patience::Beyond { early_bytes } if self.early_bytes >= early_bytes => return false,
+            Patience::None => {}
+            _ => self.early_bytes += step.after.map_or(0, |(_, data)| data.size_bytes()),
+        }
+        self.untold.remove(&step.id)
+    }
+
+    /// The mirror has viewers at these places.
+    pub fn note_viewers(&mut self, places: &[Place]) {
+        self.priority.note_viewers(places);
     }
 
     pub fn has(&self, id: ObjectId) -> bool {
@@ -66,7 +94,17 @@ impl Backfill {
         reaches: impl Fn(Option<Bounds>) -> bool,
         most_bytes: usize,
     ) -> Vec<u8> {
+        self.early_bytes = 0;
+        let untold = self.roots.iter().copied().filter(|it| self.untold.contains(it));
+        self.priority.review(region, untold, most_bytes);
         let mut events = Vec::new();
+        while events.len() <= most_bytes
+            && let Some(id) = self.priority.pop()
+        {
+            for object in region.group_of(id).filter(|it| self.untold.remove(&it.id)) {
+                Event::restate(&object, reaches(object.bounds_after()), &mut events);
+            }
+        }
         while events.len() <= most_bytes
             && let Some(root) = self.roots.pop_front()
         {

@@ -10,9 +10,14 @@
 
 use bytes::Bytes;
 use meridian_region::{Region, Transition};
-use meridian_world::Stamp;
+use meridian_world::{Place, Stamp};
 
-use crate::{Interest, backfill::Backfill, interest::Reach, subscriber::Subscriber};
+use crate::{
+    Interest,
+    backfill::{Backfill, Patience},
+    interest::Reach,
+    subscriber::Subscriber,
+};
 
 /// The others wait so long for a member to make room for a slice. Then they go on without it.
 const PATIENCE_TICKS: u32 = 10;
@@ -26,7 +31,7 @@ pub(crate) struct Cohort {
     waited_ticks: u32,
     /// Where members may have had viewers since before they joined.
     old_interests: Vec<Interest>,
-    /// Whether a member may have old copies of objects, which a move alone would not put right.
+    /// Whether a member may have old copies of objects, which stand still until they are told afresh.
     has_old_copies: bool,
 }
 
@@ -60,14 +65,21 @@ impl Cohort {
         &mut self,
         transition: &Transition<'_>,
         [before, after]: [Option<Reach>; 2],
+        patience: Patience,
     ) -> bool {
-        let Transition { id, sets_data, departure, group, .. } = *transition;
-        let is_move =
-            before.and(after).is_some() && !sets_data && departure.is_none() && group.is_none();
         let comes_into = |old: &Interest| old.is_reached_by(after) && !old.is_reached_by(before);
-        let may_wait =
-            || is_move && !self.has_old_copies && !self.old_interests.iter().any(comes_into);
-        self.rest.has(id) && !may_wait() && self.rest.take(id)
+        self.rest.take(transition, || match patience {
+            Patience::Beyond { .. } if self.old_interests.iter().any(comes_into) => Patience::None,
+            Patience::Beyond { .. } if !self.has_old_copies && transition.group.is_none() => {
+                Patience::Beyond { early_bytes: 0 }
+            }
+            other => other,
+        })
+    }
+
+    /// A member has viewers at these places.
+    pub fn note_viewers(&mut self, places: &[Place]) {
+        self.rest.note_viewers(places);
     }
 
     /// Sends the `members` a slice, if they all have room for one, and returns its size.

@@ -11,6 +11,7 @@ use meridian_region::{Admission, Answer, Effects, Emitted, Emitter, InGroup, Tra
 use meridian_world::{Area, Bounds, HashMap, Land, ObjectId, RegionId, ServerId};
 
 use crate::{
+    backfill::Patience,
     cohort::Cohort,
     interest::{Reach, Ruler},
     large_objects::LargeObjects,
@@ -94,11 +95,23 @@ pub struct Edition<'a> {
     /// The bounds with which each object last emitted.
     last_emitters: HashMap<ObjectId, Bounds>,
     reached: usize,
+    early_bytes: usize,
+    telling: Telling,
+}
+
+/// What the next transition may be a part of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Telling {
+    Anything,
+    /// A group in which one object has taken a step, from its root down.
+    OneStep,
+    /// The rest of such a group, if that step was only a move of the root.
+    Load,
 }
 
 impl<'a> Edition<'a> {
     pub(crate) fn new(
-        ruler: Ruler,
+        (ruler, early_bytes): (Ruler, usize),
         (audience, subscribers): (&'a Audience, &'a mut [Subscriber]),
         (large_objects, cohort): (&'a mut LargeObjects, Option<&'a mut Cohort>),
     ) -> Self {
@@ -113,7 +126,34 @@ impl<'a> Edition<'a> {
             emitted_from,
             last_emitters,
             reached: 0,
+            early_bytes,
+            telling: Telling::Anything,
         }
+    }
+
+    /// Whether the next transition could wait for a slice. A group waits as a whole, or not at all.
+    fn patience_for(&mut self, transition: &Transition<'_>) -> Patience {
+        let telling = std::mem::replace(&mut self.telling, Telling::Anything);
+        let Transition {
+            before: Some(_),
+            after: Some((_, data)),
+            sets_data: false,
+            departure: None,
+            group,
+            ..
+        } = *transition
+        else {
+            return Patience::None;
+        };
+        let moved = Patience::Beyond { early_bytes: self.early_bytes };
+        let Some(InGroup { is_unchanged, .. }) = group else { return moved };
+        let patience = match (telling, data.parent(), is_unchanged) {
+            (Telling::OneStep, None, false) => moved,
+            (Telling::Load, Some(parent), true) => Patience::With(parent),
+            _ => return Patience::None,
+        };
+        self.telling = Telling::Load;
+        patience
     }
 
     /// Sends `transition` to each subscriber that the object reaches now, or reached before.
@@ -139,8 +179,13 @@ impl<'a> Edition<'a> {
                 Event::repeat(transition, events);
             }
         };
+        let patience = if self.audience.has_backfills {
+            self.patience_for(transition)
+        } else {
+            Patience::None
+        };
         let is_new_to_cohort =
-            self.cohort.as_mut().is_some_and(|it| it.take(transition, [before, after]));
+            self.cohort.as_mut().is_some_and(|it| it.take(transition, [before, after], patience));
         let first = if self.audience.shares([before, after]) {
             if !self.audience.sharing.is_empty() {
                 tell(before.is_some(), after.is_some(), &mut self.shared.up_to_date);
@@ -158,8 +203,13 @@ impl<'a> Edition<'a> {
         for (rank, at) in self.audience.within(first, farthest) {
             let them = &mut self.subscribers[at];
             let reaches = them.interest().is_reached_by(after);
+            let must_tell = |them: &mut Subscriber| {
+                let stays = reaches && them.interest().is_reached_by(before);
+                let patience = || if stays { patience } else { Patience::None };
+                them.take_untold(self.audience.region, transition, patience)
+            };
             if is_new_to_cohort && self.audience.cohort.contains(&rank)
-                || self.audience.has_backfills && them.take_untold(self.audience.region, transition)
+                || self.audience.has_backfills && must_tell(them)
             {
                 Event::restate(transition, reaches, them.events());
             } else {
@@ -249,8 +299,9 @@ impl<'a> Edition<'a> {
     }
 
     /// Whether a group in this region reaches any subscriber with only one of these bounds, or may
-    /// be waiting for a slice. Then all of the group must be added.
-    pub fn has_other_audience(&self, before: Option<Bounds>, after: Option<Bounds>) -> bool {
+    /// be waiting for a slice. Then all of the group must be added next, for the step of one of its objects.
+    pub fn has_other_audience(&mut self, before: Option<Bounds>, after: Option<Bounds>) -> bool {
+        self.telling = Telling::OneStep;
         let [before, after] = [before, after].map(|it| it.map(|it| self.ruler.reach(it)));
         let farthest = before.iter().chain(&after).map(|reach| reach.squared).max().unwrap_or(0);
         self.audience.has_backfills

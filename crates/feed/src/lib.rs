@@ -29,6 +29,7 @@ mod message;
 mod mirror;
 mod observation;
 mod plain_move;
+mod priority;
 mod publisher;
 mod snapshots;
 mod stream;

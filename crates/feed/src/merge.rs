@@ -325,7 +325,8 @@ impl<K: Copy> Merge<K> {
         let arrival = (id, Some((departure.map_or(page.region, |it| it.target), version)));
         if let Some(known) = self.objects.get_mut(id) {
             // An event without details builds on an earlier one of its feed, which must have counted.
-            if stamp < known.stamp || (details.is_none() && !known.follows(page.region)) {
+            let is_current = known.follows(page.region) && known.snapshot == told.snapshot;
+            if stamp < known.stamp || (details.is_none() && !is_current) {
                 return;
             }
             if let Some(key) = known.key {

@@ -57,6 +57,8 @@ pub struct Ask {
     pub needs_snapshot: bool,
     /// Objects that can't wait for their slices of a snapshot.
     pub urgent: Vec<ObjectId>,
+    /// Where some viewers stand that are waiting for slices.
+    pub viewers: Vec<meridian_world::Place>,
 }
 
 impl Ask {
@@ -64,6 +66,7 @@ impl Ask {
         self.past = self.past.max(other.past);
         self.needs_snapshot |= other.needs_snapshot;
         self.urgent.extend(other.urgent);
+        self.viewers.extend(other.viewers);
         self.sources.extend(other.sources);
         self.sources.sort_unstable();
         self.sources.dedup();

@@ -13,6 +13,7 @@ use crate::{
     leases::Leases,
     merge::Merge,
     message::{Page, PageKind, short_name},
+    priority,
     stream::{Arrival, Stream},
 };
 
@@ -70,6 +71,8 @@ struct Feed {
     covered_since: Option<u64>,
     /// Whether its last page left some of a snapshot, or of a change of interest, to come.
     is_partial: bool,
+    /// The size of such pages, since the owner was last told where the viewers are.
+    partial_bytes: usize,
     /// When an owner was last heard from.
     heard_at: Option<Moment>,
     /// When an owner was last known to live, or else when one was first missed.
@@ -297,6 +300,8 @@ impl<K: Copy> Mirror<K> {
             return true;
         }
         let was_partial = std::mem::replace(&mut feed.is_partial, page.is_partial);
+        let bytes = feed.partial_bytes + page.parts.iter().map(|it| it.len()).sum::<usize>();
+        feed.partial_bytes = if page.is_partial { bytes } else { 0 };
         if let PageKind::Snapshot { lineage } = page.kind {
             (feed.lineage, feed.needs_snapshot) = (lineage, false);
             // While slices come, the scene still has what it had, however old.
@@ -352,6 +357,20 @@ impl<K: Copy> Mirror<K> {
         partial().map(move |(&server, _)| (server, ToPublisher::Grant { shared_by }))
     }
 
+    /// Has the regions that take long to come send first what is seen from these `places`. Call it in each step.
+    pub fn note_viewers(&mut self, places: impl Fn() -> Vec<Place>) {
+        if !self.streams.values().any(|it| it.is_partial) {
+            return;
+        }
+        for (region, feed) in self.land.regions().zip(&mut self.feeds) {
+            if feed.partial_bytes >= priority::BYTES_PER_REPORT {
+                let viewers = priority::choose_viewers(places(), self.land.area_of(region));
+                self.awaited.entry(region).or_default().viewers = viewers;
+                feed.partial_bytes = 0;
+            }
+        }
+    }
+
     /// What to tell publishers now. Each that has been silent for longer than `silence` is asked why.
     pub fn poll_requests(
         &mut self,
@@ -370,8 +389,11 @@ impl<K: Copy> Mirror<K> {
             }
         }
         let mut questions = std::mem::take(&mut self.awaited);
-        questions
-            .retain(|&region, ask| ask.past > self.merge.passed(region) || !ask.urgent.is_empty());
+        questions.retain(|&region, ask| {
+            ask.past > self.merge.passed(region)
+                || !ask.urgent.is_empty()
+                || !ask.viewers.is_empty()
+        });
         for (region, ask) in self.merge.questions(now) {
             questions.entry(region).or_default().include(ask);
         }

@@ -203,7 +203,7 @@ impl Publisher {
             self.snapshots.cohorts().remove(&region);
         }
         Edition::new(
-            self.ruler,
+            (self.ruler, self.config.early_bytes),
             (audience, &mut self.subscribers),
             self.snapshots.listeners(region),
         )
@@ -227,6 +227,7 @@ impl Publisher {
         }
         if let Some(them) = find(&mut self.subscribers, server) {
             them.send_urgent(region, self.ruler, &std::mem::take(&mut ask.urgent));
+            them.note_viewers(region.id(), &std::mem::take(&mut ask.viewers), &mut self.snapshots);
         }
         let must_commit = ask.past > region.stamp();
         self.asks.entry(region.id()).or_default().entry(server).or_default().include(ask);

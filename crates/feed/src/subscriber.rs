@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use meridian_region::{Region, Transition};
-use meridian_world::{ObjectId, RegionId, ServerId, Stamp};
+use meridian_world::{ObjectId, Place, RegionId, ServerId, Stamp};
 
 use crate::{
     Ask, Delivery, Interest, Takeover,
-    backfill::Backfill,
+    backfill::{Backfill, Patience},
     cohort::Remainder,
     history::History,
     interest::Ruler,
@@ -87,11 +87,25 @@ impl Subscriber {
         matches!(self.backfills.get(&region), Some(Remainder::Shared { .. }))
     }
 
-    /// Whether an object that has changed was waiting in its own backfill. If so, it must be told in full.
+    /// Whether an object that has changed was waiting in its own backfill, and can wait no longer. If so, it must be told in full.
     #[inline]
-    pub fn take_untold(&mut self, region: RegionId, transition: &Transition<'_>) -> bool {
+    pub fn take_untold(
+        &mut self,
+        region: RegionId,
+        transition: &Transition<'_>,
+        patience: impl FnOnce() -> Patience,
+    ) -> bool {
         let Some(Remainder::Own(backfill)) = self.backfills.get_mut(&region) else { return false };
-        backfill.take(transition.id)
+        backfill.take(transition, patience)
+    }
+
+    /// It has viewers at these places.
+    pub fn note_viewers(&mut self, region: RegionId, places: &[Place], snapshots: &mut Snapshots) {
+        match (self.backfills.get_mut(&region), snapshots.cohorts().get_mut(&region)) {
+            (Some(Remainder::Own(backfill)), _) => backfill.note_viewers(places),
+            (Some(Remainder::Shared { .. }), Some(cohort)) => cohort.note_viewers(places),
+            _ => {}
+        }
     }
 
     /// Whether the object still waits in its own backfill.

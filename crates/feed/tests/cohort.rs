@@ -70,7 +70,12 @@ impl Stage {
             region: Region::new(RegionId(0), world.land),
             publisher: Publisher::new(
                 &world,
-                Config { slice_bytes: 120, fan_out: 1, tree_bytes: 0 },
+                Config {
+                    slice_bytes: 120,
+                    early_bytes: [usize::MAX, 8, 0][seed as usize % 3],
+                    fan_out: 1,
+                    tree_bytes: 0,
+                },
                 0,
             ),
             mirrors: (0..MIRRORS).map(|_| (Mirror::new(&world, 0), Shown::default())).collect(),
@@ -294,7 +299,10 @@ fn the_old_interest_stays_exact_while_moves_wait_for_their_slices() {
 
 #[test]
 fn a_move_is_not_applied_to_a_copy_from_before_a_gap_in_the_feed() {
-    let mut stage = Stage::new(0);
+    (0..3).map(Stage::new).for_each(check_moves_after_a_gap);
+}
+
+fn check_moves_after_a_gap(mut stage: Stage) {
     stage.take_on(0, stage.land.area());
     (0..20).for_each(|_| _ = stage.step());
     assert!(stage.has_everything(0));
@@ -312,4 +320,66 @@ fn a_move_is_not_applied_to_a_copy_from_before_a_gap_in_the_feed() {
     }
     stage.step();
     assert!(stage.has_everything(0));
+}
+
+/// A region of 15 MB, with the usual settings. Each of the objects that are returned has so many `children`.
+fn heavy_stage(children: u64) -> (Stage, Vec<u64>) {
+    let mut stage = Stage::new(0);
+    let config = "name = 'one'\nregions = [1, 1]\nregion_side_m = 1\nthreshold = 0.5";
+    stage.publisher = Publisher::new(&World::from_toml(config).unwrap(), Config::default(), 1 << 8);
+    stage.mirrors.truncate(1);
+    let roots = Vec::from_iter((100..15_100).step_by(1 + children as usize));
+    let pose = |x| Pose { place: Place::new(x, 0, 0), size_mm: 1, ..Pose::default() };
+    for &root in &roots {
+        let data = Data::from(&[7; 1000][..]);
+        stage.commit(ObjectId(root), Edit::Create(pose(500), data.clone()));
+        for child in root + 1..=root + children {
+            stage.commit(ObjectId(child), Edit::Create(pose(500), data.clone()));
+            stage.commit(ObjectId(child), Edit::Update(Patch::attach(ObjectId(root))));
+        }
+    }
+    (stage, roots)
+}
+
+#[test]
+fn large_objects_that_move_while_a_mirror_fills_are_sent_at_the_pace_of_its_slices() {
+    for (children, is_all) in [(0, true), (0, false), (2, true), (2, false)] {
+        let (mut stage, roots) = heavy_stage(children);
+        stage.take_on(
+            0,
+            if is_all { stage.land.area() } else { Area { min: [0; 2], max: [900; 2] } },
+        );
+        (0..3).for_each(|_| _ = stage.step());
+        for round in 0..100 {
+            roots.iter().filter(|_| round < 5).for_each(|&id| stage.move_to(id, 400 + round));
+            let bytes = stage.step();
+            assert!(bytes < 2 << 20, "{bytes} bytes at once, with {children} children each");
+        }
+        assert!(stage.mirrors[0].0.is_complete());
+        let Shown(shown) = &stage.mirrors[0].1;
+        assert!(roots.iter().all(|&id| shown[&ObjectId(id)].pose.place.x == 404));
+        assert_eq!(shown.range(ObjectId(100)..).count(), 15_000);
+        stage.check_that_nothing_is_invented();
+    }
+}
+
+#[test]
+fn what_is_near_a_viewer_comes_first_if_its_region_takes_long_to_send() {
+    for is_all in [true, false] {
+        let (mut stage, roots) = heavy_stage(0);
+        let near = Vec::from_iter(roots.into_iter().step_by(100));
+        near.iter().for_each(|&id| stage.move_to(id, 10));
+        stage.take_on(
+            0,
+            if is_all { stage.land.area() } else { Area { min: [0; 2], max: [900; 2] } },
+        );
+        for _ in 0..10 {
+            stage.mirrors[0].0.note_viewers(|| vec![Place::new(10, 0, 0)]);
+            stage.step();
+        }
+        let (mirror, Shown(shown)) = &stage.mirrors[0];
+        assert!(!mirror.is_complete() && near.iter().all(|&id| shown.contains_key(&ObjectId(id))));
+        (0..100).for_each(|_| _ = stage.step());
+        assert!(stage.mirrors[0].0.is_complete() && (!is_all || stage.has_everything(0)));
+    }
 }

@@ -485,6 +485,7 @@ impl ViewServer {
     /// Takes in the deliveries that are waiting.
     pub fn take_feeds(&mut self, now: Moment) {
         self.state.take_feeds(now);
+        self.state.mirror.note_viewers(|| self.views.iter().map(HostedView::place).collect());
         for spoilt in self.outbox.settle(|premise| self.state.judge(premise)) {
             self.close(spoilt);
         }

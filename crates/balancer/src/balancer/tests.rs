@@ -207,3 +207,17 @@ fn a_cluster_is_full_once_no_server_has_room_and_many_steps_overrun() {
     assert!(!is_full([[95, 0, 100], [95, 0, 100], [30, 0, 0]]), "one has room");
     assert!(!is_full([[95, 0, 100], [30, 20, 0], [30, 20, 0]]), "the rush will pass");
 }
+
+#[test]
+fn a_server_that_is_leaving_keeps_its_views_until_the_next_has_mirrored_their_region() {
+    let mut cluster = Cluster::new(placed([0, 1, 2]));
+    let mut map = Map::clone(&placed([1, 2, 0]));
+    map.members.get_mut(&ServerId(0)).unwrap().standing = Standing::Restarting;
+    cluster.servers.iter_mut().for_each(|server| server.set_map(Arc::new(map.clone())));
+    cluster.starved = vec![1];
+    cluster.run(5000);
+    assert_eq!(cluster.state(), (Some(0), vec![0, 1]));
+    cluster.starved.clear();
+    cluster.run(300);
+    assert_eq!(cluster.state(), (Some(1), vec![1]));
+}

@@ -17,7 +17,8 @@ use crate::{
 
 const MIRROR: ServerId = ServerId(9);
 /// Every snapshot here fits one page.
-const WHOLE: Config = Config { slice_bytes: 1 << 26, fan_out: 8, tree_bytes: 0 };
+const WHOLE: Config =
+    Config { slice_bytes: 1 << 26, early_bytes: 1 << 26, fan_out: 8, tree_bytes: 0 };
 
 fn region(id: u32) -> Region {
     Region::new(RegionId(id), world().land)
