@@ -43,6 +43,11 @@ impl Pipe {
         mem::take(&mut self.0)
     }
 
+    /// Has so many more bytes wait to be read.
+    pub fn stuff(&mut self, bytes: usize) {
+        self.0.push(vec![0; bytes]);
+    }
+
     /// Reads the first bytes of what has been sent, and throws them away.
     pub fn skip(&mut self, mut bytes: usize) {
         for message in &mut self.0 {

@@ -139,12 +139,22 @@ pub(crate) struct Shared {
     /// Whether most servers are overloaded. Hosts see that within a few heartbeats. A front's own load
     /// shows it only after two slow steps, which may be seconds.
     pub is_cluster_overloaded: bool,
+    /// How much the clients had yet to read at the end of the last step.
+    pub backlogs_bytes: usize,
     /// Scratch space for encoding a notice.
     pub buffer: Vec<u8>,
     last_number: u64,
 }
 
 impl Shared {
+    /// Whether there is memory for the first frames of a view whose client has this `held` set.
+    pub fn has_room_to_fill(&self, held: &meridian_view::HeldSet) -> bool {
+        use meridian_world::limits::{FULL_CLIENT_BACKLOGS_BYTES, MAX_CLIENT_BACKLOGS_BYTES};
+        let is_login = held.objects.is_empty();
+        self.backlogs_bytes
+            < if is_login { FULL_CLIENT_BACKLOGS_BYTES } else { MAX_CLIENT_BACKLOGS_BYTES }
+    }
+
     pub fn new(
         Config { me, seed, signer, token_keys, caps, view, drops_floors }: Config,
         world: &str,
@@ -164,6 +174,7 @@ impl Shared {
             spare_redirects: 0,
             spare_intake: usize::MAX,
             is_cluster_overloaded: false,
+            backlogs_bytes: 0,
             buffer: Vec::new(),
             last_number: seed,
         }

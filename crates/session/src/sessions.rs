@@ -251,9 +251,11 @@ impl<O: Outlet> Sessions<O> {
         if mem::replace(&mut self.silence, silence) != silence {
             self.table.wake_all();
         }
-        let Shared { me, buffer, .. } = &mut self.shared;
+        let Shared { me, buffer, backlogs_bytes, .. } = &mut self.shared;
+        *backlogs_bytes = 0;
         for (connection, rested) in self.table.awake() {
             connection.end_step((now, *me), (silence, rested), buffer);
+            *backlogs_bytes += connection.outlet_mut().backlog_bytes();
         }
     }
 

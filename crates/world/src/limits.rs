@@ -67,6 +67,10 @@ pub const MESSAGE_PART_BYTES: usize = 16 << 10;
 pub const SHORT_PART_BYTES: usize = 1 << 10;
 /// A client this far behind gets no more frames until it has caught up, and then the newest state.
 pub const MAX_CLIENT_BACKLOG_BYTES: usize = 32 << 10;
+/// A view writes all of a new set at once. While a server's clients have this much yet to read, it takes no login.
+pub const FULL_CLIENT_BACKLOGS_BYTES: usize = 512 << 20;
+/// With this much, no view of theirs begins at all, not even after a teleport.
+pub const MAX_CLIENT_BACKLOGS_BYTES: usize = 2 * FULL_CLIENT_BACKLOGS_BYTES;
 /// The kernel's buffer for each client. It is small, so that a slow reader soon shows as a backlog.
 pub const SEND_BUFFER_BYTES: usize = 64 << 10;
 /// The views that set out in one second, while they could stay, have about this many objects in their

@@ -124,3 +124,22 @@ fn a_burst_of_scans_is_answered_in_full_and_its_region_is_not_copied_for_each() 
     }
     assert!((4_000_000..15_000_000).contains(&bytes), "{bytes} bytes went between servers");
 }
+
+#[test]
+fn no_login_is_taken_while_the_clients_have_too_much_left_to_read() {
+    let mut town = Town::new();
+    (0..100).for_each(|_| town.step());
+    let slow = town.fronts[0].handle_connect(town.now, Default::default());
+    town.fronts[0].outlet_mut(slow).unwrap().stuff(limits::FULL_CLIENT_BACKLOGS_BYTES);
+    town.step();
+    town.admit(fan(ObjectId(200), town.now));
+    town.guests.last_mut().unwrap().stays_on = Some(0);
+    let is_in_after = |town: &mut Town, steps| {
+        (0..steps).for_each(|_| town.step());
+        town.guests.last().unwrap().session.world().is_some()
+    };
+    assert!(!is_in_after(&mut town, 50));
+    assert!(town.fronts[0].counters().sessions.refused_logins > 0);
+    town.fronts[0].handle_disconnect(town.now, slow);
+    assert!(is_in_after(&mut town, 400));
+}
