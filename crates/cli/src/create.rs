@@ -22,7 +22,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let world = config::read(&args.config)?;
+    let world = config::read_new(&args.config)?;
     let wait = Duration::from_secs(args.timeout_s.into());
     let ledger = args.directory.open()?.create(&world, args.servers.into(), wait)?;
     println!("Created {}", describe(&ledger.map()));

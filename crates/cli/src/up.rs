@@ -122,8 +122,9 @@ fn reuse_peer_ports(plan: &mut ClusterPlan, stored: &Ledger) {
 
 impl Args {
     fn plan(&self) -> anyhow::Result<ClusterPlan> {
-        let config = self.config.as_deref().map(config::read).transpose()?;
         let stored = self.stored();
+        let read = if stored.is_some() { config::read } else { config::read_new };
+        let config = self.config.as_deref().map(read).transpose()?;
         let world = config.or_else(|| Some(stored.as_ref()?.world.clone()));
         let world = world.map_or_else(|| World::from_toml(DEFAULT_WORLD), Ok)?;
 

@@ -1,5 +1,9 @@
 //! The bounds on a server's queues, and on the work of one step, with the order that they must keep.
 
+/// The most regions of a new world. Each region keeps count of its handoffs with each other, so the memory and the
+/// time to start grow with the square of their number. A world that was made larger still opens.
+pub const MAX_NEW_WORLD_REGIONS: usize = 4096;
+
 // From a client to its regions.
 
 /// A backlog taken in at once would go through gateway, owner and disk as one lump, with each

@@ -1,0 +1,17 @@
+# H32. A burst of detachments stalls servers
+
+**State:** fixed.
+
+**Found by** a model tester of load, on real processes.
+
+**How it showed.** Two services took 170 buildings of 384 objects apart. A third waited for 9 to 12 s, in other regions too.
+
+**Cause.** Any change to a child walks its whole group, but only attachments were counted. Three more places went by bytes alone: pursuits, the commands that a new owner inherits, which made one entry, and the entries that a follower leaves unapplied, which it applies in one turn when it takes over.
+
+**Fix.** Each change but a plain move or a loose creation counts as a walk through a group, and an attachment as four. A batch or an entry is full at 128 walks, and a gateway's window at 2,048. Light writers have twice that window. Inherited commands are cut into entries like any others, and a follower leaves about 1,000 walks unapplied.
+
+**Test.** `changes_that_may_walk_a_group_go_in_small_batches_and_hold_no_other_writer_up` in `gateway`, the second test of `host/src/drafts.rs`, and `a_follower_leaves_few_deletions_for_the_moment_when_it_takes_over`.
+
+**Cost.** One gateway sends one owner at most 2,048 such changes for each round trip of a commit, even if their objects are loose. Owners and followers decode each command once more, but for plain moves. We measured neither.
+
+**Rejected on paper.** A region could stop serving once an entry has used up its effort. But owners and followers count effort differently, and would stop at different requests.
