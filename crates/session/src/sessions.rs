@@ -172,6 +172,7 @@ impl<O: Outlet> Sessions<O> {
     pub fn make_rounds(&mut self, cx: &mut Context, (turn, of): (usize, usize), missed: usize) {
         self.shared.spare_redirects = limits::REDIRECTS_PER_STEP * of.min(1 + missed);
         self.shared.poll_bans(cx);
+        self.shared.signer.eras.follow(cx.map);
         for id in self.strangers.clone() {
             self.act(cx, id, |connection, cx, shared| connection.await_hello(cx, shared));
         }
@@ -327,6 +328,11 @@ impl<O: Outlet> Sessions<O> {
     /// Forgets the sessions that left so long ago that no roll call can be about that time.
     pub fn tidy(&mut self, now: Moment, world: &World) {
         self.shared.attendance.tidy(now, 2 * Duration::from_millis(world.avatar_grace_ms.into()));
+    }
+
+    /// Whether players are turned away until the bans have been read.
+    pub fn awaits_bans(&self) -> bool {
+        self.shared.awaits_bans()
     }
 
     /// Later Hellos and Renews are judged by these keys.

@@ -50,8 +50,8 @@ namespace Meridian
         internal static extern void meridian_close(void* client);
 
         /// <summary>
-        ///  Waits for the threads of closed clients to end. This is the only function that waits. Call it
-        ///  before you unload the library, and not otherwise.
+        ///  Waits for the threads of closed clients to end. This is the only function that waits for the
+        ///  network. Call it before you unload the library, or end a process that has replied to calls.
         /// </summary>
         [DllImport(__DllName, EntryPoint = "meridian_prepare_to_unload", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
         internal static extern void meridian_prepare_to_unload();
@@ -820,7 +820,7 @@ namespace Meridian
         Message = 17,
         /// <summary>
         ///  A service has moved the avatar, which is now `object`. Move on from there: the moves that were
-        ///  made before this poll are refused with `MERIDIAN_STATUS_MOVED`.
+        ///  made before this poll are refused with `MERIDIAN_STATUS_MOVED`. It is its poll's first event.
         /// </summary>
         Moved = 20,
     }
