@@ -317,12 +317,12 @@ impl Running {
         self.server.probe().with_host(|host| host.prepare_to_stop());
         let deadline = Instant::now() + HANDOVER_PATIENCE;
         loop {
-            let health = self.pulse()?;
+            // A view that is still here counts as a client, wherever its session is.
+            let views = self.server.probe().with_views(|it| it.counters().views.views).unwrap_or(0);
+            let health = self.pulse()?.map(|it| Health { clients: it.clients.max(views), ..it });
             let left = health.as_ref().map(|health| (health.owned.len(), health.clients));
             let is_serving = |id: &ServerId| self.map.members[id].standing == Standing::Serving;
-            let views = self.server.probe().with_views(|views| views.counters().views.views);
-            let is_empty = left == Some((0, 0)) && views.unwrap_or(0) == 0;
-            let obstacle = if is_empty && !is_serving(&self.id) {
+            let obstacle = if left == Some((0, 0)) && !is_serving(&self.id) {
                 tracing::info!("all is handed over");
                 return Ok(());
             } else if !self.do_others_serve() {

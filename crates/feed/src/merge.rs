@@ -165,6 +165,11 @@ impl<K: Copy> Mirrored<K> {
         self.teller == region && !self.is_orphan && !self.is_departing
     }
 
+    /// Whether the `next` news can build on it. A copy from before a snapshot may have missed anything.
+    fn leads_to(&self, next: &Self) -> bool {
+        self.follows(next.teller) && self.snapshot == next.snapshot
+    }
+
     fn show(&mut self, newcomer: Newcomer, source: Source, scene: &mut impl Scene<Key = K>) {
         let key = *self.key.insert(scene.insert(newcomer.object, source));
         scene.set_details(key, newcomer.created, &newcomer.children);
@@ -325,8 +330,7 @@ impl<K: Copy> Merge<K> {
         let arrival = (id, Some((departure.map_or(page.region, |it| it.target), version)));
         if let Some(known) = self.objects.get_mut(id) {
             // An event without details builds on an earlier one of its feed, which must have counted.
-            let is_current = known.follows(page.region) && known.snapshot == told.snapshot;
-            if stamp < known.stamp || (details.is_none() && !is_current) {
+            if stamp < known.stamp || (details.is_none() && !known.leads_to(&told)) {
                 return;
             }
             if let Some(key) = known.key {

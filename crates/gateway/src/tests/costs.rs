@@ -1,7 +1,5 @@
 //! Bursts of requests that are small to send, and dear to serve.
 
-use meridian_region::Contents;
-
 use super::*;
 
 impl Stage {
@@ -78,7 +76,7 @@ fn an_owner_is_asked_for_a_few_scans_at_a_time_and_each_region_has_its_turn() {
         let batches = stage.flush_all();
         assert!(batches.len() <= 8 && batches.iter().all(|(_, it)| it.requests.len() == 1));
         is_served |= batches.iter().any(|(region, _)| *region == last);
-        stage.answer_all(&batches, &Answer::Scanned(Box::new(Contents::default())));
+        stage.answer_all(&batches, &Answer::Scanned(Box::default()));
     }
     assert!(is_served);
 }
