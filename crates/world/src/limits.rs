@@ -1,5 +1,9 @@
 //! The bounds on a server's queues, and on the work of one step, with the order that they must keep.
 
+/// The most regions of a new world. Each region keeps count of its handoffs with each other, so the memory and the
+/// time to start grow with the square of their number. A world that was made larger still opens.
+pub const MAX_NEW_WORLD_REGIONS: usize = 4096;
+
 // From a client to its regions.
 
 /// A backlog taken in at once would go through gateway, owner and disk as one lump, with each
@@ -20,9 +24,12 @@ pub const MAX_BATCH_REQUESTS: usize = 8192;
 pub const CHANGE_WINDOW_BYTES: usize = 1 << 20;
 /// An entry takes no more commands once it has this much. They wait for the next.
 pub const FULL_ENTRY_BYTES: usize = 2 << 20;
-/// The same for so many changes that name a parent, and for a batch too. Each walks its whole group, and in a
-/// group of 50 takes as long as 150 moves.
-pub const FULL_ENTRY_ATTACHMENTS: usize = 32;
+/// The same for requests that may walk through so many groups, and for a batch too. That is up to 25 ms of work.
+pub const FULL_ENTRY_WALKS: usize = 128;
+/// Heavy writers' requests for so many may be on their way from one gateway to one owner.
+pub const WINDOW_WALKS: usize = 16 * FULL_ENTRY_WALKS;
+/// One gateway asks one owner for so much at a time, in reads and in pages of scans and cuts.
+pub const ANSWER_WINDOW_BYTES: usize = 4 << 20;
 /// With more operations waiting, a loss is likely from a full queue, which repeats would keep full.
 pub const MAX_REPEATED_OPERATIONS: usize = 8192;
 /// Commands beyond this, for one region's next entries, are dropped. Their senders try again later.
@@ -44,6 +51,10 @@ pub const QUEUED_BATCHES_OF_FRAMES: usize = 4;
 pub const MAX_PEER_BACKLOG_BYTES: usize = 32 << 20;
 /// A larger scan goes in pages of about this size, between servers and to a client.
 pub const SCAN_PAGE_BYTES: usize = 1 << 20;
+/// One connection has so many regions' scans on their way, or waiting to be sent. Its other scans have yet to begin.
+pub const SCANS_AT_ONCE: usize = 16;
+/// The lists of the scans that an owner keeps for other servers take about this much memory at most.
+pub const KEPT_SCAN_BYTES: usize = 512 << 20;
 /// A page of a cut has about this much, which is a millisecond or two of its owner's time.
 pub const CUT_PAGE_BYTES: usize = 512 << 10;
 /// A region's first page is small, so that a client can ask many regions at once before it knows their sizes.
@@ -60,6 +71,10 @@ pub const MESSAGE_PART_BYTES: usize = 16 << 10;
 pub const SHORT_PART_BYTES: usize = 1 << 10;
 /// A client this far behind gets no more frames until it has caught up, and then the newest state.
 pub const MAX_CLIENT_BACKLOG_BYTES: usize = 32 << 10;
+/// A view writes all of a new set at once. While a server's clients have this much yet to read, it takes no login.
+pub const FULL_CLIENT_BACKLOGS_BYTES: usize = 512 << 20;
+/// With this much, no view of theirs begins at all, not even after a teleport.
+pub const MAX_CLIENT_BACKLOGS_BYTES: usize = 2 * FULL_CLIENT_BACKLOGS_BYTES;
 /// The kernel's buffer for each client. It is small, so that a slow reader soon shows as a backlog.
 pub const SEND_BUFFER_BYTES: usize = 64 << 10;
 /// The views that set out in one second, while they could stay, have about this many objects in their
@@ -73,6 +88,8 @@ const _: () = {
     assert!(MAX_STEPS_OF_INTAKE * CHANGES_PER_STEP < BACKLOG_REQUESTS);
     // Repeats stop long before the queues are full.
     assert!(MAX_REPEATED_OPERATIONS < BACKLOG_REQUESTS);
+    // Answers alone don't fill a link's queue, though light writers have twice the window.
+    assert!(4 * ANSWER_WINDOW_BYTES <= MAX_PEER_BACKLOG_BYTES);
     // Whatever was kept for a new owner fits in its first entries, and any entry fits on a link.
     assert!(2 * MAX_KEPT_COMMAND_BYTES < MAX_WAITING_COMMAND_BYTES);
     assert!(MAX_WAITING_COMMAND_BYTES <= MAX_PEER_BACKLOG_BYTES);
