@@ -451,9 +451,11 @@ impl Host {
         open_regions(&self.owned, &self.regions)
     }
 
-    /// What each region has cost since this server came to own it, counted in changes.
+    /// What each region has cost since this server came to own it, counted in changes. It leaves out
+    /// any that can commit nothing.
     pub fn work_by_region(&self) -> impl Iterator<Item = (RegionId, u64)> {
-        self.owned.iter().map(|(&region, ownership)| (region, ownership.work))
+        let running = self.owned.iter().filter(|(_, it)| !it.commit_watch.is_stuck());
+        running.map(|(&region, ownership)| (region, ownership.work))
     }
 
     /// What has been done so far.
@@ -503,6 +505,7 @@ impl Host {
             self.replicas.handle_silence(server);
         }
         self.replicas.handle_timeout(self.now);
+        self.close_stuck_regions();
         self.router.handle_tick(self.now);
         self.catch_up();
         self.review_unconsulted();

@@ -7,6 +7,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod ceding;
+mod commit_watch;
 mod courier;
 mod cuts;
 mod disk_watch;

@@ -15,6 +15,7 @@ use meridian_world::{
 
 use crate::{
     HostCounters,
+    commit_watch::CommitWatch,
     courier::Courier,
     drafts::Drafts,
     expiry::{Chore, Expiry, Reach, RollCall},
@@ -29,8 +30,9 @@ const IDS_A_LOG_LINE: usize = 1000;
 
 pub(crate) struct Ownership {
     /// Whether this owner has committed an entry of its own, and so may publish. Until then, its copy
-    /// of the region may lack the last owner's last entries.
+    /// of the region may lack the last owner's last entries. An owner that gets stuck is closed again.
     pub is_open: bool,
+    pub commit_watch: CommitWatch,
     /// The forced recovery that the region had yet to hear of when this owner took over, or 0.
     pub lineage: u64,
     pub drafts: Drafts,
@@ -61,6 +63,7 @@ impl Ownership {
         let grace = Duration::from_millis(world.avatar_grace_ms.into());
         Self {
             is_open: false,
+            commit_watch: CommitWatch::default(),
             lineage: 0,
             drafts: Drafts::starting_with(&[]),
             proposed_at: VecDeque::new(),
@@ -91,6 +94,13 @@ impl Ownership {
     pub fn count_work(&mut self, answers: &[Answer]) {
         let touches = answers.iter().filter(|answer| matches!(answer, Answer::Touched(Ok(_))));
         self.work += answers.len() as u64 + WORK_OF_A_TOUCH * touches.count() as u64;
+    }
+
+    /// Call it at every tick. Returns whether it has just closed the region, for want of commits.
+    pub fn close_if_stuck(&mut self) -> bool {
+        let has_work = !self.proposed_at.is_empty() || self.drafts.first().is_some();
+        self.commit_watch.note_tick(has_work);
+        self.commit_watch.is_stuck() && std::mem::take(&mut self.is_open)
     }
 
     /// Adds the commands that time alone calls for.

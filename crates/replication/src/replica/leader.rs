@@ -276,7 +276,13 @@ impl Replica {
             }
         }
         let is_ack = message.msg_type == MessageType::MsgAppendResponse && !message.reject;
-        if !is_ack {
+        if message.msg_type == MessageType::MsgHeartbeatResponse && message.reject {
+            // The follower waits for its disk, and the library would take the entries for lost.
+            if let Some(progress) = self.raft.mut_prs().get_mut(from.0) {
+                progress.update_committed(message.commit);
+                progress.recent_active = true;
+            }
+        } else if !is_ack {
             self.step(message);
         } else if message.index <= self.log().last().index {
             self.count_ack(message);

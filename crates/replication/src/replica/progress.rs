@@ -3,6 +3,7 @@
 use std::mem;
 
 use bytes::Bytes;
+use meridian_world::Moment;
 use raft::eraftpb::MessageType;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,7 @@ const MAX_HELD_MESSAGES: usize = 1024;
 /// A write in flight, and what waits for it.
 pub(super) struct Unsaved {
     write: WriteId,
+    since: Moment,
     last: Position,
     commit: u64,
     held: Vec<Message>,
@@ -103,7 +105,13 @@ impl Replica {
             Some(unsaved) if unsaved.write == write => {
                 (unsaved.last, unsaved.commit) = (last, commit)
             }
-            _ => self.unsaved.push_back(Unsaved { write, last, commit, held: Vec::new() }),
+            _ => self.unsaved.push_back(Unsaved {
+                write,
+                since: cx.now,
+                last,
+                commit,
+                held: Vec::new(),
+            }),
         }
     }
 
@@ -115,6 +123,12 @@ impl Replica {
     /// An index up to which the disk knows every change of voters to be committed.
     pub(super) fn voters_saved_to(&self) -> u64 {
         if self.unsaved.is_empty() { self.committed() } else { self.saved_commit }
+    }
+
+    /// Whether its acknowledgements are late for want of a write, so that no entries need be sent again.
+    fn waits_for_disk(&self, cx: &Context) -> bool {
+        let is_late = |oldest: &Unsaved| cx.now - oldest.since >= cx.config.heartbeat;
+        cx.is_disk_behind() || self.unsaved.front().is_some_and(is_late)
     }
 
     /// Sends a message that vouches for the disk, once the disk has all that this replica knows.
@@ -215,6 +229,7 @@ impl Replica {
                 message.context = cx.probe.encode();
             } else if kind == MessageType::MsgHeartbeatResponse {
                 message.commit = self.voters_saved_to();
+                message.reject = self.waits_for_disk(cx);
             } else if kind == MessageType::MsgTimeoutNow {
                 message.index = self.raft.raft_log.last_index();
             }

@@ -111,7 +111,7 @@ pub struct Process {
     /// The states of the leaders that have dismissed it from any region.
     dismissed_from: Vec<Chain>,
     /// The write that the disk is busy with, and when it will be done.
-    writing: Option<(Write, u64)>,
+    pub writing: Option<(Write, u64)>,
 }
 
 #[derive(Default)]

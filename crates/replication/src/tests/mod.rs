@@ -11,6 +11,7 @@ mod domains;
 mod faults;
 mod forks;
 mod fuzz;
+mod hung_disks;
 mod impossible;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "a real disk")]
 mod large_snapshots;

@@ -301,3 +301,27 @@ fn a_drain_puts_off_neither_an_expiry_nor_the_end_of_control() {
         assert_eq!(simulation.settled(van).unwrap().extras().control.holder, None, "case {case}");
     });
 }
+
+/// One player stays, and one in each region has just gone. The servers wake one after another.
+#[test]
+fn a_pause_of_all_servers_uses_up_none_of_the_grace() {
+    (0..200).into_par_iter().for_each(|luck| {
+        let mut scenario = Scenario::with_short_grace(luck);
+        let (from, away) = (after_opening(6000 + 37 * luck), Duration::from_millis(100));
+        let stayer = scenario.add_idler(RegionId(0));
+        let mut leavers = Vec::new();
+        for region in (0..5).map(RegionId) {
+            leavers.push(scenario.add_idler(region));
+            scenario.roles.last_mut().unwrap().cues.push((from, Cue::Vanish));
+        }
+        for server in 0..5 {
+            let length = FAULT_LENGTH + Duration::from_millis(server as u64 * (luck % 8) * 30);
+            scenario.strike(Blow::Pause, &[server], from + away, length);
+        }
+        let mut simulation = played_until(&scenario, from + FAULT_LENGTH + (GRACE - away));
+        assert!(leavers.iter().all(|it| simulation.settled(*it).is_some()), "luck {luck}");
+        simulation.play_until(scenario.healed + 2 * GRACE);
+        assert!(simulation.settled(stayer).is_some(), "luck {luck}");
+        assert!(!leavers.iter().any(|it| simulation.has_avatar(*it)), "luck {luck}");
+    });
+}

@@ -614,3 +614,24 @@ fn a_server_that_keeps_pausing_does_not_put_refusals_off() {
         assert_eq!(outage.play(vec![writer]), (40, 0));
     });
 }
+
+/// Their servers go on answering heartbeats, so the owner keeps its term.
+#[test]
+fn a_region_whose_followers_disks_hang_stops_and_goes_on_once_they_are_well() {
+    let (mut scenario, region) = (Scenario::strip(1, 7, 0), RegionId(0));
+    let servers = scenario.placement()[0][1..].to_vec();
+    (scenario.healed, scenario.quiet) = (after_opening(30_000), after_opening(36_000));
+    let hang = Fault::SlowDisk { servers, most_fsync_ms: 1_000_000 };
+    scenario.faults.push((after_opening(STOPS_MS)..scenario.healed, hang));
+    let (ids, mut service) = (Vec::from_iter(scenario.ids_of(region).take(5)), Role::default());
+    for (&id, ms) in ids.iter().zip([0, STOPS_MS + 500, STOPS_MS + 12_000, 35_000]) {
+        service.create(after_opening(ms), id, spot(region, 0), 1000);
+    }
+    scenario.roles = vec![service, Role::viewer(after_opening(0), ids[4], spot(region, 0))];
+    let verdict = scenario.run();
+    assert_eq!(verdict.coverage.get(REFUSALS), Some(&1), "{verdict}");
+    let (from, until) = (after_opening(STOPS_MS), after_opening(32_000));
+    let mut history = verdict.history.unwrap();
+    history.run.excuses.push(Excuse { from, until, scope: Scope::Everything });
+    assert_kept(&history, &verdict.complaints, &scenario.to_string());
+}
