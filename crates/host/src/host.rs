@@ -2,6 +2,8 @@
 
 mod copies;
 mod cuts;
+#[cfg(test)]
+mod fault_tests;
 mod leaders;
 mod log;
 mod membership;

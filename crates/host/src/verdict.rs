@@ -61,7 +61,9 @@ impl Verdict {
         let slow = SLOW_ROUND_TRIP * MOST_SLOW_ROUND_TRIPS.min(1 + resting as u32);
         self.review_network(now, lateness, slow, &Vec::from_iter(mesh.round_trips()));
         let is_far = self.far_since.is_some_and(|since| now - since >= TIME_TO_CONFIRM);
-        let defect = match (disk.is_crawling(), is_far) {
+        let backlog = mesh.wait_for_own_network();
+        self.round_trip = self.round_trip.max(backlog.unwrap_or_default());
+        let defect = match (disk.is_crawling(), is_far || backlog.is_some()) {
             (true, _) => Some(Waiting::Disk),
             (_, true) => Some(Waiting::Network),
             _ => None,

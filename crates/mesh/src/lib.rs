@@ -3,6 +3,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod announcements;
+mod backlog;
 mod counts;
 mod detector;
 mod duplicates;

@@ -7,6 +7,7 @@
 //!
 //! Two servers that have lost each other, in either direction, talk through a third that has lost neither.
 //! So everything above sees a partial partition as no partition at all, and a peer is either there or gone.
+//! They do the same if their link is too narrow for their traffic.
 
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ use meridian_world::{Moment, ServerId, Stamp, TimeoutClock, timing};
 use crate::{
     Envelope, Health, Load, Pacemaker, Packet, PacketCounts, Payload, Presence,
     announcements::{Announcements, News},
+    backlog::LONGEST_WAIT,
     detector::Liveness,
     pacemaker::longest_stall,
     packet::Beat,
@@ -145,8 +147,10 @@ impl<M: Payload> Mesh<M> {
     }
 
     /// Names the peers for which [`Mesh::poll_express_packet`] is to have copies of what is urgent.
+    /// It adds those that get their envelopes late, since a kernel may hold seconds of them unseen.
     pub fn set_congested(&mut self, servers: &[ServerId]) {
-        servers.clone_into(&mut self.congested);
+        let late = self.peers.iter().filter(|(_, it)| it.backlog.wants_express(self.now.attentive));
+        self.congested = late.map(|(id, _)| id).chain(servers).copied().collect();
     }
 
     /// Says what the steady clock reads, which times the round trips.
@@ -220,6 +224,10 @@ impl<M: Payload> Mesh<M> {
         for server in Vec::from_iter(watched.map(|(id, _)| *id)) {
             self.update(server, |peer| peer.detector.review(now, peer.round_trip.allowance()));
         }
+        for peer in self.peers.values_mut() {
+            let load = self.beat.presence.load.max(peer.beat.presence.load);
+            peer.review_backlog(now, load < Load::BEHIND);
+        }
         self.suspect_all_if_alone();
     }
 
@@ -291,6 +299,15 @@ impl<M: Payload> Mesh<M> {
         heard.filter_map(|it| Some((it.round_trip.measured(self.now.steady)?, &it.beat.presence)))
     }
 
+    /// The least that packets wait for this server's own network, if that is full. It is if several of its links are,
+    /// and the servers at their other ends have far less such trouble.
+    pub fn wait_for_own_network(&self) -> Option<Duration> {
+        let own = self.beat.troubled_links();
+        let full = self.peers.values().filter(|peer| peer.has_full_link());
+        let witnesses = full.filter(|peer| 2 * peer.beat.troubled_links() <= own);
+        (witnesses.count() > 1).then_some(LONGEST_WAIT)
+    }
+
     /// The median load of those that are at work, and of this server's `own`.
     pub fn median_load(&self, own: Load) -> Load {
         Load::median(self.heard().filter_map(Presence::working_load).chain([own]))
@@ -331,7 +348,8 @@ impl<M: Payload> Mesh<M> {
             return None;
         }
         link.round_trip.note_bytes(bytes.len());
-        if !matches!(packet, Packet::Express(_)) {
+        let is_copy = matches!(packet, Packet::Express(_));
+        if !is_copy {
             self.update(neighbour, |link| link.detector.note_word_on_link(now.attentive));
         } else if !link.detector.is_link_stuck(now.attentive) || self.relay(neighbour).is_none() {
             self.update(neighbour, |link| link.detector.excuse_link(now.attentive));
@@ -341,11 +359,7 @@ impl<M: Payload> Mesh<M> {
                 self.update(neighbour, |peer| peer.hear_pulse(now.attentive));
                 return None;
             }
-            Packet::Express(Envelope { header, messages, .. }) => {
-                self.update(neighbour, |peer| peer.hear(now.attentive, header.wants_answer));
-                return Some((neighbour, header.clock, messages));
-            }
-            Packet::Direct(envelope) => (neighbour, envelope),
+            Packet::Express(envelope) | Packet::Direct(envelope) => (neighbour, envelope),
             Packet::Relayed { from, envelope } => (from, envelope),
             Packet::Relay { to, envelope } => {
                 self.relayed += 1;
@@ -354,7 +368,10 @@ impl<M: Payload> Mesh<M> {
             }
         };
         let was_gone = self.peers.get(&from)?.is_gone();
-        self.update(from, |peer| peer.open(now, me, &mut envelope));
+        self.update(from, |peer| match is_copy {
+            true => peer.open_copy(now.attentive, me, &mut envelope),
+            false => peer.open(now, me, &mut envelope),
+        });
         if let Some((beat, _)) = envelope.beat {
             // One that was cut off itself has missed many, through no fault of theirs.
             if !was_gone && 2 * beat.silent.len() <= self.peers.len() {
@@ -428,7 +445,7 @@ impl<M: Payload> Mesh<M> {
             )
         };
         let silent = those(|peer| peer.detector.liveness() != Liveness::Heard);
-        (self.beat.cut_from, self.beat.silent) = (those(|peer| !peer.is_linked()), silent);
+        (self.beat.cut_from, self.beat.silent) = (those(|peer| !peer.is_well_linked()), silent);
         self.beat_number += 1;
     }
 
@@ -496,8 +513,12 @@ impl<M: Payload> Mesh<M> {
         }
         let messages = Vec::from_iter(envelope.messages.iter().filter(|it| it.is_urgent()));
         let peer = self.peers.get_mut(&to).expect("it is sent an envelope");
-        if peer.take_turn_for_express(self.now.attentive) || !messages.is_empty() {
-            let copy = Envelope { header: envelope.header, number: 0, beat: None, messages };
+        if peer.take_turn_for_express(self.now.attentive)
+            || !messages.is_empty()
+            || envelope.beat.is_some()
+        {
+            let Envelope { header, number, .. } = *envelope;
+            let copy = Envelope { header, number, beat: envelope.beat.clone(), messages };
             let bytes =
                 postcard::to_stdvec(&Packet::Express(copy)).expect("a packet is plain data");
             self.express_packets.push_back((to, bytes.into()));
@@ -514,14 +535,18 @@ impl<M: Payload> Mesh<M> {
 
     /// The first hop toward the `peer` called `to`.
     fn path(&self, to: ServerId, peer: &Peer<M>) -> Option<ServerId> {
-        if peer.is_linked() { Some(to) } else { self.relay(to) }
+        if peer.is_well_linked() {
+            Some(to)
+        } else {
+            self.relay(to).or(peer.is_linked().then_some(to))
+        }
     }
 
     /// A third server that reaches the peer `to`. Each peer's search starts elsewhere, which spreads relaying around.
     fn relay(&self, to: ServerId) -> Option<ServerId> {
         let first = self.peers[&to].first_relay;
         let mut hops = self.peers.range(first..).chain(self.peers.range(..first));
-        let leads_there = |hop: &Peer<M>| hop.is_linked() && !hop.beat.cut_from.contains(to);
+        let leads_there = |hop: &Peer<M>| hop.is_well_linked() && !hop.beat.cut_from.contains(to);
         hops.find(|(id, hop)| **id != to && leads_there(hop)).map(|(hop, _)| *hop)
     }
 }

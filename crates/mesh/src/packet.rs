@@ -4,7 +4,7 @@ use bytes::Bytes;
 use meridian_world::{ServerId, Stamp};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{PacketKind, Presence, round_trip::Echo, server_set::ServerSet};
+use crate::{PacketKind, Presence, backlog::Reception, round_trip::Echo, server_set::ServerSet};
 
 /// Room for an envelope, or for what a message has besides its bulk.
 const USUAL_BYTES: usize = 256;
@@ -45,7 +45,7 @@ pub enum Packet<M> {
     Relay { to: ServerId, envelope: Envelope<M> },
     /// Passed on by the server at the other end.
     Relayed { from: ServerId, envelope: Envelope<M> },
-    /// Copies of an envelope's urgent messages, and a sign of life, sent past a congested link.
+    /// Copies of an envelope's urgent messages and of its heartbeat, sent past a congested link.
     Express(Envelope<M>),
     /// Only a sign of life, from a process whose host has taken no turn for so long.
     Pulse { stalled_ms: u16 },
@@ -73,8 +73,8 @@ pub(crate) struct Header {
     pub received: u64,
     /// How often something from the addressee has gone missing. It wraps.
     pub losses: u8,
-    /// Whether the sender hears nothing on the direct link.
-    pub is_deaf: bool,
+    /// How well the sender hears on the direct link.
+    pub reception: Reception,
     pub wants_answer: bool,
 }
 
@@ -83,11 +83,18 @@ pub(crate) struct Header {
 pub(crate) struct Beat {
     /// Servers that the sender no longer hears on any path.
     pub silent: ServerSet,
-    /// Servers with which it has no direct link that works both ways.
+    /// Servers with which it has no direct link that works both ways and has room.
     pub cut_from: ServerSet,
     /// The revision of the sender's map.
     pub revision: u64,
     pub presence: Presence,
+}
+
+impl Beat {
+    /// How many servers the sender hears, but not over a good direct link.
+    pub fn troubled_links(&self) -> usize {
+        self.cut_from.without(&self.silent).count()
+    }
 }
 
 impl<M: Payload> Envelope<M> {

@@ -17,6 +17,7 @@ use meridian_world::{Moment, ServerId, Stamp, timing};
 
 use crate::{
     Arrival, DuplicateFilter, Envelope, Payload, Presence,
+    backlog::{Backlog, Reception},
     detector::{Detector, Liveness},
     packet::{Beat, Header},
     round_trip::RoundTrip,
@@ -44,6 +45,7 @@ pub(crate) struct Clocks {
 pub(crate) struct Peer<M> {
     pub detector: Detector,
     pub round_trip: RoundTrip,
+    pub backlog: Backlog,
     /// What it last said to all.
     pub beat: Beat,
     /// Whether it has been gone, and has been overloaded ever since.
@@ -52,7 +54,11 @@ pub(crate) struct Peer<M> {
     pub first_relay: ServerId,
     /// The process last heard from.
     incarnation: Option<u64>,
-    is_deaf_to_me: bool,
+    /// The number of its newest envelope of which anything has come, if only an express copy.
+    newest_word: u64,
+    /// How well this server hears it on the direct link, as of the last tick, and what it has last said of the reverse.
+    reception: Reception,
+    its_reception: Reception,
     duplicates: DuplicateFilter,
     outbox: Vec<M>,
     /// When it was last sent a message that couldn't wait, by the steady clock.
@@ -94,7 +100,10 @@ impl<M: Payload> Peer<M> {
             was_lost: false,
             first_relay: id,
             incarnation: None,
-            is_deaf_to_me: false,
+            backlog: Backlog::default(),
+            newest_word: 0,
+            reception: Reception::Good,
+            its_reception: Reception::Good,
             duplicates: DuplicateFilter::default(),
             outbox: Vec::new(),
             pressed_at: None,
@@ -123,7 +132,26 @@ impl<M: Payload> Peer<M> {
 
     /// Whether the direct link works both ways.
     pub fn is_linked(&self) -> bool {
-        self.detector.is_link_heard() && !self.is_deaf_to_me && !self.is_gone()
+        self.detector.is_link_heard() && self.its_reception != Reception::Nothing && !self.is_gone()
+    }
+
+    /// Whether it also has room for its traffic.
+    pub fn is_well_linked(&self) -> bool {
+        self.is_linked() && [self.reception, self.its_reception] == [Reception::Good; 2]
+    }
+
+    /// Whether the direct link has just been full, either way.
+    pub fn has_full_link(&self) -> bool {
+        [self.reception, self.its_reception].contains(&Reception::Full) && !self.is_gone()
+    }
+
+    /// Call it at every tick. Envelopes also wait for a host that is behind, at either end.
+    pub fn review_backlog(&mut self, now: Moment, are_hosts_on_time: bool) {
+        if !are_hosts_on_time || self.is_gone() {
+            self.backlog.excuse();
+        }
+        self.backlog.review(now, self.detector.is_link_stuck(now));
+        self.reception = self.backlog.reception(now);
     }
 
     pub fn is_lossy(&self, now: Moment) -> bool {
@@ -224,6 +252,7 @@ impl<M: Payload> Peer<M> {
             self.unanswered = Some((self.last_sent, now.attentive));
             self.ignored_since.get_or_insert(now.attentive);
             self.detector.note_question(now.attentive);
+            self.backlog.note_question(now.attentive, self.last_sent);
         }
         let has_beat = mem::replace(&mut self.beat_told, number) != number || has_question;
         Envelope {
@@ -233,7 +262,11 @@ impl<M: Payload> Peer<M> {
                 clock,
                 received: self.received,
                 losses: self.losses,
-                is_deaf: !self.detector.is_link_heard(),
+                reception: if self.detector.is_link_heard() {
+                    self.reception
+                } else {
+                    Reception::Nothing
+                },
                 wants_answer,
             },
             number: self.last_sent,
@@ -269,12 +302,36 @@ impl<M: Payload> Peer<M> {
         }
     }
 
+    /// Takes the express copy of an envelope, and removes its heartbeat unless that is news.
+    pub fn open_copy(&mut self, now: Moment, me: u64, copy: &mut Envelope<M>) {
+        self.hear(now, copy.header.wants_answer);
+        if (self.incarnation, copy.header.addressee) != (Some(copy.header.incarnation), Some(me)) {
+            copy.beat = None;
+            return;
+        }
+        if copy.number > self.received {
+            self.backlog.note_copy(now, copy.number);
+        }
+        self.backlog.note_answer(now, copy.header.received);
+        self.take_word(copy);
+    }
+
+    /// An envelope that has waited must not undo what a later one's copy has said.
+    fn take_word(&mut self, envelope: &mut Envelope<M>) {
+        if envelope.number > self.newest_word {
+            (self.newest_word, self.its_reception) = (envelope.number, envelope.header.reception);
+        } else {
+            envelope.beat = None;
+        }
+    }
+
     /// Takes an envelope for the process `me`, and removes whatever in it must not be delivered.
     pub fn open(&mut self, now: Clocks, me: u64, envelope: &mut Envelope<M>) {
         let Envelope { header, number, .. } = *envelope;
         self.hear(now.attentive, header.wants_answer);
         if self.incarnation.replace(header.incarnation) != Some(header.incarnation) {
-            (self.received, self.its_losses) = (0, 0);
+            (self.received, self.newest_word, self.its_losses) = (0, 0, 0);
+            self.backlog = Backlog::default();
             self.ask();
         }
         let is_mine = header.addressee.is_none_or(|addressee| addressee == me);
@@ -285,10 +342,12 @@ impl<M: Payload> Peer<M> {
             self.ask();
         }
         if number > self.received {
-            (self.received, self.is_deaf_to_me) = (number, header.is_deaf);
+            self.received = number;
+            self.backlog.note_envelope(number);
             self.awaits_next_envelope |= header.wants_answer;
             if header.addressee == Some(me) {
                 self.unanswered.take_if(|(asked, _)| *asked <= header.received);
+                self.backlog.note_answer(now.attentive, header.received);
                 if mem::replace(&mut self.its_losses, header.losses) != header.losses {
                     self.lossy_until = now.attentive + LOSS_MEMORY;
                 }
@@ -296,9 +355,8 @@ impl<M: Payload> Peer<M> {
             if let Some((_, echo)) = envelope.beat {
                 self.round_trip.note_echo(now.steady, echo, header.addressee == Some(me));
             }
-        } else {
-            envelope.beat = None;
         }
+        self.take_word(envelope);
         if !is_mine {
             envelope.messages.clear();
         } else if !envelope.messages.is_empty() {

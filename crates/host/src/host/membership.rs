@@ -180,17 +180,7 @@ mod tests {
 
     impl Server {
         fn start(id: u32, incarnation: u64, map: Arc<Map>, disk: MemoryDisk) -> Self {
-            let config = Config {
-                me: ServerId(id),
-                incarnation,
-                slot: timing::SLOT,
-                collection_interval: meridian_region::COLLECTION_INTERVAL,
-                keeps_commits: false,
-                replication: meridian_replication::Config::new(ServerId(id), incarnation),
-                feed: meridian_feed::Config::default(),
-                #[cfg(feature = "planted-bugs")]
-                bug: None,
-            };
+            let config = Config::for_test(ServerId(id), incarnation);
             Self { host: Host::new(&config, map, disk.stored(), Moment(0)), disk, now: Moment(0) }
         }
 

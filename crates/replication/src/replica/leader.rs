@@ -276,12 +276,14 @@ impl Replica {
             }
         }
         let is_ack = message.msg_type == MessageType::MsgAppendResponse && !message.reject;
-        if message.msg_type == MessageType::MsgHeartbeatResponse && message.reject {
-            // The follower waits for its disk, and the library would take the entries for lost.
-            if let Some(progress) = self.raft.mut_prs().get_mut(from.0) {
-                progress.update_committed(message.commit);
-                progress.recent_active = true;
-            }
+        let waits_for_disk =
+            message.msg_type == MessageType::MsgHeartbeatResponse && message.reject;
+        if let Some(progress) = self.raft.mut_prs().get_mut(from.0).filter(|_| waits_for_disk)
+            && progress.state == ProgressState::Probe
+        {
+            // The library would take all that it has sent for lost, and send it again.
+            progress.update_committed(message.commit);
+            progress.recent_active = true;
         } else if !is_ack {
             self.step(message);
         } else if message.index <= self.log().last().index {

@@ -1,0 +1,159 @@
+//! Hosts under faults that the simulator lacks. Their links have an express lane, as real ones do.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    iter,
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use meridian_mesh::{Health, LinkEvent, Load, Presence};
+use meridian_placement::{Map, Member, Standing};
+use meridian_replication::MemoryDisk;
+use meridian_world::{Cause, Moment, RegionId, ServerId, TimeOfDay, World, timing};
+
+use super::Host;
+use crate::{Config, Instruction, ToHost};
+
+const REGION: RegionId = RegionId(0);
+const SERVERS: u32 = 5;
+/// A narrow link takes so long over each packet.
+const PACKET_US: u64 = 500_000;
+
+/// A sender and a receiver.
+type Link = (u32, u32);
+
+impl Config {
+    pub(super) fn for_test(me: ServerId, incarnation: u64) -> Self {
+        Self {
+            me,
+            incarnation,
+            slot: timing::SLOT,
+            collection_interval: meridian_region::COLLECTION_INTERVAL,
+            keeps_commits: false,
+            replication: meridian_replication::Config::new(me, incarnation),
+            feed: meridian_feed::Config::default(),
+            #[cfg(feature = "planted-bugs")]
+            bug: None,
+        }
+    }
+}
+
+/// The region is on the first three servers.
+struct Cluster {
+    hosts: Vec<(Host, MemoryDisk)>,
+    now: Moment,
+    /// The narrow links, each with what waits on it.
+    narrow: BTreeMap<Link, VecDeque<Bytes>>,
+}
+
+impl Cluster {
+    fn running() -> Self {
+        let world = "name = 'town'\nregions = [1, 1]\nregion_side_m = 100\nthreshold = 0.02";
+        let member = |id: u32| {
+            let (peer_address, client_url) = Default::default();
+            Member { peer_address, client_url, domain: id.to_string(), standing: Standing::Serving }
+        };
+        let members = (0..SERVERS).map(|id| (ServerId(id), member(id))).collect();
+        let founders = (0..SERVERS).map(|id| (ServerId(id), id.into())).collect();
+        let map = Map::found(7, World::from_toml(world).unwrap(), members, founders);
+        let map = Arc::new(Map { placement: vec![(0..3).map(ServerId).collect()], ..map });
+        let start = |id: u32| {
+            let (config, disk) = (Config::for_test(ServerId(id), id.into()), MemoryDisk::default());
+            (Host::new(&config, map.clone(), disk.stored(), Moment(0)), disk)
+        };
+        let hosts = (0..SERVERS).map(start).collect();
+        let mut cluster = Self { hosts, now: Moment(0), narrow: BTreeMap::new() };
+        cluster.run(6000);
+        cluster
+    }
+
+    fn narrowed(is_narrow: fn(&Link) -> bool) -> Self {
+        let links = (0..SERVERS).flat_map(|from| (0..SERVERS).map(move |to| (from, to)));
+        let narrow = links.filter(is_narrow).map(|link| (link, VecDeque::new())).collect();
+        Self { narrow, ..Self::running() }
+    }
+
+    /// Gives the region an entry at each step, and returns how many it commits.
+    fn run(&mut self, ms: u64) -> u64 {
+        let entries = |it: &Self| it.hosts.iter().map(|it| it.0.counters.entries).sum::<u64>();
+        let before = entries(self);
+        for _ in 0..ms / timing::STEP.as_millis() as u64 {
+            self.now = self.now + timing::STEP;
+            let owners = self.hosts.iter_mut().filter(|it| !it.0.owned.is_empty());
+            owners.for_each(|(host, _)| host.enqueue(REGION, &[], false));
+            (0..SERVERS).for_each(|id| self.turn(id));
+        }
+        entries(self) - before
+    }
+
+    fn turn(&mut self, id: u32) {
+        let (now, (host, disk)) = (self.now, &mut self.hosts[id as usize]);
+        let incoming = self.narrow.iter_mut().filter(|(link, it)| link.1 == id && !it.is_empty());
+        for (&(from, _), waiting) in incoming {
+            match waiting.pop_front_if(|_| now.0.is_multiple_of(PACKET_US)) {
+                Some(packet) => host.handle_packet(now, ServerId(from), packet),
+                None => host.handle_link(now, LinkEvent::Receiving(ServerId(from))),
+            }
+        }
+        let presence = Presence { health: Health::Healthy, ..Presence::default() };
+        let instruction = Instruction::Announce(presence, Load(0));
+        host.handle_front(now, ToHost { clock: host.clock, instruction });
+        // The kernel has room for all that waits.
+        host.set_congested(&[]);
+        host.handle_timeout(now, TimeOfDay(now.0));
+        while let Some(write) = host.poll_write() {
+            host.handle_saved(now, disk.write(&[write]));
+        }
+        while host.poll_front().is_some() {}
+        let packets = Vec::from_iter(iter::from_fn(|| host.poll_packet()));
+        let copies = Vec::from_iter(iter::from_fn(|| host.poll_express_packet()));
+        for (to, packet) in packets {
+            match self.narrow.get_mut(&(id, to.0)) {
+                Some(waiting) => waiting.push_back(packet),
+                None => self.hosts[to.0 as usize].0.handle_packet(now, ServerId(id), packet),
+            }
+        }
+        for (to, copy) in copies {
+            self.hosts[to.0 as usize].0.handle_packet(now, ServerId(id), copy);
+        }
+    }
+
+    fn causes(&self) -> Vec<Option<Cause>> {
+        self.hosts.iter().map(|(host, _)| host.counters().slow_for).collect()
+    }
+}
+
+#[test]
+fn a_server_whose_network_is_full_either_way_gives_its_region_away() {
+    let cards: [fn(&Link) -> bool; 3] = [|it| it.0 == 0, |it| it.1 == 0, |it| it.0 * it.1 == 0];
+    for (case, is_narrow) in cards.into_iter().enumerate() {
+        let mut cluster = Cluster::narrowed(is_narrow);
+        cluster.run(4500);
+        assert!(cluster.run(1000) > 40, "case {case}");
+        assert_eq!(cluster.causes(), [Some(Cause::Network), None, None, None, None], "case {case}");
+    }
+}
+
+#[test]
+fn one_full_link_is_gone_round_and_is_tried_again_later() {
+    let mut cluster = Cluster::narrowed(|link| *link == (0, 1));
+    let first_hop = |it: &Cluster| it.hosts[0].0.mesh.reachable().next().map(|(_, hop, _)| hop.0);
+    cluster.run(3000);
+    assert!(first_hop(&cluster) > Some(1));
+    cluster.run(25_000);
+    assert!(first_hop(&cluster) > Some(1));
+    assert_eq!(cluster.causes(), [None; SERVERS as usize]);
+    cluster.narrow.clear();
+    cluster.run(6000);
+    assert_eq!(first_hop(&cluster), Some(1));
+}
+
+#[test]
+fn no_server_is_blamed_while_all_links_are_full() {
+    let mut cluster = Cluster::narrowed(|_| true);
+    for _ in 0..20 {
+        cluster.run(1000);
+        assert_eq!(cluster.causes(), [None; SERVERS as usize]);
+    }
+}
