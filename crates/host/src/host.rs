@@ -45,6 +45,7 @@ use crate::{
     scans::Scans,
     slots::{Slots, Urgency},
     stand_ins::StandIns,
+    stopwatch::BACKED_UP,
     succession::Successions,
     verdict::Verdict,
     wall_clocks::{DayClock, WallClocks},
@@ -114,6 +115,8 @@ pub struct Host {
     unconsulted: BTreeSet<ServerId>,
     stopping_since: Option<Moment>,
     reach: Reach,
+    /// When the last pause or stall of this host ended.
+    woke_at: Moment,
     ceding: Ceding,
     stand_ins: StandIns,
     paces: Paces,
@@ -208,6 +211,7 @@ impl Host {
             unconsulted: BTreeSet::new(),
             stopping_since: None,
             reach: Reach::default(),
+            woke_at: now,
             ceding: Ceding::new(settings.me),
             stand_ins: StandIns::default(),
             paces: Paces::default(),
@@ -479,7 +483,10 @@ impl Host {
             self.stamp_clock.catch_up(self.clock, now);
             self.clock = self.stamp_clock.at(now);
         }
-        self.now = self.timeouts.advance(now);
+        let before = std::mem::replace(&mut self.now, self.timeouts.advance(now));
+        if self.now - before > BACKED_UP {
+            self.woke_at = self.now;
+        }
         self.mesh.set_time(self.timeouts.real_now());
     }
 

@@ -9,6 +9,7 @@ use std::{
 use bytes::Bytes;
 use meridian_mesh::{Health, LinkEvent, Load, Presence};
 use meridian_placement::{Map, Member, Standing};
+use meridian_region::Command;
 use meridian_replication::MemoryDisk;
 use meridian_world::{Cause, Moment, RegionId, ServerId, TimeOfDay, World, timing};
 
@@ -156,4 +157,26 @@ fn no_server_is_blamed_while_all_links_are_full() {
         cluster.run(1000);
         assert_eq!(cluster.causes(), [None; SERVERS as usize]);
     }
+}
+
+#[test]
+fn a_handover_just_after_a_pause_of_all_servers_counts_none_of_it_against_the_grace() {
+    let mut cluster = Cluster::running();
+    let placement = vec![[1, 0, 2].map(ServerId).into_iter().collect()];
+    let map = Arc::new(Map { placement, ..Map::clone(&cluster.hosts[0].0.map) });
+    for step in 0..100 {
+        cluster.now = cluster.now + timing::STEP;
+        if step == 20 {
+            cluster.now = cluster.now + timing::RECOVERY;
+            cluster.hosts.iter_mut().for_each(|it| it.0.handle_map(cluster.now, map.clone()));
+        }
+        (0..SERVERS).for_each(|id| cluster.turn(id));
+        let successor = &mut cluster.hosts[1].0;
+        while successor.poll_front().is_some() {}
+        if let Some(ownership) = successor.owned.get_mut(&REGION) {
+            let counted = ownership.stopwatch.elapsed(successor.now);
+            return assert!(matches!(counted, Command::Elapse { ms, .. } if ms <= 20 * step));
+        }
+    }
+    panic!("there was no handover");
 }
