@@ -52,4 +52,14 @@ A change may wait for an empty write, but only while some disk is slow.
   Only the vote's write might be saved, and we left it: no leader may write in a term that a majority hasn't saved, or a recovery could use that term again.
 - **The copies need time to move.** That is about 4 s from when one disk turns slow. When two disks of one region turn slow at once, the move needs their help, and took 18 and 25 s in two runs on real processes. A crash in that time is as bad as before.
 
+We tried to shorten the election. A follower stood while its writes were under way, and asked for votes before its term was saved. These are the pauses after the leader's crash, over 200 seeds of replication's test cluster, with writes of 0.75 to 1.5 s:
+
+| slow disks | median, before and after | longest | runs over 5 s |
+| --- | --- | --- | --- |
+| the first follower's | 5.9 s, 5.8 s | 8.5 s, 8.1 s | 167, 168 |
+| the second follower's | 5.6 s, 5.6 s | 8.0 s, 8.0 s | 154, 154 |
+| both | 7.2 s, 6.4 s | 12.1 s, 10.0 s | 200, 200 |
+
+It brought no more runs within 5 s, and split more votes, so we took it out. Four writes in a row remain, which is up to 6 s. To commit without the slow disk would leave an acknowledged change on one machine.
+
 Nothing is lost in either case. `a_region_goes_on_within_5_s_of_a_crash_that_leaves_two_disks_of_a_second_and_a_half`, in `replication/src/tests/stories.rs`, has no host to move the copies, and is still expected to fail.
