@@ -15,5 +15,6 @@ That explains an expiry that is somewhat early, but not one at once. We found no
 
 **What didn't show it.** Before the fix, no avatar expired early in about 70 pauses of one, three or five real servers. Those had graces of 2 to 5 s, and players that stood, crossed borders, reconnected or vanished.
 Nor did one in the 200 runs of `a_pause_of_all_servers_uses_up_none_of_the_grace`, in the simulator's `avatars.rs`.
+A server that wakes does close the connections on which changes have waited, with "connect again". A script that doesn't reconnect loses those avatars a whole grace later.
 
 **Cost.** A vanished player's avatar may stay 0.6 s and an eighth of the grace longer, if its region is handed to a server that has just been paused.
