@@ -4,9 +4,11 @@ use std::{
     fs::{self, File},
     path::{Path, PathBuf},
     process::{Command, Stdio},
+    time::Duration,
 };
 
 use meridian_backup::Backup;
+use meridian_client::{Client, CloseReason, Config, Error, Refusal};
 use meridian_directory::EmbeddedService;
 use meridian_launcher::{ClusterPlan, Keys, LocalCluster};
 use meridian_replication::{Disk, OnDamage};
@@ -16,6 +18,7 @@ use tokio::runtime::Runtime;
 
 use crate::{
     histories::await_refusal,
+    one_area::at,
     stage::{MERIDIAN, Stage, Traffic, eventually, output_of},
 };
 
@@ -160,6 +163,34 @@ fn a_world_in_format_10_that_has_rules_opens_with_nothing_lost_and_goes_on() {
 }
 
 #[test]
+fn a_world_in_format_11_opens_with_all_its_rules_and_goes_on() {
+    let old = Fixture::new(11, "plain").open(4);
+    old.check_control();
+    old.check().check_rules_of_format_11();
+}
+
+#[test]
+fn so_does_one_in_format_11_whose_stamps_have_leapt() {
+    let old = Fixture::new(11, "leapt").open(4);
+    old.check_control();
+    old.check().check_rules_of_format_11();
+}
+
+#[test]
+fn an_export_of_a_world_in_format_11_imports_whole_with_its_rules() {
+    let (mut stage, fixture) = (Stage::new(1), Fixture::new(11, "plain"));
+    stage.run(&format!("import {}", fixture.folder.join("objects.jsonl").display())).unwrap();
+    let new = stage.runtime.block_on(meridian_backup::export(&stage.connect(), |_| ())).unwrap();
+    let contents = |Backup { items, revoked, rules }| {
+        let things = items.into_values().filter(|it| !it.is_avatar);
+        let things = things.map(|it| (it.object.id, it.world, it.object.data.with_parent(None)));
+        (Vec::from_iter(things), revoked, rules)
+    };
+    assert_eq!(contents(new), contents(fixture.expected()));
+    OldWorld { stage, fixture }.check_rules_of_format_11();
+}
+
+#[test]
 fn one_upgraded_server_changes_neither_its_folder_nor_the_ledger() {
     let fixture = Fixture::new(7, "plain");
     let (folder, untouched) = (fixture.unpack(), fixture.unpack());
@@ -295,6 +326,9 @@ impl Fixture {
                 expected.items.iter_mut().filter(|it| it.1.object.data.parent().is_some());
             children.for_each(|(id, item)| item.layer = regrouped.items[id].layer);
         }
+        if self.folder.ends_with("leapt") {
+            expected.rules = Self::new(self.format, "plain").expected().rules;
+        }
         expected
     }
 }
@@ -308,6 +342,39 @@ impl OldWorld {
             let control = object.data.extras().control;
             assert_eq!((control.holder, control.term), (Some(ObjectId(holder)), Version(term)));
         }
+    }
+
+    fn check_rules_of_format_11(&self) {
+        let log_in = |account: String, avatar: u64| {
+            let token = format!(
+                r#"{{"sub":"{account}","role":"player","avatar":{avatar},"objects":[900,999]}}"#
+            );
+            Client::log_in(Config { token, ..self.stage.config() }, ObjectId(avatar), at(20), b"")
+        };
+        self.stage.runtime.block_on(async {
+            for round in [1, 2] {
+                let fay = log_in(format!("fay{round}"), 110 + u64::from(round)).await.unwrap();
+                let avatar = fay.read(ObjectId(110 + u64::from(round))).await.unwrap();
+                assert_eq!(avatar.data.extras().properties.get(0), [round]);
+                assert_eq!(
+                    fay.create(ObjectId(900), avatar.pose, b"").await,
+                    Err(Refusal::OnParcel.into())
+                );
+                // A server without token keys may close a banned player just after its login.
+                let stay = async {
+                    let eve = log_in(format!("eve{round}"), 120).await?;
+                    for _ in 0..1800 {
+                        eve.read(ObjectId(120)).await?;
+                        tokio::time::sleep(Duration::from_millis(100)).await;
+                    }
+                    Ok(())
+                };
+                assert!(matches!(
+                    stay.await,
+                    Err(Error::Closed { reason: CloseReason::Banned, .. })
+                ));
+            }
+        });
     }
 
     fn check_kept_copies_and_a_new_folder(self) {

@@ -1,0 +1,130 @@
+//! Each kind of thing that a region stores comes through each way in which its state is copied.
+
+mod kit;
+
+use kit::{stage::Stage, town::*, *};
+use meridian_region::{Answer, Command, CutStep, Entry, Lead, Operation, Region, Unheard};
+use meridian_world::{
+    Access, Area, Ban, CutId, Edit, Holdings, Layer, Likeness, ObjectId, Patch, Proviso, Refusal,
+    Reserved, Ruling, Version,
+};
+
+const RELIC: u64 = 7;
+
+fn as_import(stage: &mut Stage, id: u64, edit: Edit, proviso: Proviso) -> Operation {
+    stage.sequence += 1;
+    let (_, Operation::Change(mut change)) = stage.request(id, edit, Lead::Unknown) else {
+        panic!()
+    };
+    change.proviso = Some(proviso.into());
+    Operation::Change(change)
+}
+
+/// Ada holds the gem on Bob's parcel. Bob is logged out, with a rule, a payment and a revocation. Eve is banned, and an
+/// import has created the relic. Ada, the gem and the relic have crossed a border since.
+fn town_with_everything() -> Town {
+    let mut town = Town::new();
+    town.give_bob(990);
+    let ban = Ban { account: "eve".into(), until_s: Ban::FOR_GOOD_S, reason: String::new() };
+    town.rule(2, 1, Ruling::Ban(ban));
+    town.by(BOB, BOB, Edit::Delete).unwrap();
+    town.service(BOB, extras(|it| it.access = Some(Access::Revoke(Layer(7)))));
+    let payment = extras(|it| {
+        it.rules.reserved = Some(Reserved { properties: 1, ..Reserved::NONE });
+        (it.rules.is_for_avatar, it.properties) =
+            (true, [(0, b"9"), (1, b"x")].into_iter().collect());
+    });
+    town.service(BOB, payment);
+    let creation = as_import(&mut town.stage, RELIC, create(100), Proviso::Missing);
+    serve(&mut town.stage.regions, 2, creation);
+    town.service(GEM, hang(ADA, 0));
+    [ADA, RELIC].into_iter().for_each(|id| town.service(id, go(1005)));
+    town
+}
+
+/// All that a cut has besides its objects' states.
+fn stored(region: &Region) -> Holdings {
+    let mut region = region.clone();
+    for step in [CutStep::Mark, CutStep::Seal(region.epoch())] {
+        let command = Command::Cut(CutId(1), step);
+        region.apply(&Entry::encode(region.stamp(), &command.encode()), &mut Unheard);
+    }
+    let mut all = region.read_cut(CutId(1), 0, usize::MAX).unwrap().owned;
+    all.objects.clear();
+    all.lives.sort();
+    all
+}
+
+#[test]
+fn all_comes_through_a_handoff_a_snapshot_and_a_census() {
+    let mut regions = town_with_everything().stage.regions;
+    let before = Vec::from_iter(regions.iter().map(stored));
+    assert_eq!(before[B.index()].lives, [0, 1, 1].map(Version));
+    assert_eq!(before[B.index()].put_back[0].1.place, pose(100).place);
+    assert_eq!(before.iter().flat_map(|it| &it.rules).count(), 3);
+    assert_eq!(before.iter().flat_map(|it| &it.revoked).count(), 1);
+
+    for region in &mut regions {
+        commit(region, &Command::Recover { lineage: 1 << 32 });
+    }
+    for _ in 0..5 {
+        for at in 0..regions.len() {
+            regions[at] = Region::restore(&regions[at].snapshot());
+            deliver(&mut regions, at);
+            commit(&mut regions[at], &Command::Report);
+        }
+    }
+    assert_eq!(Vec::from_iter(regions.iter().map(stored)), before);
+}
+
+#[test]
+fn all_is_salvaged_even_during_a_census() {
+    let mut regions = town_with_everything().stage.regions;
+    for region in &mut regions {
+        commit(region, &Command::Recover { lineage: 1 << 32 });
+    }
+    let remains = Vec::from_iter(regions.into_iter().map(Region::into_remains));
+    let saved = || remains.iter().flat_map(|it| &it.absent).map(|(.., holdings)| holdings);
+    assert_eq!(saved().map(|it| (it.rules.len(), it.revoked.len())).max(), Some((1, 1)));
+    let groups = &remains[B.index()].groups;
+    assert!(groups.iter().any(|it| it.lives == [Version(0)]));
+    assert!(groups.iter().flat_map(|it| &it.put_back).any(|it| it.0 == ObjectId(GEM)));
+    assert_eq!(remains[B.index()].rulings.len(), 2);
+}
+
+#[test]
+fn a_retry_of_an_imports_change_gets_its_first_answer() {
+    let stage = &mut Stage::new();
+    let creation = as_import(stage, RELIC, create_in(A), Proviso::Missing);
+    let outcome = |stage: &mut Stage, it: &Operation| match serve(&mut stage.regions, 2, it.clone())
+    {
+        Answer::Changed(outcome, _) => outcome,
+        other => panic!("{other:?}"),
+    };
+    assert_eq!([outcome(stage, &creation), outcome(stage, &creation)], [Ok(Version(1)); 2]);
+    let likeness = Likeness::of(&stage.find(RELIC).unwrap().1, Version(0));
+    let deletion = as_import(stage, RELIC, Edit::Delete, Proviso::Alike(likeness));
+    assert_eq!(outcome(stage, &deletion), Ok(Version(2)));
+    stage.edit(RELIC, create_in(A)).unwrap();
+    assert_eq!(outcome(stage, &deletion), Ok(Version(2)));
+    assert!(stage.find(RELIC).is_some());
+}
+
+#[test]
+fn an_import_deletes_no_vehicle_whose_rider_may_yet_come_back() {
+    let (stage, [bus, ship]) = (&mut Stage::new(), [1, 2]);
+    stage.edit(bus, create_in(B)).and(stage.edit(ship, create_in(A))).unwrap();
+    stage.board(ADA, bus).unwrap();
+    let clear = |stage: &mut Stage| {
+        let everywhere = Edit::DeleteInArea(Area { min: [0; 2], max: [2999, 999] });
+        let proviso = Proviso::Unridden { parts: vec![], vehicles: vec![ObjectId(bus)] };
+        let deletion = as_import(stage, bus, everywhere, proviso);
+        commit(&mut stage.regions[B.index()], &batch(2, [deletion])).answers.remove(0)
+    };
+    assert_eq!(clear(stage), Answer::Changed(Err(Refusal::WrongKind), B));
+    stage.sequence += 1;
+    let (writer, leap) =
+        stage.request(ADA, Edit::Update(Patch::attach(ObjectId(ship))), Lead::In(A));
+    commit(&mut stage.regions[B.index()], &batch(writer, [leap]));
+    assert_eq!(clear(stage), Answer::Elsewhere(B));
+}
