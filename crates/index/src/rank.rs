@@ -158,7 +158,7 @@ fn score<L: Lanes>(
 
 /// Finds a `cutoff` that lets a number in `wanted` of the slots `among` through, and picks them.
 ///
-/// If too many are tied for that, it picks only those ahead of the tie.
+/// If too many are tied for that, it picks those ahead of the tie, and then the first of the tied.
 #[inline(always)]
 fn search(
     lanes: impl Lanes,
@@ -189,7 +189,11 @@ fn search(
         let is_promising = attempt < 6 && (low..high).contains(&guess);
         *cutoff = f32::from_bits(if is_promising { guess } else { low.midpoint(high) });
     }
-    pass(lanes, scores, among, f32::from_bits(high).next_down(), picked);
+    let ahead = pass(lanes, scores, among, f32::from_bits(high).next_down(), picked);
+    let is_tied = |slot: &usize| scores[slot / WORD].0[slot % WORD].to_bits() == high;
+    for slot in among.iter().filter(is_tied).take(wanted.start().saturating_sub(ahead)) {
+        picked.insert(slot);
+    }
 }
 
 #[inline(always)]

@@ -301,3 +301,15 @@ fn the_end_of_an_overload_brings_no_burst_and_the_promise_holds_again_in_three_s
     }
     assert!(crowd.play(1, crowd.size).age <= 17);
 }
+
+#[test]
+fn some_fifty_are_the_nearest_even_if_hundreds_stand_on_one_spot() {
+    let mut crowd = Crowd::new(300, 0, |id, _| east(if id == AVATAR { 0 } else { 2 }));
+    crowd.client.viewer.set_less_detail(true);
+    crowd.play(2, crowd.size);
+    for _ in 0..10 {
+        crowd.play_ticks(1, crowd.size);
+        let is_current = |it: &&Object| it.version == crowd.stage.versions[&it.id.0];
+        assert!(crowd.client.set.iter().filter(is_current).count() >= 50);
+    }
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meridian_world::{Edit, MAX_SIZE_MM, ObjectId, Patch, RegionId};
 
-use super::{Blow, after_opening, journey::*, spot};
+use super::{Blow, OPENING, Simulation, after_opening, journey::*, spot};
 use crate::{
     Coverage, Scenario, Weather,
     scenario::{faults::Fault, workload::Role},
@@ -168,4 +168,29 @@ fn what_must_leave_does_so_in_time_however_quickly_the_view_moves_on() {
         let least_views = if gap_ms > 50 { 3 } else { 2 };
         assert_served_on_one_connection(&scenario.assert_kept(), least_views);
     });
+}
+
+#[test]
+fn the_first_frame_after_a_teleport_has_what_stands_beside_the_avatar() {
+    for luck in 0..4 {
+        let mut scenario = Scenario { most_fsync_us: 25_000, ..Scenario::strip(8, 5, luck) };
+        let ([avatar, clock], posts) = ([1000, 9].map(ObjectId), [1, 2].map(ObjectId));
+        let squares = [0, 7].map(|it| spot(RegionId(it), 0));
+        let (mut builder, mut ada) = (Role::default(), Role::viewer(OPENING, avatar, squares[0]));
+        (0..2).for_each(|it| builder.create(OPENING, posts[it], squares[it], 500));
+        builder.create(OPENING, clock, squares[0], 500);
+        (50..1000).for_each(|it| builder.move_to(after_opening(20 * it), clock, squares[0]));
+        for turn in 1..40 {
+            builder.move_to(after_opening(1000 + 403 * turn), avatar, squares[turn as usize % 2]);
+        }
+        builder.cues.sort_by_key(|(at, _)| *at);
+        ada.ignores_transfers = true;
+        (scenario.roles, scenario.quiet) = (vec![builder, ada], after_opening(20_000));
+        let mut simulation = Simulation::new(&scenario);
+        simulation.open();
+        for ms in (1000..18_000).step_by(5) {
+            simulation.play_until(after_opening(ms));
+            assert!(posts.iter().any(|&it| simulation.clients.holds(1, it)), "{luck}: at {ms} ms");
+        }
+    }
 }
