@@ -19,4 +19,4 @@ If a stopped region has the news, the child is lost, as it already was for a del
 There is one more cause for a leave, which both checkers now allow: a lost child leaves while its parent stays. That happens in about one seed in a hundred with busy docks.
 
 **What is left.** If the word of a child's arrival doesn't reach its old region for 3 s, that region moves the parent, and a viewer that also lacks the new region's feed sees the child carried. Nobody on that side can know.
-And a subscriber's extra frame shows only the states that one event came from, so a child may be on its former parent until the frames that follow at once.
+And a subscriber's extra frame shows only the states that one event came from, so a child may be on its former parent until the frames that follow at once. A test in `partings.rs` shows that, and is expected to fail.

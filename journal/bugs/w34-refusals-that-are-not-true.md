@@ -10,10 +10,10 @@
 
 **Fix.** A superseded session goes on asking its view until it is closed. Before a view says no, the owners of the regions around the avatar must echo the time of the question through their feeds (`feed/src/echoes.rs`, `view-server/src/denials.rs`). The wait is the same for a hidden object as for none.
 
-**Tests.** Both in `proof/simulator/src/simulation/stories/refusals.rs`.
+**Tests.** In `proof/simulator/src/simulation/stories/refusals.rs`.
 
 **What failed.** A lease would also prove that the owner still leads. But it takes a majority and an entry, so a player could make regions write, and one whose boarding was refused stood still for longer than `stories/distance.rs` allows.
 
 **Cost.** A refusal by sight takes one more round trip between servers. While a nearby region has no owner it waits, and after 2 s is `UNAVAILABLE`.
 
-**What is left.** A new object can still be denied if its region is over four regions away, has had no owner for 3 s, or is fed by an owner that has yet to learn that it is deposed.
+**What is left.** A new object can still be denied if its region is over four regions away, has had no owner for 3 s, or is fed by an owner that has yet to learn that it is deposed. A test shows the first, and is expected to fail.

@@ -15,4 +15,4 @@ The log keeps every event for 300 ms, up to 512 MiB or a million. Beyond that a 
 
 **Options.** Numbering events would let a view count any gap, but the count would tell a player of events that it may not hear. Handing unsent events from view to view misses those that the old mirror has yet to get, and a plain border.
 
-**Cost.** A handoff just after a burst is up to 1 MiB larger, and a flood can take 512 MiB of a server's memory for a moment. Players' caps keep them far below both. Beyond those bounds a player is still not told.
+**Cost.** A handoff just after a burst is up to 1 MiB larger, and a flood can take 512 MiB of a server's memory for a moment. Players' caps keep them far below both. Beyond those bounds a player is still not told. A story in `bursts.rs` shows that, and is expected to fail.

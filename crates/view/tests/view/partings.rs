@@ -1,5 +1,6 @@
 //! A child that is known to have left its parent is not carried on by it.
 
+use meridian_feed::Scene;
 use meridian_world::{Object, ObjectId};
 
 use crate::{
@@ -63,5 +64,26 @@ fn if_a_stopped_region_has_that_news_they_go_on_without_it() {
         pass(&mut stage, &mut client, 10);
         assert_eq!(client.ids(), [AVATAR, BUS, SEAT, SHIP]);
         assert_current(&stage, &client, BUS);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue W31")]
+fn nor_is_it_carried_in_a_frame_that_shows_a_subscriber_the_state_of_an_event() {
+    let mut stage = Stage::new();
+    [AVATAR, BUS].into_iter().for_each(|id| stage.put(id, east(0)));
+    crate::subscriptions::subscribe(&mut stage, [-9, 200]);
+    hang(&mut stage, CRATE, BUS, 0);
+    let (mut client, mut frames) = (watch(&mut stage, AVATAR), Vec::new());
+    stage.remove(CRATE);
+    stage.put(BUS, east(40));
+    stage.view.hear(ObjectId(BUS), stage.emission(BUS, 10, None), false);
+    stage.put(BUS, east(300));
+    stage.view.step(&mut [&mut client.viewer]);
+    stage.view.write_frame(&mut client.viewer, &mut stage.scratch, &mut frames);
+    for (range, _) in stage.scratch.frames() {
+        client.set.apply(&frames[range], |_| {}).unwrap();
+        let has_moved = client.set.get(ObjectId(BUS)).is_some_and(|it| it.pose.place != east(0));
+        assert!(!(has_moved && client.ids().contains(&CRATE)), "known issue W31");
     }
 }

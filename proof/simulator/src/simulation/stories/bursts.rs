@@ -6,27 +6,33 @@ use super::*;
 
 #[test]
 fn a_player_gets_or_is_told_of_each_event_that_its_avatar_emits_just_before_a_teleport() {
-    for (count, bytes) in [(12u32, 1000), (200, 8), (300, 1000)] {
-        let mut scenario = Scenario::strip(6, 3, 1);
-        let placement = scenario.placement();
-        let far = (3..6).find(|&it| placement[it][0] != placement[0][0]).unwrap();
-        let (avatar, levels) = (ObjectId(1000), [0, far as u32].map(|it| spot(RegionId(it), 0)));
-        let mut game = Role::default();
-        for round in 1..=4 {
-            let at = after_opening(1530 * u64::from(round));
-            for number in 0..count {
-                let payload = (round * count + number).to_le_bytes().repeat(bytes / 4)[..].into();
-                game.submit(
-                    at,
-                    avatar,
-                    Edit::Emit(Emission { payload, ..Emission::default() }.into()),
-                );
-            }
-            game.move_to(at, avatar, levels[round as usize % 2]);
-        }
-        scenario.roles = vec![game, Role::viewer(after_opening(0), avatar, levels[0])];
-        scenario.quiet = after_opening(7000);
-        let verdict = scenario.run();
-        assert_kept(&verdict.history.unwrap(), &verdict.complaints, &format!("{count} events: "));
+    for (count, bytes) in [(12, 1000), (200, 8), (300, 1000)] {
+        check(count, bytes, &format!("{count} events: "));
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue W37")]
+fn and_so_it_is_if_they_come_to_over_a_mebibyte() {
+    check(1200, 1000, "known issue W37");
+}
+
+fn check(count: u32, bytes: usize, story: &str) {
+    let mut scenario = Scenario::strip(6, 3, 1);
+    let placement = scenario.placement();
+    let far = (3..6).find(|&it| placement[it][0] != placement[0][0]).unwrap();
+    let (avatar, levels) = (ObjectId(1000), [0, far as u32].map(|it| spot(RegionId(it), 0)));
+    let mut game = Role::default();
+    for round in 1..=4 {
+        let at = after_opening(1530 * u64::from(round));
+        for number in 0..count {
+            let payload = (round * count + number).to_le_bytes().repeat(bytes / 4)[..].into();
+            game.submit(at, avatar, Edit::Emit(Emission { payload, ..Emission::default() }.into()));
+        }
+        game.move_to(at, avatar, levels[round as usize % 2]);
+    }
+    scenario.roles = vec![game, Role::viewer(after_opening(0), avatar, levels[0])];
+    scenario.quiet = after_opening(7000);
+    let verdict = scenario.run();
+    assert_kept(&verdict.history.unwrap(), &verdict.complaints, story);
 }

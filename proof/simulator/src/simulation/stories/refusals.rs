@@ -23,34 +23,37 @@ fn refusals_by(scenario: &Scenario, until_ms: u64) -> u64 {
 #[test]
 fn a_boarding_waits_for_a_late_feed_and_is_refused_only_if_the_bus_is_out_of_sight() {
     for (is_in_sight, delay_ms) in [(true, 100), (true, 300), (false, 300)] {
-        let mut scenario = Scenario::strip(5, 5, 1);
-        let placement = scenario.placement();
-        let first = (0..4).find(|&at| placement[at][0] != placement[at + 1][0]).unwrap();
-        let [there, here] = [first, first + 1].map(|it| RegionId(it as u32));
-        let [publisher, door] = [first, first + 1].map(|it| placement[it][0]);
-        let [bus, avatar] =
-            [(there, 9), (here, 0)].map(|(it, nth)| scenario.ids_of(it).nth(nth).unwrap());
-
-        let mut builder = Role { entrance: Some(publisher), ..Role::default() };
-        builder.create(
-            after_opening(2010),
-            bus,
-            spot(there, 123_000),
-            if is_in_sight { 9000 } else { 100 },
-        );
-        let mut ada = player(avatar, 0, spot(here, 0), door);
-        ada.submit(after_opening(2010 + delay_ms), avatar, Edit::Update(Patch::attach(bus)));
-        scenario.roles = vec![builder, ada];
-        let stall = Fault::Cut {
-            from: vec![publisher],
-            to: vec![door],
-            is_both_ways: false,
-            is_held: true,
-        };
-        (scenario.healed, scenario.quiet) = (after_opening(2700), after_opening(4000));
-        scenario.faults.push((after_opening(2000)..scenario.healed, stall));
-        assert_eq!(refusals_by(&scenario, 3500), u64::from(!is_in_sight), "after {delay_ms} ms");
+        let refusals = refused_boardings(1, if is_in_sight { 9000 } else { 100 }, delay_ms);
+        assert_eq!(refusals, u64::from(!is_in_sight), "after {delay_ms} ms");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue W34")]
+fn so_does_that_of_a_giant_which_is_many_regions_away() {
+    assert_eq!(refused_boardings(5, 100_000, 300), 0, "known issue W34");
+}
+
+/// A player boards a new bus so long after its creation. The bus is so many `regions` away, and that feed has stalled.
+fn refused_boardings(regions: usize, size_mm: u32, delay_ms: u64) -> u64 {
+    let mut scenario = Scenario::strip(4 + regions as u32, 5, 1);
+    let placement = scenario.placement();
+    let first = (0..4).find(|&at| placement[at][0] != placement[at + regions][0]).unwrap();
+    let [there, here] = [first, first + regions].map(|it| RegionId(it as u32));
+    let [publisher, door] = [there, here].map(|it| placement[it.index()][0]);
+    let [bus, avatar] =
+        [(there, 9), (here, 0)].map(|(it, nth)| scenario.ids_of(it).nth(nth).unwrap());
+
+    let mut builder = Role { entrance: Some(publisher), ..Role::default() };
+    builder.create(after_opening(2010), bus, spot(there, 123_000), size_mm);
+    let mut ada = player(avatar, 0, spot(here, 0), door);
+    ada.submit(after_opening(2010 + delay_ms), avatar, Edit::Update(Patch::attach(bus)));
+    scenario.roles = vec![builder, ada];
+    let stall =
+        Fault::Cut { from: vec![publisher], to: vec![door], is_both_ways: false, is_held: true };
+    (scenario.healed, scenario.quiet) = (after_opening(2700), after_opening(4000));
+    scenario.faults.push((after_opening(2000)..scenario.healed, stall));
+    refusals_by(&scenario, 3500)
 }
 
 #[test]
