@@ -2,7 +2,7 @@
 
 import { Captions } from "./captions.js";
 import { drawMap, spotOf } from "./map.js";
-import { Player } from "./player.js";
+import { chooseId, Player } from "./player.js";
 import { Scene } from "./scene.js";
 import { DOORWAY, PLOT, SHOP, START, TRACK } from "./town.js";
 
@@ -23,7 +23,7 @@ const servers = (
   new URLSearchParams(location.search).get("servers") ?? "ws://127.0.0.1:7400"
 ).split(",");
 
-export const player = new Player(servers);
+export const player = new Player(servers, await chooseId());
 const { client } = player;
 const captions = new Captions(player);
 const complain = (error) => captions.tell(error.message);
@@ -41,15 +41,26 @@ setInterval(() => player.sendPose(), 100);
 
 const scene = new Scene(element("view"), client.world);
 const pressed = new Set();
-let [pitch, choice] = [0, undefined];
+let [pitch, choice, isActing] = [0, undefined, false];
+
+/** One thing is done at a time, since the next choice depends on how it went. */
+async function act() {
+  isActing = true;
+  const words = await choice.act().catch(complain);
+  if (words) captions.tell(words);
+  [choice, isActing] = [undefined, false];
+}
 
 addEventListener("keydown", (event) => {
   if (event.target === element("chat")) return;
   pressed.add(event.code);
-  if (event.code === "KeyE" && !event.repeat)
-    choice?.act().then((words) => words && captions.tell(words), complain);
+  if (event.code === "KeyE" && !event.repeat && choice && !isActing) act();
+  if (event.code.startsWith("Arrow")) event.preventDefault();
   if (event.code === "Enter" && event.target === document.body) element("chat").focus();
 });
+// Or Enter would follow the link again, and not open the chat.
+for (const type of ["click", "auxclick"])
+  addEventListener(type, ({ target }) => target.closest("a, button")?.blur());
 addEventListener("keyup", ({ code }) => pressed.delete(code));
 addEventListener("blur", () => pressed.clear());
 element("chat").addEventListener("keydown", ({ key, target }) => {
@@ -65,10 +76,7 @@ element("view").addEventListener("pointermove", ({ buttons, movementX, movementY
 });
 element("map").addEventListener("click", (event) => player.teleport(spotOf(event, player.pose)));
 for (const button of document.querySelectorAll("[data-sight]")) {
-  button.addEventListener("click", () => {
-    player.teleport(SIGHTS[button.dataset.sight]);
-    button.blur();
-  });
+  button.addEventListener("click", () => player.teleport(SIGHTS[button.dataset.sight]));
 }
 
 let drawnAt = performance.now();
@@ -85,6 +93,6 @@ requestAnimationFrame(function draw(now) {
   captions.draw(things, scene);
   drawMap(element("map"), things, player.pose);
   choice = player.choice(things);
-  element("choice").textContent = choice ? `Press E to ${choice.text}` : "";
+  element("choice").textContent = choice && !isActing ? `Press E to ${choice.text}` : "";
   requestAnimationFrame(draw);
 });

@@ -14,10 +14,25 @@ const IN_VIEW = { x: 1.7, y: -0.6, z: 0.4 };
 /** How near something must be to be used. */
 const REACH = { cup: 4, tram: 10, shop: 6 };
 
+/**
+ * This tab's avatar id, which outlives a reload. A real world's login service would choose it, and
+ * put it in a token.
+ */
+export async function chooseId() {
+  // A duplicated tab has a copy of the storage, but not the lock.
+  const lock = (id) =>
+    new Promise((resolve) => {
+      const hold = () => new Promise(() => resolve(true));
+      navigator.locks
+        .request(id, { signal: AbortSignal.timeout(2000) }, hold)
+        .catch(() => resolve(false));
+    });
+  while (!(sessionStorage.avatar && (await lock(sessionStorage.avatar))))
+    sessionStorage.avatar = 9_000_000_000 + Math.floor(Math.random() * 1e9);
+  return Number(sessionStorage.avatar);
+}
+
 export class Player {
-  // A real world's login service would choose the id, and put it in a token.
-  id = 9_000_000_000 + Math.floor(Math.random() * 1e9);
-  name = `${NAMES[this.id % NAMES.length]} ${this.id % 100}`;
   /** Where it is drawn. That follows the keys at once, and never waits for a server. */
   pose = {
     x: START.x + Math.random() * 2 - 1,
@@ -32,13 +47,19 @@ export class Player {
   /** While it carries a cup: the cup's id, and the term of its control. */
   #cup;
 
-  constructor(servers) {
+  constructor(servers, id) {
+    this.id = id;
+    this.name = `${NAMES[id % NAMES.length]} ${id % 100}`;
     const properties = { [NAME]: toBytes(this.name) };
     const avatar = { id: this.id, place: toPlace(this.pose), sizeMm: 1800, properties };
     // A world without keys believes these claims. A real one would want them signed.
     const token = JSON.stringify({ sub: `${this.id}`, role: "player", avatar: this.id });
     this.client = new Client({ servers, avatar, token });
     this.#interpolator = new Interpolator(this.client);
+    // If a reload's logout didn't get through, the avatar may still have its cup.
+    this.client.on("enter", ({ id: cup, parent, control }) => {
+      if (parent === id && control?.holder === id) this.#cup = { id: cup, term: control.term };
+    });
   }
 
   /**
@@ -137,7 +158,10 @@ export class Player {
 
   /** If two players grab one cup, one claim succeeds, and the other is refused. */
   async #pickUp(id) {
-    const term = await this.client.claim(id);
+    const term = await this.client.claim(id).catch((error) => {
+      if (!error.refusal) throw error;
+    });
+    if (!term) return "Somebody else got to that cup first.";
     this.#cup = { id, term };
     const inHand = { parent: this.id, offset: toPlace(HAND), rotation: toRotation(1) };
     await this.client.update(id, inHand, { term });

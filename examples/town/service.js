@@ -13,6 +13,8 @@ const TRAMS = [8_000_002, 8_000_003, 8_000_004];
 const FIRST_SCENERY = 8_000_100;
 const LAP_MS = 30_000;
 
+let lastLease = Promise.resolve();
+
 /** Serves until its session ends, as it does when another service logs in with the same camera. */
 export async function serve(servers) {
   const camera = { id: CAMERA, place: toPlace(DOORWAY), layers: [GARDEN_LAYER] };
@@ -52,8 +54,26 @@ async function keepShop(client, { account, avatar, payload }) {
     return "You wear a hat. It is a part of your avatar, so it comes and goes with you.";
   }
   if (toText(payload) !== LEASE) return "The shop has no such thing.";
+  // Of two who ask at once, the second must find the plot let.
+  lastLease = lastLease.catch(() => {}).then(() => lease(client, account));
+  return lastLease;
+}
+
+/** The plot is let again only once its tenant has left town. */
+async function lease(client, account) {
   const { x, y, reach } = PLOT;
   const [min, max] = [-reach, reach].map((by) => toPlace({ x: x + by, y: y + by }));
+  const { columns, regionSideMm } = client.world;
+  const [column, row] = [min.x, min.y].map((mm) => Math.floor(mm / regionSideMm));
+  const { parcels } = await client.scan(row * columns + column);
+  const tenant = parcels.find(({ area }) => area.minX === min.x && area.minY === min.y)
+    ?.accounts[0];
+  if (tenant === account) return "The brown plot is yours already.";
+  // In this town, an account is named after its avatar's id.
+  const unlessGone = (error) =>
+    error.refusal === "UNKNOWN_ID" ? undefined : Promise.reject(error);
+  const avatar = tenant && (await client.read(Number(tenant)).catch(unlessGone));
+  if (avatar) return `${toText(avatar.properties.get(NAME))} has the plot, until they leave town.`;
   await client.setParcel({ minX: min.x, minY: min.y, maxX: max.x, maxY: max.y }, [account]);
   return "The brown plot is yours. The servers let nobody else put a cup down there.";
 }

@@ -8,6 +8,7 @@
 #[cfg(test)]
 mod tests;
 mod throughput;
+mod trial;
 
 use std::{collections::VecDeque, time::Duration};
 

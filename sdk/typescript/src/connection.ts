@@ -28,6 +28,7 @@ export interface ConnectionEvents {
 export class Connection {
   /** Whether it has failed for the server's certificate. */
   isUntrusted = false;
+  hasOpened = false;
   #socket?: Socket;
   #isClosed = false;
   #hasEnded = false;
@@ -48,6 +49,7 @@ export class Connection {
     this.#socket.addEventListener("message", ({ data }: { data: ArrayBuffer }) => {
       if (!this.#isClosed) events.message(this, new Uint8Array(data));
     });
+    this.#socket.addEventListener("open", () => (this.hasOpened = true));
     this.#socket.addEventListener("error", (event) => {
       this.isUntrusted = DISTRUST.test(event.error?.code ?? "");
       broke(event.message ?? "it failed");

@@ -1,7 +1,7 @@
 import { type Clock, STALE_AFTER_MS } from "./clock.js";
 import type { Connection } from "./connection.js";
 import { UnreachableError } from "./errors.js";
-import { jittered, type Roster } from "./roster.js";
+import { hostOf, jittered, type Roster } from "./roster.js";
 
 /** So many servers are dialled at once. No timer could tell a dead one from a distant one in time. */
 const RACERS = 3;
@@ -16,6 +16,8 @@ export const ATTEMPT_TIMEOUT_MS = 4000;
 const LONGEST_ATTEMPT_MS = 16_000;
 /** A session that has no server is never so long between two looks, unless its device sleeps. */
 const LONGEST_PAUSE_MS = 15_000;
+/** Firefox opens one socket at a time to each IP address. One may keep others waiting this long. */
+const TURN_MS = 700;
 /** How often a search looks for an address that is worth trying. */
 const LOOK_EVERY_MS = 50;
 
@@ -40,6 +42,8 @@ export class Dialer {
   #unservedSince?: number;
   #wasEverServed = false;
   #lookedAt = -Infinity;
+  /** When the oldest attempt last had to give way. */
+  #turnBegan = -Infinity;
   #oldestAttemptMs = ATTEMPT_TIMEOUT_MS;
 
   constructor(options: DialerOptions) {
@@ -124,8 +128,24 @@ export class Dialer {
       const advice = "no server could be reached, so check the address and the cluster";
       return giveUp(new UnreachableError(`${advice} (${problem})`));
     }
+    this.#giveWay(now);
     for (let url; (url = this.#nextAddress()) !== undefined;) this.#open(url);
     this.#lookAfter(LOOK_EVERY_MS);
+  }
+
+  /** The last of those that began together keeps all its time, which a very slow link needs. */
+  #giveWay(now: number): void {
+    const [first, ...others] = this.#attempts;
+    if (!first) return;
+    const [oldest, { began }] = first;
+    const isInTheWay = others.some(
+      ([{ url }, other]) =>
+        hostOf(url) === hostOf(oldest.url) && other.began - began < LOOK_EVERY_MS,
+    );
+    if (oldest.hasOpened || !isInTheWay || now - Math.max(began, this.#turnBegan) < TURN_MS) return;
+    this.#turnBegan = now;
+    this.#drop(oldest);
+    this.#options.roster.blame(oldest.url, "no answer");
   }
 
   #lookAfter(ms: number): void {

@@ -69,7 +69,7 @@ export class Roster {
 }
 
 /** The name or IP address in a URL. */
-function hostOf(url: string): string {
+export function hostOf(url: string): string {
   return url.replace(/^\w+:\/\//, "").replace(/(:\d+)?(\/.*)?$/, "");
 }
 

@@ -7,7 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";
 
 import { Client } from "../src/node.js";
-import { openPage } from "./browser.js";
+import { hiddenPanels, openPage } from "./browser.js";
 import { oneConnectionTo, startCluster } from "./cluster.js";
 
 const PATIENCE = { timeout: 180_000 };
@@ -219,4 +219,9 @@ test("it shows the server that it came from failing and coming back", PATIENCE, 
   await says(page, "servers", /server-0serving[1-9]\d* regions/);
   await says(page, "slow-steps", /server-0: its (front|host) was stalled for \d{3,} ms/);
   assert.deepEqual(errors, []);
+});
+
+test("a small window hides no panel", PATIENCE, async (t) => {
+  const { page } = await openTown(t);
+  assert.deepEqual(await hiddenPanels(page, "aside, main, #totals"), []);
 });

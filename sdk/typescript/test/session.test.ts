@@ -461,3 +461,16 @@ test("bans that wait for a stopped region hold up no read, and have the Welcome'
     [1000, true],
   );
 });
+
+test("a hung server gives way to others of its host, which a browser may queue behind it", (t) => {
+  const { ends, wait } = stage(t, { servers: ["ws://a:1", "ws://a:2", "ws://a:3"] });
+  for (const areOpen of [
+    "true,true,true",
+    "false,true,true",
+    "false,false,true",
+    "false,false,true",
+  ]) {
+    assert.equal(`${ends.slice(0, 3).map((it) => it.isOpen)}`, areOpen);
+    wait(750);
+  }
+});

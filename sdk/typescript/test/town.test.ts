@@ -12,7 +12,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";
 
 import { Client } from "../src/node.js";
-import { openPage } from "./browser.js";
+import { hiddenPanels, openPage } from "./browser.js";
 import { MERIDIAN } from "./cluster.js";
 
 const PATIENCE = { timeout: 300_000 };
@@ -113,6 +113,12 @@ test("a visitor does all that the town offers", PATIENCE, async (t) => {
   const [other] = await Promise.all([page.waitForEvent("popup"), page.click("text=a second tab")]);
   other.on("pageerror", (error) => errors.push(error));
 
+  await t.test("Enter opens the chat after a click on a link", async () => {
+    await page.keyboard.press("Enter");
+    assert.equal(await page.evaluate(() => document.activeElement?.id), "chat");
+    await page.keyboard.press("Escape");
+  });
+
   await t.test("a second tab is a second player, who hears the first", async () => {
     await goTo("a cup");
     await says(other, "labels", name);
@@ -163,6 +169,48 @@ test("a visitor does all that the town offers", PATIENCE, async (t) => {
       await until(() => !cupInHand());
     },
   );
+
+  const rent = async (visitor: Page) => {
+    await visitor.getByRole("button", { name: "the shop" }).click();
+    await says(visitor, "choice", /hat|rent/);
+    const hadHat = (await visitor.textContent("#choice"))!.includes("rent");
+    if (!hadHat) await visitor.keyboard.press("e");
+    await says(visitor, "choice", "rent the plot");
+    await visitor.keyboard.press("e");
+    await says(visitor, "why", "plot");
+    return { hadHat, answer: (await visitor.textContent("#why"))! };
+  };
+
+  await t.test("a reload keeps the hat and the plot", async () => {
+    await other.reload();
+    assert.deepEqual(await rent(other), {
+      hadHat: true,
+      answer: "The brown plot is yours already.",
+    });
+  });
+
+  await t.test("a second renter is told who has the plot", async () => {
+    assert.match((await rent(page)).answer, /has the plot/);
+  });
+
+  await t.test("E does nothing while its last action is under way", async () => {
+    await goTo("a cup");
+    await says(page, "choice", "pick up the cup");
+    const claims =
+      await page.evaluate(`import("/examples/town/main.js").then(({ player: { client } }) => {
+      let claims = 0;
+      const claim = client.claim.bind(client);
+      client.claim = (id) => ++claims && claim(id);
+      for (const press of [1, 2]) dispatchEvent(new KeyboardEvent("keydown", { code: "KeyE" }));
+      return claims;
+    })`);
+    assert.equal(claims, 1);
+    await until(cupInHand);
+  });
+
+  await t.test("a small window hides no panel", async () => {
+    assert.deepEqual(await hiddenPanels(page, ".panel"), []);
+  });
 
   await t.test("neither a server nor another site can press the demo's buttons", async () => {
     const post = async (url: string, headers = {}) =>

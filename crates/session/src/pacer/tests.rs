@@ -195,3 +195,21 @@ fn a_client_that_stops_answering_pings_is_not_starved() {
 fn a_report_of_frames_that_were_never_sent_is_malformed() {
     assert!(Pacer::new(Reporting::Reports, ms(0)).handle_report(Moment(0), 1, None).is_err());
 }
+
+#[test]
+fn a_game_that_keeps_up_gets_over_a_hitch_however_much_of_each_tick_it_needs() {
+    for game_ms in (20..=75).step_by(5) {
+        for (round_trip_ms, hitch_ms) in [(0, 1000), (0, 1030), (30, 600), (80, 1000), (200, 3000)]
+        {
+            let mut scene = Scene::new(Reporting::Reports, round_trip_ms);
+            scene.run(2);
+            scene.game_ms = game_ms;
+            scene.run(3);
+            scene.game_free_ms = scene.now_ms + hitch_ms;
+            scene.run(hitch_ms / 1000 + 5);
+            let tally = scene.run(10);
+            let is_over = tally.bytes == 100 * WHOLE_FRAME_BYTES && !tally.was_paced;
+            assert!(is_over, "{game_ms}, {round_trip_ms} and {hitch_ms} ms: {tally:?}");
+        }
+    }
+}

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use meridian_world::timing;
 
+use super::trial::Trial;
+
 /// The part of what gets through that the budget takes. The rest lets any queue drain.
 const SHARE_OF_RATE: f32 = 0.7;
 /// The budget is cut while a frame's bytes take longer than this.
@@ -26,6 +28,8 @@ const ENVELOPE_BYTES: usize = 64;
 const HITCH_S: f32 = 0.3;
 /// With fewer reports, only frames that are far too slow are cut.
 const LEAST_REPORTS: usize = 4;
+/// Each trial that fails doubles the wait for the next, up to so many reports.
+const MOST_REPORTS_BETWEEN_TRIALS: usize = 300;
 
 /// What one report showed.
 #[derive(Clone, Copy)]
@@ -61,6 +65,11 @@ pub(super) struct Throughput {
     /// While frames are being cut: their size and their time before that.
     before_cut: Option<(f32, f32)>,
     budget: Option<f32>,
+    /// Whether any report took so long that the budget may have been cut for nothing.
+    had_hitch: bool,
+    trial: Option<Trial>,
+    /// The count of reports from which the next may begin.
+    next_trial: usize,
 }
 
 impl Throughput {
@@ -88,6 +97,10 @@ impl Throughput {
         self.recent.rotate_right(1);
         self.recent[0] = (bytes as f32 / frames as f32, busy.as_secs_f32() / frames as f32);
         self.reports += 1;
+        self.had_hitch |= busy.as_secs_f32() > HITCH_S;
+        if self.had_hitch && self.run_trial(demand) {
+            return;
+        }
         if self.is_known() {
             self.weigh_fixed_cost();
         }
@@ -95,6 +108,34 @@ impl Throughput {
             self.budget = self.next_budget(demand);
         }
         tracing::trace!(frames, bytes, ?busy, self.fixed_cost_s, self.budget, "paces a viewer");
+    }
+
+    /// Returns whether a trial has decided the budget.
+    fn run_trial(&mut self, demand: Demand) -> bool {
+        if let Some(mut trial) = self.trial.take() {
+            match trial.judge(self.recent[0]) {
+                None => self.trial = Some(trial),
+                Some(false) => {
+                    self.budget = Some(trial.old_budget);
+                    self.next_trial = self.reports + self.reports.min(MOST_REPORTS_BETWEEN_TRIALS);
+                    return true;
+                }
+                Some(true) if !demand.is_throttled => {
+                    self.budget = None;
+                    return true;
+                }
+                Some(true) => {}
+            }
+        }
+        let mean_s = self.recent.iter().map(|it| it.1).sum::<f32>() / LEAST_REPORTS as f32;
+        if let Some(budget) = self.budget.filter(|_| self.trial.is_none())
+            && self.reports >= self.next_trial.max(LEAST_REPORTS)
+            && (TARGET_S / 2.0..demand.tick.as_secs_f32()).contains(&mean_s)
+        {
+            self.trial = Some(Trial::new(budget, (self.recent[0].0, mean_s)));
+            self.budget = Some(2.0 * budget).filter(|_| budget < demand.bytes_per_s as f32);
+        }
+        self.trial.is_some()
     }
 
     /// The part of a frame's time that is put down to its bytes.
