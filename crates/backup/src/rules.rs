@@ -12,7 +12,7 @@ pub struct Rules(BTreeMap<Subject, SavedRule>);
 
 /// What a rule is about. A world has at most one rule for each.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Subject {
+pub(crate) enum Subject {
     Parcel(Area),
     Ban(Account),
     Avatar(ObjectId),
@@ -39,11 +39,23 @@ impl Rules {
         self.0.values()
     }
 
-    /// Adds those of an item, if it is an avatar that has any.
+    /// Adds those of an item, if it is an avatar that has any. If a service is logged in as it, its region may
+    /// have listed them already, with the values that await its player.
     pub(crate) fn note(&mut self, Item { object, world, .. }: &Item) {
-        if let Some(saved) = SavedAvatar::of(*world, &object.data) {
-            self.insert(SavedRule::Avatar(object.id, saved));
+        let Some(live) = SavedAvatar::of(*world, &object.data) else { return };
+        match self.0.get_mut(&Subject::Avatar(object.id)) {
+            Some(SavedRule::Avatar(_, listed)) => listed.place = listed.place.or(live.place),
+            _ => _ = self.insert(SavedRule::Avatar(object.id, live)),
         }
+    }
+
+    pub(crate) fn has_avatar(&self, id: ObjectId) -> bool {
+        self.0.contains_key(&Subject::Avatar(id))
+    }
+
+    /// The avatars that it has, in rising order.
+    pub(crate) fn avatars(&self) -> impl Iterator<Item = ObjectId> {
+        self.0.keys().filter_map(|it| if let Subject::Avatar(id) = it { Some(*id) } else { None })
     }
 
     /// The rule for the same area, account or avatar as `rule`.

@@ -55,6 +55,9 @@ pub(crate) struct Record {
     /// The version at which its object was last created, or 0 if that is not known. It tells a new life from a move.
     #[serde(with = "since_8")]
     pub created: Version,
+    /// That was an import's doing. For an avatar, through all its logins: an import has delivered what was saved for it.
+    #[serde(with = "since_12")]
+    pub is_imported: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -147,6 +150,11 @@ impl Record {
         Version(self.version.0.saturating_add(self.links.as_ref().map_or(0, |it| it.handoffs)))
     }
 
+    /// What tells its object from the id's others in backups. An import goes on with one of those, so it gives 0.
+    pub fn life(&self) -> Version {
+        if self.is_imported { Version(0) } else { self.created }
+    }
+
     pub fn pose(&self) -> Option<Pose> {
         self.body.as_ref().map(|body| body.pose)
     }
@@ -184,9 +192,13 @@ impl Record {
 
     /// What is saved for its player's next login, if it is an avatar that the player has logged out of.
     pub fn saved_rule(&self, id: ObjectId) -> Option<SavedRule> {
-        self.saved.inheritance()?;
-        let pose = self.pose().filter(|_| self.parent().is_none());
-        Some(SavedRule::Avatar(id, Inheritance::of(self, pose, Rules::Current).whole()))
+        let saved_place = self.saved.inheritance()?.place();
+        let mut listed = Inheritance::of(self, self.pose(), Rules::Current).listed();
+        if self.parent().is_some() {
+            // A service has seated it, so its own place is only an offset.
+            listed.place = saved_place;
+        }
+        Some(SavedRule::Avatar(id, listed))
     }
 
     /// The holder and its term, if the object has a holder.

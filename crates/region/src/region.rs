@@ -1,23 +1,27 @@
 //! The region itself: applying entries, taking snapshots, and what its owner reads from it.
 
-use meridian_world::{Bounds, CutId, CutPage, Land, Object, ObjectId, RegionId, Stamp, Version};
+use meridian_world::{
+    Bounds, CutId, CutPage, Land, Object, ObjectId, RegionId, Remains, Stamp, Version,
+};
 use serde::Deserialize;
 
 use crate::{
-    AbsenceCheck, Affected, Command, Contents, Effects, Entry, HolderCheck, Shipment, Tally, Trace,
+    AbsenceCheck, Affected, Command, Effects, Entry, HolderCheck, Shipment, Tally, Trace,
     Transition, WriterId, append,
     arrival::{Arrivals, Duplicates},
     batch_reader::BatchReader,
     commit::Commit,
-    cut::Mark,
+    cut_step,
     exchange::Exchange,
     expiry::{Passers, Uptime},
     forest::Forest,
     format::{MARK, OldRegion, Rules, Stored, before_4, since_4, since_10},
     format1, format2,
     horizon::Horizon,
+    permit::Site,
     record::Record,
     rulebook::{Rulebook, steps},
+    salvage::{self, Gaps},
     serving,
 };
 
@@ -72,6 +76,16 @@ impl Region {
 
     /// Applies one committed [`Entry`].
     pub fn apply(&mut self, entry: &[u8], effects: &mut impl Effects) {
+        self.apply_across(None, entry, effects);
+    }
+
+    /// The same for a log that may have `gaps`. Such a region is good only for [salvage](Self::into_remains).
+    pub fn apply_across(
+        &mut self,
+        mut gaps: Option<&mut Gaps>,
+        entry: &[u8],
+        effects: &mut impl Effects,
+    ) {
         let (proposed, commands) = Entry::open(entry);
         self.stamp = Entry::stamp_after(self.stamp, entry);
         self.forest.table().effort().add_bytes(entry.len());
@@ -79,7 +93,7 @@ impl Region {
             (Stored::Live(rules, mut commands), old) => {
                 old.into_iter().for_each(|old| self.upgrade(old));
                 while !commands.is_empty() {
-                    commands = self.obey(rules, commands, effects);
+                    commands = self.obey(rules, commands, gaps.as_deref_mut(), effects);
                 }
             }
             (Stored::Format2(commands), Some(old)) => {
@@ -110,6 +124,7 @@ impl Region {
         &mut self,
         rules: Rules,
         commands: &'a [u8],
+        gaps: Option<&mut Gaps>,
         effects: &mut impl Effects,
     ) -> &'a [u8] {
         let commit = &mut Commit {
@@ -135,7 +150,10 @@ impl Region {
             let (command, rest) = rules
                 .read(|| postcard::take_from_bytes(commands))
                 .expect("an entry holds commands");
-            carry_out(command, commit, duplicates);
+            match (command, gaps) {
+                (Command::Admit(it), Some(gaps)) => gaps.admit(it, Arrivals { commit, duplicates }),
+                (command, _) => carry_out(command, commit, duplicates),
+            }
             rest
         };
         Arrivals { commit, duplicates }.conclude_census();
@@ -218,23 +236,12 @@ impl Region {
         head.map_or(Stamp(0), |(_, _, stamp)| stamp)
     }
 
-    /// All that a copy holds which a forced recovery has passed over.
-    pub fn into_contents(mut self) -> Contents {
+    /// All that a copy holds which is damaged, or which a forced recovery has passed over.
+    pub fn into_remains(mut self) -> Remains {
         self.old.take().into_iter().for_each(|old| self.upgrade(old));
-        let mut contents = self.exchange.contents_with(&self.forest);
-        contents.rules.extend(self.rulebook.listed(self.id, &self.land));
-        // Like those in the outbox, they may since have moved on.
-        for object in self.exchange.doubtful().objects() {
-            contents.avatars.extend(object.data.extras().is_avatar.then_some(object.id));
-            contents.departed.push(object);
-        }
-        // One that is on an excursion comes without its parent.
-        let groups = self.exchange.outbox().groups().chain(self.exchange.doubtful().groups());
-        for top in groups.filter_map(|it| it.top_put_down(&self.land)) {
-            contents.departed.retain(|it| (it.id, it.version) != (top.id, top.version));
-            contents.departed.push(top);
-        }
-        contents
+        let (land, parcels) = (&self.land, self.rulebook.parcels());
+        let site = Site { rules: Rules::Current, here: self.id, stamp: self.stamp, land, parcels };
+        salvage::remains(&self.forest, &self.exchange, &self.rulebook, site)
     }
 
     /// Panics unless its records make whole groups that belong here.
@@ -275,7 +282,11 @@ fn carry_out(command: Command, commit: &mut Commit<impl Effects>, duplicates: &m
             call.count(commit);
             HolderCheck::start_all(commit);
         }
-        Command::Elapse { ms, was_broken } => commit.uptime.advance(ms, was_broken),
+        Command::Elapse { ms, was_broken } => {
+            commit.uptime.advance(ms, was_broken);
+            cut_step::age(commit.forest.marks_mut(), ms);
+        }
+        Command::Cut(cut, step) => step.take(cut, commit),
         Command::RollCall { roll, checks_holders } => {
             roll.count(commit);
             if checks_holders {
@@ -299,19 +310,11 @@ fn carry_out(command: Command, commit: &mut Commit<impl Effects>, duplicates: &m
     }
 }
 
-/// An owner's [marks](crate::cut).
+/// Its [marks](crate::cut).
 impl Region {
     /// False while a census has yet to say which of its records are its own.
     pub fn can_be_marked(&self) -> bool {
-        !self.exchange.is_missing_records() && self.exchange.doubtful().groups().next().is_none()
-    }
-
-    /// Keeps the present state readable as a part of `cut`, until that is forgotten.
-    pub fn mark(&mut self, cut: CutId) {
-        assert!(self.old.is_none() && self.can_be_marked(), "the records are all in the forest");
-        let rulings = self.rulebook.listed(self.id, &self.land);
-        let mark = Mark::new(cut, self.forest.records().len(), &self.exchange, rulings);
-        self.forest.marks_mut().push(mark);
+        self.exchange.is_sure_of_its_records()
     }
 
     /// A page of about `max_bytes`, if the region is marked for `cut`.
@@ -319,9 +322,9 @@ impl Region {
         self.forest.table().read_cut(cut, from, max_bytes)
     }
 
-    /// Drops the marks for some cuts.
-    pub fn forget_cuts(&mut self, is_meant: impl Fn(CutId) -> bool) {
-        self.forest.marks_mut().retain(|mark| !is_meant(mark.cut()));
+    /// Whether it is marked for `cut`.
+    pub fn has_mark(&self, cut: CutId) -> bool {
+        self.forest.table().has_mark(cut)
     }
 }
 
