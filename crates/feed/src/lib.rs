@@ -17,6 +17,7 @@
 mod backfill;
 mod cohort;
 mod config;
+mod echoes;
 mod edition;
 #[cfg(test)]
 mod fuzz;
@@ -29,6 +30,7 @@ mod message;
 mod mirror;
 mod observation;
 mod plain_move;
+mod priority;
 mod publisher;
 mod snapshots;
 mod stream;

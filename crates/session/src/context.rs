@@ -139,12 +139,22 @@ pub(crate) struct Shared {
     /// Whether most servers are overloaded. Hosts see that within a few heartbeats. A front's own load
     /// shows it only after two slow steps, which may be seconds.
     pub is_cluster_overloaded: bool,
+    /// How much the clients had yet to read at the end of the last step.
+    pub backlogs_bytes: usize,
     /// Scratch space for encoding a notice.
     pub buffer: Vec<u8>,
     last_number: u64,
 }
 
 impl Shared {
+    /// Whether there is memory for the first frames of a view whose client has this `held` set.
+    pub fn has_room_to_fill(&self, held: &meridian_view::HeldSet) -> bool {
+        use meridian_world::limits::{FULL_CLIENT_BACKLOGS_BYTES, MAX_CLIENT_BACKLOGS_BYTES};
+        let is_login = held.objects.is_empty();
+        self.backlogs_bytes
+            < if is_login { FULL_CLIENT_BACKLOGS_BYTES } else { MAX_CLIENT_BACKLOGS_BYTES }
+    }
+
     pub fn new(
         Config { me, seed, signer, token_keys, caps, view, drops_floors }: Config,
         world: &str,
@@ -164,6 +174,7 @@ impl Shared {
             spare_redirects: 0,
             spare_intake: usize::MAX,
             is_cluster_overloaded: false,
+            backlogs_bytes: 0,
             buffer: Vec::new(),
             last_number: seed,
         }
@@ -180,6 +191,11 @@ impl Shared {
         Ok(self.authenticator.authenticate((cx.real_now, cx.wall_clock), token, avatar)?)
     }
 
+    /// Whether players are turned away, since any of them may be banned.
+    pub fn awaits_bans(&self) -> bool {
+        !self.bans.is_ready() && self.authenticator.has_keys()
+    }
+
     /// Fails if the client is a player that is or may be banned. Only one that `knows_rules` understands that reason.
     #[inline]
     pub fn check_ban(
@@ -188,7 +204,7 @@ impl Shared {
         who: &Identity,
         knows_rules: bool,
     ) -> Result<(), Farewell> {
-        if !self.bans.is_ready() && who.is_player() && self.authenticator.has_keys() {
+        if self.awaits_bans() && who.is_player() {
             let problem = "the server has yet to learn who is banned; try another";
             return Err(Farewell::new(Reason::Unavailable, problem));
         }

@@ -252,9 +252,11 @@ impl<O: Outlet> Sessions<O> {
         if mem::replace(&mut self.silence, silence) != silence {
             self.table.wake_all();
         }
-        let Shared { me, buffer, .. } = &mut self.shared;
+        let Shared { me, buffer, backlogs_bytes, .. } = &mut self.shared;
+        *backlogs_bytes = 0;
         for (connection, rested) in self.table.awake() {
             connection.end_step((now, *me), (silence, rested), buffer);
+            *backlogs_bytes += connection.outlet_mut().backlog_bytes();
         }
     }
 
@@ -326,6 +328,11 @@ impl<O: Outlet> Sessions<O> {
     /// Forgets the sessions that left so long ago that no roll call can be about that time.
     pub fn tidy(&mut self, now: Moment, world: &World) {
         self.shared.attendance.tidy(now, 2 * Duration::from_millis(world.avatar_grace_ms.into()));
+    }
+
+    /// Whether players are turned away until the bans have been read.
+    pub fn awaits_bans(&self) -> bool {
+        self.shared.awaits_bans()
     }
 
     /// Later Hellos and Renews are judged by these keys.
