@@ -41,20 +41,23 @@ setInterval(() => player.sendPose(), 100);
 
 const scene = new Scene(element("view"), client.world);
 const pressed = new Set();
-let [pitch, choice, isActing] = [0, undefined, false];
+let [pitch, choice] = [0, undefined];
+const underWay = new Set();
 
-/** One thing is done at a time, since the next choice depends on how it went. */
-async function act() {
-  isActing = true;
-  const words = await choice.act().catch(complain);
+/** A second press would only be refused, until the first has its answer. */
+async function act(chosen) {
+  if (underWay.has(chosen.text)) return;
+  underWay.add(chosen.text);
+  const words = await chosen.act().catch(complain);
   if (words) captions.tell(words);
-  [choice, isActing] = [undefined, false];
+  underWay.delete(chosen.text);
+  if (choice?.text === chosen.text) choice = undefined;
 }
 
 addEventListener("keydown", (event) => {
   if (event.target === element("chat")) return;
   pressed.add(event.code);
-  if (event.code === "KeyE" && !event.repeat && choice && !isActing) act();
+  if (event.code === "KeyE" && !event.repeat && choice) act(choice);
   if (event.code.startsWith("Arrow")) event.preventDefault();
   if (event.code === "Enter" && event.target === document.body) element("chat").focus();
 });
@@ -93,6 +96,6 @@ requestAnimationFrame(function draw(now) {
   captions.draw(things, scene);
   drawMap(element("map"), things, player.pose);
   choice = player.choice(things);
-  element("choice").textContent = choice && !isActing ? `Press E to ${choice.text}` : "";
+  element("choice").textContent = choice ? `Press E to ${choice.text}` : "";
   requestAnimationFrame(draw);
 });

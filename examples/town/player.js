@@ -107,6 +107,7 @@ export class Player {
     const nearest = (kind) =>
       things
         .filter((it) => it.kind === kind && it.away < REACH[kind] && !it.object.parent)
+        .filter(({ object }) => object.control?.holder !== this.id)
         .sort((a, b) => a.away - b.away)[0];
     const [cup, tram] = [nearest("cup"), nearest("tram")];
     if (this.#seat) return { text: "step off", act: () => this.#stepOff() };

@@ -29,11 +29,6 @@ pub struct Identity {
 }
 
 impl Identity {
-    /// Changes with each restore or move, and is 0 before the first.
-    pub fn origin(self) -> u64 {
-        self.origin
-    }
-
     /// Whether only forced recoveries lie between the two, so that neither has left for another directory.
     pub fn has_origin_of(self, other: Self) -> bool {
         self.origin == other.origin

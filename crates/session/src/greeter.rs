@@ -45,7 +45,6 @@ pub(crate) fn welcome(
         let problem = format!("this server speaks protocol {PROTOCOL}, not {}", hello.protocol);
         return Err(Farewell(Reason::WrongProtocol, problem));
     }
-    shared.signer.eras.follow(cx.map);
     let avatar = (hello.avatar != 0).then_some(ObjectId(hello.avatar));
     let who = shared.authenticate(cx, &hello.token, avatar)?;
     shared.accounts.charge_hello(cx.now, &who)?;

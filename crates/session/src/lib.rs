@@ -12,7 +12,6 @@ mod ban_list;
 mod connection;
 mod context;
 mod counters;
-mod era;
 mod farewell;
 mod greeter;
 mod held_changes;

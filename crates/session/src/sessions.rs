@@ -172,7 +172,6 @@ impl<O: Outlet> Sessions<O> {
     pub fn make_rounds(&mut self, cx: &mut Context, (turn, of): (usize, usize), missed: usize) {
         self.shared.spare_redirects = limits::REDIRECTS_PER_STEP * of.min(1 + missed);
         self.shared.poll_bans(cx);
-        self.shared.signer.eras.follow(cx.map);
         for id in self.strangers.clone() {
             self.act(cx, id, |connection, cx, shared| connection.await_hello(cx, shared));
         }

@@ -5,13 +5,13 @@ use meridian_world::{ObjectId, ServerId, Stamp};
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
-use crate::{era::Eras, redirects::Transfer};
+use crate::redirects::Transfer;
 
 /// Short, since every frame carries one. A forger gets one guess for each connection.
 const TAG_BYTES: usize = 10;
 /// A signed stamp, without anything that may follow it.
 const FLOOR_BYTES: usize = size_of::<Stamp>() + TAG_BYTES;
-/// A signed size of a set, which is longer than a bookmark and an era.
+/// A signed size of a set, which is longer than a bookmark.
 const SET_SIZE_BYTES: usize = size_of::<u32>() + TAG_BYTES;
 
 /// Names a session.
@@ -40,16 +40,12 @@ enum Label {
 
 /// Signs and checks with the cluster's secret.
 #[derive(Clone)]
-pub struct Signer {
-    key: hmac::Key,
-    pub(crate) eras: Eras,
-}
+pub struct Signer(hmac::Key);
 
 impl Signer {
     /// The same on all servers of one `cluster`.
     pub fn new(secret: &[u8], cluster: u64) -> Self {
-        let key = hmac::Key::new(hmac::HMAC_SHA256, &[secret, &cluster.to_le_bytes()].concat());
-        Self { key, eras: Eras::default() }
+        Self(hmac::Key::new(hmac::HMAC_SHA256, &[secret, &cluster.to_le_bytes()].concat()))
     }
 
     /// The key under which views sum their sets.
@@ -95,9 +91,6 @@ impl Signer {
         if let Some(Bookmark { server, step }) = bookmark {
             signed.extend([server.0, step].into_iter().flat_map(u32::to_le_bytes));
         }
-        if let era @ 1.. = self.eras.present() {
-            signed.extend(era.to_le_bytes());
-        }
         // No client knows any digest, so none can make up for another avatar with another set.
         signed.extend(self.tag(Label::Floor, signed, digest ^ avatar.0));
     }
@@ -108,18 +101,12 @@ impl Signer {
         (avatar, digest): (ObjectId, u64),
     ) -> Option<(Stamp, Option<Bookmark>)> {
         let body = self.check(Label::Floor, split_floor(signed).0, digest ^ avatar.0)?;
-        let (floor, rest) = split_era(body).0.split_first_chunk()?;
+        let (floor, rest) = body.split_first_chunk()?;
         let bookmark = rest.split_first_chunk().and_then(|(server, step)| {
             let server = ServerId(u32::from_le_bytes(*server));
             Some(Bookmark { server, step: u32::from_le_bytes(step.try_into().ok()?) })
         });
         Some((Stamp(u64::from_le_bytes(*floor)), bookmark))
-    }
-
-    /// Whether the world may have been put back since this good `floor` was signed.
-    pub(crate) fn may_be_undone(&self, floor: &[u8]) -> bool {
-        let body = split_floor(floor).0.split_last_chunk::<TAG_BYTES>();
-        body.is_none_or(|(body, _)| !self.eras.includes(split_era(body).1))
     }
 
     /// Adds to a `signed` floor that this avatar has had a set of this `size`.
@@ -156,7 +143,7 @@ impl Signer {
 
     /// `implied` is signed too, but is not sent: whoever checks the tag must work it out.
     fn tag(&self, label: Label, body: &[u8], implied: u64) -> [u8; TAG_BYTES] {
-        let mut context = hmac::Context::with_key(&self.key);
+        let mut context = hmac::Context::with_key(&self.0);
         [&[label as u8][..], &implied.to_le_bytes(), body]
             .into_iter()
             .for_each(|part| context.update(part));
@@ -168,12 +155,6 @@ impl Signer {
 fn split_floor(signed: &[u8]) -> (&[u8], &[u8]) {
     let has_size = signed.len() >= FLOOR_BYTES + SET_SIZE_BYTES;
     signed.split_at(signed.len() - if has_size { SET_SIZE_BYTES } else { 0 })
-}
-
-/// A floor's stamp and any bookmark, which have eight bytes each, and its era.
-fn split_era(body: &[u8]) -> (&[u8], u32) {
-    let (rest, era) = body.split_at(body.len() / 8 * 8);
-    (rest, era.try_into().map_or(0, u32::from_le_bytes))
 }
 
 #[cfg(test)]

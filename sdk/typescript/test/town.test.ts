@@ -193,7 +193,7 @@ test("a visitor does all that the town offers", PATIENCE, async (t) => {
     assert.match((await rent(page)).answer, /has the plot/);
   });
 
-  await t.test("E does nothing while its last action is under way", async () => {
+  await t.test("a double E claims a cup once", async () => {
     await goTo("a cup");
     await says(page, "choice", "pick up the cup");
     const claims =

@@ -10,7 +10,6 @@ mod bindings;
 mod bits;
 mod bound;
 mod bytes;
-mod drops;
 mod enter;
 mod events;
 mod extras;
@@ -31,7 +30,6 @@ mod wide_join;
 mod writer;
 
 pub use bits::Piece;
-pub use drops::with_drops;
 pub use events::{append_events, event_bytes};
 pub use predictor::Predictor;
 pub use properties::Values;
