@@ -10,13 +10,16 @@ use std::{
 };
 
 use anyhow::{bail, ensure};
-use meridian_directory::{Error, IfMissing, Ledger, Order, Phase, ServerStatus, Status};
+use meridian_directory::{
+    Error, IfMissing, Ledger, ORDERS_LAPSE_AFTER, Order, Phase, ServerStatus, Status,
+};
 use meridian_placement::Map;
 use meridian_world::World;
 use rustix::process::Signal;
 
 use crate::{
     ClusterPlan, Keys, LocalDirectory, ServerPlan,
+    founding::{Founding, order_for_unstarted_regions},
     process::{Process, last_words},
     read_secret,
     server::Server,
@@ -53,13 +56,39 @@ impl LocalCluster {
         for server in servers {
             cluster.add(server)?;
         }
+        let founding = Founding::in_folder(&cluster.folder);
+        if cluster.is_new() {
+            founding.begin()?;
+        }
         match is_other_release {
             true => cluster.create_by_command(&world)?,
             false => cluster.create_if_new(&world)?,
         }
         cluster.match_stored(&cluster.ledger()?, &world, cluster.len())?;
+        if founding.is_unfinished() {
+            cluster.start_unstarted_regions()?;
+            founding.finish()?;
+        }
         cluster.wait_until_ready()?;
         Ok(cluster)
+    }
+
+    fn is_new(&self) -> bool {
+        matches!(self.directory.client().ledger(), Err(Error::NoWorld))
+            && (0..self.len()).all(|server| !self.data_dir(server).join("log").exists())
+    }
+
+    fn start_unstarted_regions(&mut self) -> anyhow::Result<()> {
+        let mut next_order = Instant::now();
+        self.wait_until_ready_with(|cluster| {
+            if Instant::now() >= next_order
+                && let Some(order) =
+                    cluster.status().ok().as_ref().and_then(order_for_unstarted_regions)
+                && cluster.directory.client().give(&order).is_ok()
+            {
+                next_order = Instant::now() + ORDERS_LAPSE_AFTER;
+            }
+        })
     }
 
     fn match_stored(&self, stored: &Ledger, world: &World, servers: usize) -> anyhow::Result<()> {
@@ -125,10 +154,15 @@ impl LocalCluster {
 
     /// Waits until every server that should be running is ready, and has been given its work.
     pub fn wait_until_ready(&mut self) -> anyhow::Result<()> {
+        self.wait_until_ready_with(|_| {})
+    }
+
+    fn wait_until_ready_with(&mut self, mut help: impl FnMut(&Self)) -> anyhow::Result<()> {
         let deadline = Instant::now() + PATIENCE;
         let mut none_halted_at = Instant::now();
         loop {
             self.check()?;
+            help(self);
             match self.halted() {
                 None => none_halted_at = Instant::now(),
                 Some((name, why)) => {

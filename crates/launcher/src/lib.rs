@@ -4,6 +4,7 @@
 
 mod cluster;
 mod directory;
+mod founding;
 mod keys;
 mod plan;
 mod port;

@@ -138,3 +138,28 @@ fn a_single_server_says_that_it_keeps_one_copy_and_grows_to_three() {
     up.end("INT");
     assert_says(&Up::start(folder.path(), "--servers 3").said, "three copies");
 }
+
+#[test]
+fn a_first_start_that_was_interrupted_as_it_created_the_world_is_finished_by_the_next() {
+    let (folder, runtime) = (TempDir::new().unwrap(), Runtime::new().unwrap());
+    let data = folder.path().join("meridian-data");
+    let mut first = Up { child: command(folder.path(), "").spawn().unwrap(), said: String::new() };
+    let servers = [0, 1, 2].map(|number| data.join(format!("server-{number}")));
+    while !servers.iter().any(|server| server.join("membership.json").exists()) {
+        assert!(first.child.try_wait().unwrap().is_none());
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+    first.child.kill().unwrap();
+    first.child.wait().unwrap();
+    // As if it had been quicker than every server's first write.
+    for server in servers {
+        eventually("a server's end", || meridian_directory::lock_folder(&server).is_ok());
+        fs::remove_dir_all(server).unwrap();
+    }
+    let up = Up::start(folder.path(), "");
+    assert_says(&up.said, "Running");
+    let client = runtime.block_on(Client::connect(up.client())).unwrap();
+    let pose = Pose { size_mm: 1000, ..Pose::default() };
+    runtime.block_on(client.create(ObjectId(1), pose, b"")).unwrap();
+    up.end("INT");
+}
