@@ -383,3 +383,22 @@ fn what_is_near_a_viewer_comes_first_if_its_region_takes_long_to_send() {
         assert!(stage.mirrors[0].0.is_complete() && (!is_all || stage.has_everything(0)));
     }
 }
+
+#[test]
+fn large_objects_that_all_move_into_reach_at_once_come_in_slices() {
+    for children in [0, 2] {
+        let (mut stage, roots) = heavy_stage(children);
+        stage.take_on(0, Area { min: [0; 2], max: [100; 2] });
+        (0..10).for_each(|_| _ = stage.step());
+        assert!(stage.mirrors[0].0.is_complete());
+        for round in 0..100 {
+            roots.iter().filter(|_| round < 3).for_each(|&id| stage.move_to(id, 50 + round));
+            let bytes = stage.step();
+            assert!(bytes < 3 << 20, "{bytes} bytes at once, with {children} children each");
+        }
+        let Shown(shown) = &stage.mirrors[0].1;
+        assert!(roots.iter().all(|&id| shown[&ObjectId(id)].pose.place.x == 52));
+        assert_eq!(shown.range(ObjectId(100)..).count(), 15_000);
+        stage.check_that_nothing_is_invented();
+    }
+}
