@@ -10,6 +10,8 @@
 
 **Fix.** Moves have at most 128 kB of data told between two slices. Beyond that the mirror is sent only the move, and ignores it unless it has had the object since the snapshot began. A group whose root only moves waits as a whole.
 
-**Test.** `large_objects_that_move_while_a_mirror_fills_are_sent_at_the_pace_of_its_slices`, for loose objects and groups, and for all of a region or a part. The random tests beside it now run with no such allowance, a small one, and an endless one.
+A burst of plain moves did the same with no fault. 30,000 such objects that came into a neighbour's reach together broke 7 feeds, and regions changed owner 22 times. Beyond 1 MiB in a tick, those now wait for slices too.
+
+**Test.** `large_objects_that_move_while_a_mirror_fills_are_sent_at_the_pace_of_its_slices`, for loose objects and groups, and for all of a region or a part. `large_objects_that_all_move_into_reach_at_once_come_in_slices` has the burst. The random tests beside it now run with no such allowance, a small one, and an endless one.
 
 **Cost.** While a mirror fills, a large object that moves may stand still until its slice comes. Those near viewers come first.

@@ -58,6 +58,11 @@ impl Audience {
         Self { region, area, by_distance, sharing, cohort, has_backfills }
     }
 
+    /// Whether the subscriber with this `rank` is treated as one with a backfill must be.
+    pub fn allows_backfill(&self, rank: usize) -> bool {
+        self.has_backfills && self.by_distance[rank].0 == 0
+    }
+
     pub fn has_cohort(&self) -> bool {
         !self.cohort.is_empty()
     }
@@ -97,6 +102,8 @@ pub struct Edition<'a> {
     reached: usize,
     early_bytes: usize,
     telling: Telling,
+    /// Like the audience's, but with those that this entry has begun.
+    has_backfills: bool,
 }
 
 /// What the next transition may be a part of.
@@ -128,6 +135,7 @@ impl<'a> Edition<'a> {
             reached: 0,
             early_bytes,
             telling: Telling::Anything,
+            has_backfills: audience.has_backfills,
         }
     }
 
@@ -179,11 +187,7 @@ impl<'a> Edition<'a> {
                 Event::repeat(transition, events);
             }
         };
-        let patience = if self.audience.has_backfills {
-            self.patience_for(transition)
-        } else {
-            Patience::None
-        };
+        let patience = self.patience_for(transition);
         let is_new_to_cohort =
             self.cohort.as_mut().is_some_and(|it| it.take(transition, [before, after], patience));
         let first = if self.audience.shares([before, after]) {
@@ -203,19 +207,24 @@ impl<'a> Edition<'a> {
         for (rank, at) in self.audience.within(first, farthest) {
             let them = &mut self.subscribers[at];
             let reaches = them.interest().is_reached_by(after);
+            let reached = them.interest().is_reached_by(before);
             let must_tell = |them: &mut Subscriber| {
-                let stays = reaches && them.interest().is_reached_by(before);
-                let patience = || if stays { patience } else { Patience::None };
+                let patience = || if reached && reaches { patience } else { Patience::None };
                 them.take_untold(self.audience.region, transition, patience)
             };
             if is_new_to_cohort && self.audience.cohort.contains(&rank)
-                || self.audience.has_backfills && must_tell(them)
+                || self.has_backfills && must_tell(them)
             {
                 Event::restate(transition, reaches, them.events());
+            } else if reached
+                || !reaches
+                || !them.put_off(self.audience.region, transition, patience)
+            {
+                tell(reached, reaches, them.events());
             } else {
-                tell(them.interest().is_reached_by(before), reaches, them.events());
+                self.has_backfills = true;
             }
-            if them.has_events() {
+            if them.has_events() || reaches && !reached {
                 self.reached = self.reached.max(rank + 1);
             }
         }
@@ -290,7 +299,7 @@ impl<'a> Edition<'a> {
             let [reached, reaches] = reaches.map(|it| them.interest().is_reached_by(it));
             if reached || reaches {
                 let is_waiting = is_new_to_cohort && self.audience.cohort.contains(&rank)
-                    || self.audience.has_backfills && them.is_untold(self.audience.region, id);
+                    || self.has_backfills && them.is_untold(self.audience.region, id);
                 let is_first = !them.interest().is_reached_by(last);
                 tell(is_first && (!reached || is_waiting), them.events());
                 self.reached = self.reached.max(rank + 1);
@@ -304,7 +313,7 @@ impl<'a> Edition<'a> {
         self.telling = Telling::OneStep;
         let [before, after] = [before, after].map(|it| it.map(|it| self.ruler.reach(it)));
         let farthest = before.iter().chain(&after).map(|reach| reach.squared).max().unwrap_or(0);
-        self.audience.has_backfills
+        self.has_backfills
             || self.audience.within(0, farthest).any(|(_, at)| {
                 let interest = self.subscribers[at].interest();
                 interest.is_reached_by(before) != interest.is_reached_by(after)

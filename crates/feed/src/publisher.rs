@@ -159,6 +159,7 @@ impl Publisher {
     pub fn handle_tick<'a>(&mut self, open: impl Fn(RegionId) -> Option<&'a Region>) {
         self.ticks += 1;
         self.snapshots.handle_tick();
+        self.subscribers.iter_mut().for_each(Subscriber::handle_tick);
         let unchecked =
             self.by_tree.iter().filter(|(_, since)| self.ticks - **since >= TICKS_BY_TREE);
         self.owed.extend(unchecked.map(|(server, _)| server));
@@ -295,12 +296,19 @@ impl Publisher {
     }
 
     fn send_events(&mut self, region: &Region, reached: usize, kind: PageKind) {
-        for at in self.audiences[&region.id()].nearest(reached) {
+        let (audience, mut is_outdated) = (&self.audiences[&region.id()], false);
+        for (rank, at) in audience.nearest(reached).enumerate() {
             let subscriber = &mut self.subscribers[at];
+            let has_new_backfill =
+                subscriber.is_backfilling(region.id()) && !audience.allows_backfill(rank);
+            is_outdated |= has_new_backfill;
             if subscriber.has_events() {
                 subscriber.send_events(region, kind);
                 self.owed_changes.insert(subscriber.server());
             }
+        }
+        if is_outdated {
+            self.audiences.remove(&region.id());
         }
     }
 
