@@ -169,6 +169,7 @@ Not every rival was built, so the last column says what each choice rests on.
 
 | page | what it lists |
 | --- | --- |
+| [Stored things](stored-things.md) | Every kind of stored thing against every path that it takes, with the test of each pair. |
 | [Past runs](past-runs.md) | Benchmarks of earlier versions. [What the fixes of 0.1.0 cost](cost-of-the-fixes.md) has its own page. |
 | [What the fixes of 0.2.0 cost](cost-of-0.2-fixes.md) | The city and the fleet against 0.1.0, on a busy host and a quiet one, and exports under load. |
 | [Release 0.2.0, measured](release-0.2-measured.md) | Every closing run against 0.1.0, and what got worse. |

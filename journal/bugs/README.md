@@ -32,6 +32,31 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [L24](l24-tested-folder-without-its-ledger.md) | A tested folder that has lost its ledger passes over the live world. | fixed |
 | [L25](l25-wrong-clocks-hide-a-test.md) | Clocks that were once wrong hide a test of a backup. | fixed |
 | [L26](l26-test-gives-up-the-live-world.md) | A test of a backup gives up the live world's own recovery. | fixed |
+| [L27](l27-saved-update-is-dropped.md) | An update of a logged-out avatar is acknowledged and dropped. | fixed |
+| [L28](l28-a-resent-ruling-is-made-again.md) | A resent ban or parcel is made again. | fixed |
+| [L29](l29-a-wrong-clock-voids-bans.md) | Once a clock has been ahead, bans do nothing. | fixed |
+| [L30](l30-welcome-says-three-copies.md) | The Welcome says three copies while there is one. | fixed |
+| [L31](l31-login-erases-what-is-saved.md) | A service's login, or a creation, erases what is saved for an avatar. | fixed |
+| [L32](l32-seat-given-twice.md) | A seat is given twice. | fixed |
+| [L33](l33-given-up-servers-acknowledge.md) | Servers that were given up acknowledge changes. | fixed |
+| [L34](l34-flipped-bit-in-last-write.md) | A flipped bit in the last write undoes an acknowledged change. | fixed |
+| [L35](l35-tested-folder-deletes-live-objects.md) | One folder from a test in place deletes live objects. | fixed |
+| [L36](l36-command-for-a-drill-hits-the-live-world.md) | A command for a drill acts on the live world. | fixed |
+| [L37](l37-repeated-import-leaves-parcels-open.md) | A repeated import leaves parcels open. | fixed |
+| [L38](l38-area-restore-takes-groups-apart.md) | Restoring an area takes groups apart. | partly fixed |
+| [L39](l39-salvage-loses-rules-and-arrivals.md) | Salvage loses rules and arrivals. | fixed |
+| [L40](l40-old-folder-tried-by-first-release.md) | A folder that 0.1.0 has tried panics the server. | fixed |
+| [L41](l41-replace-deletes-a-lookalike.md) | `--replace` deletes a lookalike. | fixed |
+| [L42](l42-import-undoes-acknowledged-rules.md) | An import undoes what is acknowledged while it runs. | fixed |
+| [L43](l43-import-meets-logged-out-avatar.md) | An import gives a logged-out avatar's id to an object. | fixed |
+| [L44](l44-replace-deletes-a-boarded-vehicle.md) | `--replace` deletes a vehicle that is boarded while it runs. | fixed |
+| [L45](l45-avatars-expire-after-a-pause.md) | Avatars expire early after a pause of all servers. | partly fixed |
+| [L46](l46-import-skips-gold.md) | An import skips an avatar's rules after a saved update. | fixed |
+| [L47](l47-overlapping-imports-take-groups-apart.md) | Overlapping imports take groups apart. | fixed |
+| [L48](l48-replace-drops-a-balcony.md) | `--replace` drops a balcony. | fixed |
+| [L49](l49-export-drops-a-saved-update.md) | An export drops a saved update. | fixed |
+| [L50](l50-repeated-import-rolls-a-player-back.md) | A repeated import rolls a player back. | fixed |
+| [L51](l51-imported-values-outlast-their-rule.md) | Imported values outlast their rule. | fixed |
 | **Wrong answers** | | |
 | [W1](w1-flipped-ledger-spreads.md) | One flipped bit in a ledger changes the world's threshold on every server. | fixed |
 | [W2](w2-two-servers-one-id.md) | An old or stale directory gives two servers one id. | fixed |
@@ -62,6 +87,28 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [W27](w27-forbidden-for-a-parent-that-may-return.md) | A passenger was forbidden to board a crate on its own vehicle. | fixed |
 | [W28](w28-lost-child-goes-with-its-parent.md) | A child that a snapshot lacked was carried off with its former parent. | fixed |
 | [W29](w29-parent-returns-for-sent-events.md) | A deleted parent came back to a subscriber, for events that had been sent. | fixed |
+| [W30](w30-an-id-is-taken-for-an-object.md) | An id is taken for an object. | fixed |
+| [W31](w31-child-carried-by-former-parent.md) | A child is carried by its former parent. | partly fixed |
+| [W32](w32-a-refused-ruling-is-in-force.md) | A ban is refused and yet in force. | fixed |
+| [W33](w33-holder-told-not-in-control.md) | A holder is told `NOT_IN_CONTROL`. | fixed |
+| [W34](w34-refusals-that-are-not-true.md) | A takeover or a late view gives a refusal that is not true. | partly fixed |
+| [W35](w35-fresh-changes-are-forgotten.md) | Fresh changes are `FORGOTTEN` after a server has started cut off. | fixed |
+| [W36](w36-logout-is-never-answered.md) | A logout is made, and never answered. | fixed |
+| [W37](w37-events-vanish-uncounted.md) | Acknowledged events vanish uncounted. | partly fixed |
+| [W38](w38-legal-changes-are-refused.md) | Legal logins and changes are refused under a game's rules. | fixed |
+| [W39](w39-a-sale-moves-or-glues.md) | A sale glues a thing to a hand, or sends a car off its buyer's parcel. | fixed |
+| [W40](w40-old-step-undoes-a-teleport.md) | An old step undoes a service's teleport, or the player can't move. | fixed |
+| [W41](w41-delivered-messages-never-arrive.md) | Messages that are `DELIVERED` never reach the game. | fixed |
+| [W42](w42-planned-stops-lose-replies.md) | A gentle stop, a drain or a restart loses replies. | fixed |
+| [W43](w43-four-faults-of-single-sdks.md) | Four faults of single SDKs. | fixed |
+| [W44](w44-unusable-keys-and-line-ends.md) | Keys that verify nothing, a key that is passed over, and line ends. | fixed |
+| [W45](w45-health-misjudged.md) | `/ready` and the status misjudge health. | fixed |
+| [W46](w46-faults-of-the-town.md) | Five faults of the example town. | fixed |
+| [W47](w47-resumed-session-keeps-undone-states.md) | A session that resumes in a restored site keeps states that were undone. | open |
+| [W48](w48-import-merges-reserved-fields.md) | An import merges reserved fields with a player's. | fixed |
+| [W49](w49-area-restore-strips-a-spared-car.md) | Restoring an area strips a car that it spares. | fixed |
+| [W50](w50-commands-ignore-the-operator-key.md) | Commands ignore the operators' key. | fixed |
+| [W60](w60-clocks-step-back.md) | Walkers are refused after the clocks step back. | fixed |
 | **Security** | | |
 | [S1](s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed |
 | [S2](s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed |
@@ -72,6 +119,16 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [S6](s6-stowaway.md) | A stowaway had a driver's legal changes refused. | fixed |
 | [S7](s7-unpadded-refusals.md) | The order of two refusals showed that a hidden id was in use. | fixed |
 | [S8](s8-deposed-owner-vouches-for-a-layer.md) | An owner that was cut off kept a revoked layer open. | fixed |
+| [S9](s9-public-key-taken-for-a-secret.md) | A public key is taken for a shared secret. | fixed |
+| [S10](s10-stranger-has-megabytes-decoded.md) | A client with no token has 4 MiB decoded. | fixed |
+| [S11](s11-expired-tokens-by-a-wrong-clock.md) | A server whose clock is behind takes expired tokens. | fixed |
+| [S12](s12-idless-player-makes-forgotten.md) | A player with no ids makes another's moves `FORGOTTEN`. | fixed |
+| [S13](s13-riders-escape-their-rules.md) | Riders escape their movement rules. | partly fixed |
+| [S14](s14-import-leaves-things-on-parcels.md) | An import leaves visitors' things on parcels. | fixed |
+| [S15](s15-a-split-keeps-an-old-session.md) | In a split, a superseded session still writes. | partly fixed |
+| [S16](s16-sellers-and-cameras-see-too-much.md) | A seller finds what it has sold, and a camera gets a subscriber's frames. | partly fixed |
+| [S17](s17-gaps-in-bans.md) | Some accounts cannot be banned, and a ban can take 6 s. | fixed |
+| [S18](s18-healed-split-frees-old-session.md) | A healed split makes a superseded session's changes. | fixed |
 | **Crashes and hangs** | | |
 | [H1](h1-large-entry-sets-off-elections.md) | One large entry sets off elections without end. | fixed |
 | [H2](h2-snapshot-is-one-packet.md) | A snapshot is one packet, and one write. | fixed |
@@ -102,6 +159,27 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [H27](h27-reads-queue-behind-a-stopped-region.md) | A client's reads of running regions queued behind its reads of a stopped one. | fixed |
 | [H28](h28-tested-folder-stops-live-servers.md) | A tested folder makes the live servers exit. | fixed |
 | [H29](h29-recalled-server-feeds-nobody.md) | A server that had been slow for a moment fed no new mirror for 10 s. | fixed |
+| | [Smaller faults of operation](operations-leads.md). | partly fixed |
+| [H30](h30-failed-log-line-kills-server.md) | A log line that can't be written kills the server. | fixed |
+| [H31](h31-burst-of-scans-stops-a-region.md) | A burst of scans stops a region. | fixed |
+| [H32](h32-burst-of-detachments-stalls-servers.md) | A burst of detachments stalls servers. | fixed |
+| [H33](h33-parcels-set-off-elections.md) | Large parcels set off elections. | fixed |
+| [H34](h34-heavy-region-freezes-viewers.md) | A failover freezes the players of a heavy region. | fixed |
+| [H35](h35-feeds-restart-without-end.md) | After one restart, feeds break over and over. | fixed |
+| [H36](h36-memory-of-logins-and-huge-worlds.md) | Logins to a full place, and huge worlds, use up the memory. | fixed |
+| [H37](h37-etcd-loses-seats.md) | On etcd, only a server's first restart keeps its votes. | fixed |
+| [H38](h38-newcomer-that-peers-cannot-reach.md) | A newcomer gets regions though peers can't reach it. | fixed |
+| [H39](h39-drained-server-is-waited-for.md) | Regions wait for ever for a server that was drained. | fixed |
+| [H40](h40-region-with-no-server-left.md) | `recover` can't start a region whose servers have all gone. | fixed |
+| [H41](h41-a-clock-at-1970.md) | One clock at 1970 keeps the world stopped. | fixed |
+| [H42](h42-wrong-servers-are-lost.md) | The wrong servers are declared lost, or none is. | fixed |
+| [H43](h43-true-server-halts-for-name-or-id.md) | With an old directory, a true server halts for its name or id. | fixed |
+| [H44](h44-parcels-make-changes-hang.md) | With any parcel in the world, changes near a stopped region hang. | fixed |
+| [H45](h45-heartbeats-pass-for-commits.md) | An owner that can commit nothing stays, and a hung disk is flooded. | fixed |
+| [H46](h46-full-network-is-never-found-slow.md) | A server whose network is full is never found slow. | fixed |
+| [H47](h47-rulings-hold-up-reads.md) | Rulings that wait for a stopped region hold up a service's reads. | fixed |
+| [H48](h48-upgrade-gate-was-off.md) | A server that is upgraded too soon can't go back. | fixed |
+| [H49](h49-seat-is-void-after-etcds-election.md) | A seat is void after etcd's election. | open |
 | **Deadlines, and other promises** | | |
 | [D1](d1-attachments-wait-a-step-at-each-hop.md) | Attachments missed the 250 ms on an idle cluster. | partly fixed |
 | [D2](d2-mutual-attachments.md) | Roots that attach to each other passed on the way. | partly fixed |
@@ -124,6 +202,11 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [D19](d19-low-budget-after-a-stalled-writer.md) | A low budget adds its wait to that of a stalled writer. | open |
 | [D20](d20-moves-wait-behind-a-refused-deletion.md) | A vehicle's moves wait behind a deletion that is refused for its cargo. | fixed |
 | [D21](d21-parent-stands-still-for-a-lost-child.md) | A parent that is out of sight stands still in sets, for a child in a stopped region. | open |
+| [D22](d22-one-hitch-throttles-for-good.md) | One hitch leaves a player throttled for good. | fixed |
+| [D25](d25-the-nearest-come-late.md) | The nearest objects come late after a teleport, and at a spawn point. | fixed |
+| [D26](d26-export-never-ends.md) | An export never ends while a server stalls. | fixed |
+| [D28](d28-firefox-waits-for-a-hung-server.md) | A login in Firefox waits for one hung server. | fixed |
+| [D29](d29-chromium-behind-haproxy.md) | Chromium behind HAProxy pauses when a server hangs. | open |
 | **Holes in the tests** | | |
 | [T1](t1-failing-seeds-were-swapped.md) | Failing seeds were swapped, and not fixed. | partly fixed |
 | [T2](t2-checker-overlooks-a-lost-object.md) | The checker passed the loss of an object that it could not trace. | fixed |

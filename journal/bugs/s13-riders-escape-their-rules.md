@@ -1,6 +1,6 @@
 # S13. Riders escape their movement rules
 
-**State:** fixed.
+**State:** fixed, but for a slow part that a service hangs on a pack inside another's parcel. The pack can't stay there, and takes the part back with it. A test of that is expected to fail.
 
 **Found by** a model tester of a game's rules, on real processes.
 

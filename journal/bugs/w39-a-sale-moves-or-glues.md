@@ -8,9 +8,9 @@
 
 **Cause.** The record of who hung a thing, and its passage, both outlived the sale.
 
-**Fix.** A sale brings both up to date. A thing that was sold since its last move stays wherever its owner may leave it.
+**Fix.** A sale brings both up to date. A thing stays where it was sold, if its owner may leave it there.
 
-**What failed.** Deciding once, at the sale, missed a buyer who was given the parcel afterwards. Going by the owner alone let a player leave a lent thing on its owner's parcel, which a test forbids.
+**What failed.** Deciding once, at the sale, missed a buyer who was given the parcel afterwards. Going by the owner alone let a player leave a lent thing on its owner's parcel, which a test forbids. Remembering only that it was sold let her give him a tray far away, and leave it on his parcel with her statue on it.
 
 **Test.** The tests of sales in `crates/region/tests/carrying.rs`.
 
