@@ -17,3 +17,4 @@ mod stage;
 mod stored_rules;
 mod up;
 mod upgrade;
+mod waits;
