@@ -13,3 +13,5 @@
 **Test.** `what_a_visitor_held_or_drove_on_a_parcel_is_imported_where_a_logout_leaves_it`, in `crates/cli/tests/sdk/imported_rules.rs`.
 
 **Cost.** In a world with parcels, a mark looks at each record, and copies the groups that players have brought near one. A file of format 2 doesn't say where its things came from, so those still stay where they were.
+
+**A slip in the fix.** A file's area still went by where such a thing had been, so `--replace` deleted what an import had just put back (`what_an_import_puts_back_in_an_area_belongs_to_that_area`).

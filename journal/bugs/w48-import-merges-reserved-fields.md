@@ -13,3 +13,5 @@
 **Test.** `a_player_who_is_back_before_the_import_keeps_nothing_in_a_reserved_field`, in `crates/cli/tests/operating/stored_rules.rs`.
 
 **Cost.** Up to 104 empty values in such an update.
+
+**With no room.** A tester filled an avatar's unreserved properties, and the whole import stopped. It now loads all else, and fails with that avatar's id (`an_avatar_that_has_no_room_is_named_and_all_else_is_loaded`). It makes no room itself, since both values were acknowledged.

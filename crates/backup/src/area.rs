@@ -24,11 +24,12 @@ pub(crate) struct Groups {
 
 impl Export {
     /// The groups whose roots stand in `area`, without avatars or what those hold, and the parcels inside it.
+    /// What would be put back counts where it would be.
     pub async fn within(&self, area: Area) -> Result<Self, ImportError> {
         if let Some(covered) = self.area.filter(|&it| !encloses(it, area)) {
             return Err(ImportError::BeyondFile(covered));
         }
-        let Groups { roots, parents, .. } = self.groups_in(area).await?;
+        let Groups { roots, parents, .. } = self.groups_in(area, Item::as_imported).await?;
         let ids = with_descendants(roots, &parents);
         let mut part = self.select(|item| ids.contains(&item.object.id)).await?;
         for rule in self.rules.iter() {
@@ -39,11 +40,18 @@ impl Export {
         Ok(Self { area: Some(area), ..part })
     }
 
-    pub(crate) async fn groups_in(&self, area: Area) -> Result<Groups, TempFileError> {
+    /// `stand_in` gives another state to judge an item by, if it has one.
+    pub(crate) async fn groups_in(
+        &self,
+        area: Area,
+        stand_in: fn(&Item) -> Option<Item>,
+    ) -> Result<Groups, TempFileError> {
         let near = area.widened(2 * MAX_GROUP_RADIUS_MM);
         let mut groups = Groups::default();
         let Groups { roots, parents, hanging_over, seats } = &mut groups;
-        self.visit(|Item { object, is_avatar, world, .. }| {
+        self.visit(|item| {
+            let stand_in = stand_in(item);
+            let Item { object, is_avatar, world, .. } = stand_in.as_ref().unwrap_or(item);
             match object.data.parent() {
                 _ if !near.contains(world.place) => {}
                 seat if *is_avatar => seats.extend(seat),

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meridian_client::{Client, Error};
 use meridian_world::{
-    Access, Area, Change, Edit, ExtrasPatch, Garment, Land, MAX_GARMENTS, MAX_PROPERTIES, Object,
-    ObjectId, Patch, Proviso, Ruling, SavedAvatar, SavedRule,
+    Access, Area, Change, Edit, ExtrasPatch, Garment, Land, Lasting, MAX_GARMENTS, MAX_PROPERTIES,
+    Object, ObjectId, Patch, Proviso, Ruling, SavedAvatar, SavedRule,
 };
 
 use crate::{
@@ -20,7 +20,7 @@ const REGIONS_AT_ONCE: u32 = 32;
 const RULINGS_AT_ONCE: usize = 256;
 
 /// What an import did with a backup's items.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Imported {
     /// Objects that it created.
     pub created: usize,
@@ -30,6 +30,8 @@ pub struct Imported {
     pub present: usize,
     /// Avatars, which it left out.
     pub avatars: usize,
+    /// The avatars that were logged in, and so were not given the values that awaited their next login.
+    pub undelivered: Vec<ObjectId>,
 }
 
 /// Why an import didn't finish.
@@ -44,6 +46,12 @@ pub enum ImportError {
     KindConflict(ObjectId),
     #[error("other objects took these ids meanwhile: {}; all else was loaded", list_ids(.0))]
     Overtaken(Vec<ObjectId>),
+    #[error(
+        "these avatars lack their rules, since their own properties or garments leave no room: {}; all else \
+         was loaded, so clear some and run the same command again",
+        list_ids(.0)
+    )]
+    Crowded(Vec<ObjectId>),
     #[error("stopped at object {0} ({1}); the same command goes on from here")]
     Interrupted(ObjectId, Error),
     #[error("stopped at a parcel or a ban ({0}); the same command goes on from here")]
@@ -115,12 +123,14 @@ pub(crate) async fn load(
     world: Export,
     on_progress: impl Fn(u64),
 ) -> Result<Loaded, ImportError> {
-    check_avatars(export, &world).await?;
+    let logged_in = check_avatars(export, &world).await?;
+    let rules = missing_rules(&export.rules, &world.rules, &logged_in);
     let Plan { creations, per_depth, mut imported } =
         Plan::new(export, &world, &client.world().land).await?;
     // These come first, so that no old token shows anything of a hidden object.
     revoke(client, &export.revoked, &world.revoked).await?;
-    set_rules(client, &export.rules, &world).await?;
+    let crowded = set_rules(client, &rules.missing, &world).await?;
+    imported.undelivered = rules.undelivered;
     drop(world);
 
     let (mut creations, mut taken) = (creations.reader()?, BTreeSet::new());
@@ -146,6 +156,9 @@ pub(crate) async fn load(
         imported.present += present;
         imported.created -= present + overtaken.len();
         taken.extend(overtaken);
+    }
+    if !crowded.is_empty() {
+        return Err(ImportError::Crowded(crowded));
     }
     Ok(Loaded { imported, taken })
 }
@@ -203,17 +216,19 @@ fn turn(item: &Item, land: &Land) -> u64 {
     target << 28 | home
 }
 
-/// Checks that none of the world's other objects would be given an avatar's rules or revocations.
-async fn check_avatars(export: &Export, world: &Export) -> Result<(), ImportError> {
-    let mut held = world.items.reader()?;
+/// Checks that none of the world's other objects would be given an avatar's rules or revocations. Returns the avatars
+/// that are logged in.
+async fn check_avatars(export: &Export, world: &Export) -> Result<BTreeSet<ObjectId>, ImportError> {
+    let (mut held, mut logged_in) = (world.items.reader()?, BTreeSet::new());
     while let Some(Item { object: Object { id, .. }, is_avatar, .. }) = held.next()? {
         tokio::task::coop::consume_budget().await;
         let is_revoked_anew = export.revoked.contains_key(&id) && !world.revoked.contains_key(&id);
         if !is_avatar && (export.rules.has_avatar(id) || is_revoked_anew) {
             return Err(ImportError::KindConflict(id));
         }
+        logged_in.extend(is_avatar.then_some(id));
     }
-    Ok(())
+    Ok(logged_in)
 }
 
 fn creation(Object { id, pose, data, .. }: Object) -> Change {
@@ -234,15 +249,50 @@ async fn revoke(client: &Client, wanted: &Revoked, held: &Revoked) -> Result<(),
     pipeline.finish().await.map(drop)
 }
 
-/// Sets those of the `wanted` rules whose area, account or avatar has none in the `world`, nor has had one since.
-async fn set_rules(client: &Client, wanted: &Rules, world: &Export) -> Result<(), ImportError> {
-    let (mut pipeline, mut rulings) = (Pipeline::new(client), Vec::new());
+#[derive(Default)]
+struct MissingRules {
+    missing: Vec<SavedRule>,
+    undelivered: Vec<ObjectId>,
+}
+
+/// Those of the `wanted` rules whose area, account or avatar has none among the `held` ones.
+fn missing_rules(wanted: &Rules, held: &Rules, logged_in: &BTreeSet<ObjectId>) -> MissingRules {
+    let MissingRules { mut missing, mut undelivered } = MissingRules::default();
     for rule in wanted.iter() {
-        let rival = world.rules.rival_of(rule);
-        match rule {
+        match (rule, held.rival_of(rule)) {
             // One region lists a ruling, and an interrupted import may have left the others without it.
-            SavedRule::Ruling(ruling) if rival.is_none_or(|it| it == rule) => rulings.push(ruling),
-            &SavedRule::Avatar(id, ref saved) if rival != Some(rule) => {
+            (SavedRule::Ruling(_), Some(rival)) => {
+                missing.extend((rival == rule).then(|| rule.clone()))
+            }
+            (_, Some(rival @ SavedRule::Avatar(_, it)))
+                if rival == rule || it.clone().protected().is_some() => {}
+            // Its login may have had those values, and its player may have changed them since.
+            (&SavedRule::Avatar(id, ref saved), _) if logged_in.contains(&id) => {
+                let unprotected = Lasting::default().pending_in(saved.clone());
+                undelivered.extend((unprotected != SavedAvatar::default()).then_some(id));
+                let protected = saved
+                    .clone()
+                    .protected()
+                    .map(|it| SavedAvatar { lasting: saved.lasting, ..it });
+                missing.extend(protected.map(|it| SavedRule::Avatar(id, it)));
+            }
+            _ => missing.push(rule.clone()),
+        }
+    }
+    MissingRules { missing, undelivered }
+}
+
+/// Sets each of the `rules`, unless its subject has had one since the `world` was read. Returns the avatars that had no room.
+async fn set_rules(
+    client: &Client,
+    rules: &[SavedRule],
+    world: &Export,
+) -> Result<Vec<ObjectId>, ImportError> {
+    let (mut pipeline, mut rulings) = (Pipeline::new(client), Vec::new());
+    for rule in rules {
+        match rule {
+            SavedRule::Ruling(ruling) => rulings.push(ruling),
+            &SavedRule::Avatar(id, ref saved) => {
                 let update = |patch| Change { id, edit: Edit::Update(patch), expected: None };
                 let patch = naming_all_that_is_reserved(saved).to_patch();
                 let in_place = update(Patch { place: None, ..patch.clone() });
@@ -250,17 +300,16 @@ async fn set_rules(client: &Client, wanted: &Rules, world: &Export) -> Result<()
                     .push(update(patch), Some(Proviso::Unruled(saved.lasting)), Some(in_place))
                     .await?;
             }
-            _ => {}
         }
     }
-    pipeline.finish().await?;
+    let crowded = pipeline.finish().await?.crowded;
     let land = client.world().land;
     let make = async |ruling: &Ruling| {
         let read_at = world.ruled_until.get(&ruling.arbiter(&land)).copied();
         patiently(|| client.rule_unless(ruling.clone(), read_at)).await
     };
     let answers = stream::iter(rulings).map(make).buffered(RULINGS_AT_ONCE);
-    answers.try_collect().await.map_err(ImportError::Ruling)
+    answers.try_collect().await.map(|()| crowded).map_err(ImportError::Ruling)
 }
 
 /// A player who is logged in already may have filled the reserved fields that are empty in `saved`.

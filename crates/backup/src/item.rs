@@ -105,6 +105,12 @@ impl Item {
         is_same(object, &self.detached())
     }
 
+    /// The same as an import leaves it, if that puts it back.
+    pub(crate) fn as_imported(&self) -> Option<Self> {
+        let object = self.put_back.map(|_| self.detached())?;
+        Some(Self { world: object.pose, object, ..*self })
+    }
+
     /// The same object with no parent, where it was in the world or would be put back.
     pub(crate) fn detached(&self) -> Object {
         let mut data = self.object.data.clone();

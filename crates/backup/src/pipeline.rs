@@ -37,6 +37,8 @@ pub(crate) struct Outcome {
     pub overtaken: Vec<ObjectId>,
     /// Those of them that were not deleted for the sake of a rider.
     pub ridden: Vec<ObjectId>,
+    /// The avatars whose own properties or garments left no room.
+    pub crowded: Vec<ObjectId>,
 }
 
 struct Step {
@@ -137,6 +139,11 @@ impl<'a> Pipeline<'a> {
                 let last = Instant::now();
                 let first = refusals.map_or(last, |it| it.first);
                 self.send(Step { change, proviso, fallback }, Some(Refusals { first, last }));
+            }
+            (Err(Error::Refused(Refusal::PropertiesTooLong | Refusal::BadOutfit)), _)
+                if matches!(proviso, Some(Proviso::Unruled(_))) =>
+            {
+                self.outcome.crowded.push(change.id)
             }
             (Err(error), _) => return Err(ImportError::Interrupted(change.id, error)),
         }

@@ -46,7 +46,7 @@ impl Replacement {
         let wanted = part.select(|_| true).await?.load()?.items;
         let world = read_world(client).await?;
         let found = world.select(|it| wanted.contains_key(&it.object.id)).await?.load()?.items;
-        let groups = world.groups_in(area).await?;
+        let groups = world.groups_in(area, |_| None).await?;
 
         let inside = with_descendants(groups.roots.clone(), &groups.parents);
         let mut taken = left_alone(&wanted, &found, &inside);

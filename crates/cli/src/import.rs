@@ -75,10 +75,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             println!("{what}, and are left alone: {}", list_ids(&ids));
         }
     }
-    let Imported { created, detached, present, avatars } = imported;
+    let Imported { created, detached, present, avatars, undelivered } = imported;
     println!(
         "Created {created} objects. {present} were there already; {avatars} avatars are left out."
     );
+    if !undelivered.is_empty() {
+        let ids = list_ids(&undelivered);
+        println!(
+            "These avatars are logged in, so the values that awaited them are left out: {ids}"
+        );
+    }
     if detached > 0 {
         println!("{detached} could not have their parents, and are where they were in the world.");
     }

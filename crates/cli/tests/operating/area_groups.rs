@@ -257,3 +257,16 @@ fn a_griefers_wall_goes_once_his_avatar_has() {
 fn a_griefers_wall_goes_though_he_sits_on_it() {
     assert!(!does_a_ridden_wall_stay(false), "known issue L38");
 }
+
+#[test]
+fn what_an_import_puts_back_in_an_area_belongs_to_that_area() {
+    let stage = Stage::new(1);
+    let client = &stage.connect();
+    let file = r#"{"format":3}
+        {"id":1,"place":[70000,20000,0],"size_mm":9,"put_back":{"place":[20000,20000,0]}}"#;
+    let export = Export::read(file.as_bytes(), &client.world().land).unwrap();
+    stage.runtime.block_on(async {
+        meridian_backup::import(client, &export, |_| ()).await.unwrap();
+        assert_eq!(replace(client, &export, async || ()).await.deleted, 0);
+    });
+}

@@ -320,3 +320,50 @@ fn an_imported_value_outlasts_its_rule_only_if_it_was_set_after_the_logout() {
         }
     }
 }
+
+#[test]
+fn an_import_brings_back_no_avatars_rule_that_is_lifted_while_it_runs() {
+    let stage = Stage::new(1);
+    let (client, ada) = (stage.connect(), log_in_as_ada(&stage));
+    stage.runtime.block_on(async {
+        client.update(ADA, reserving(gold(10)).into()).await.unwrap();
+        let file = Export::take(&client, |_| ()).await.unwrap();
+        client.update(ADA, gold(99).into()).await.unwrap();
+        let import = Import::plan(&client, &file).await.unwrap();
+        client.update(ADA, for_avatar(gold(99), Some(Reserved::NONE))).await.unwrap();
+        import.carry_out(&client, |_| ()).await.unwrap();
+    });
+    assert_eq!(gold_of(&stage, &ada), 99);
+}
+
+#[test]
+fn an_import_replays_no_update_to_a_player_who_may_have_had_it_and_says_so() {
+    let mut stage = Stage::new(1);
+    let client = stage.connect();
+    stage.runtime.block_on(client.update(ADA, for_avatar(gold(9), None))).unwrap();
+    stage.run("export world.jsonl").unwrap();
+    let ada = log_in_as_ada(&stage);
+    stage.runtime.block_on(ada.update(ADA, gold(1).into())).unwrap();
+    let said = stage.run("import world.jsonl").unwrap();
+    assert_eq!(gold_of(&stage, &ada), 1);
+    assert_says(&said, &format!("left out: {ADA}"));
+}
+
+#[test]
+fn an_avatar_that_has_no_room_is_named_and_all_else_is_loaded() {
+    let (old, new) = (Stage::new(1), Stage::new(1));
+    let (source, client) = (old.connect(), new.connect());
+    let large = |number| ExtrasPatch {
+        properties: [(number, [7; 3000])].into_iter().collect(),
+        ..Default::default()
+    };
+    old.runtime.block_on(source.update(ADA, reserving(large(0)).into())).unwrap();
+    old.runtime.block_on(source.create(ObjectId(1), at(20), b"")).unwrap();
+    let file = old.runtime.block_on(Export::take(&source, |_| ())).unwrap();
+    new.runtime.block_on(async {
+        client.update(ADA, for_avatar(large(5), None)).await.unwrap();
+        let error = meridian_backup::import(&client, &file, |_| ()).await.unwrap_err();
+        assert_says(&error.to_string(), &ADA.to_string());
+        client.read(ObjectId(1)).await.unwrap();
+    });
+}
