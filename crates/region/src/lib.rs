@@ -36,6 +36,7 @@ mod cargo;
 mod census;
 mod command;
 mod commit;
+mod cost;
 mod cut;
 mod cut_step;
 mod doubtful;
@@ -94,12 +95,14 @@ mod toll;
 mod trespass;
 mod whereabouts;
 
+pub use absence::AbsentChildren;
 pub use absence_check::{AbsenceCheck, Absentee};
 pub use answer::{Answer, Contents, Found};
 #[cfg(feature = "planted-bugs")]
 pub use bug::Bug;
 pub use census::Affected;
 pub use command::{Batch, Command, Entry};
+pub use cost::Cost;
 pub use cut_step::CutStep;
 pub use effects::{Departure, Effects, Emitter, InGroup, Transition, Unheard};
 pub use emitted::{Emitted, Origin, Rider};

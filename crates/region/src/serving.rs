@@ -141,6 +141,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             Operation::Scan => {
                 let mut contents = exchange.contents_with(forest);
                 contents.rules.extend(rulebook.listed(*here, land));
+                forest.table().effort().add_visits(contents.items());
                 Answer::Scanned(Box::new(contents))
             }
             Operation::Rule(copy) => self.rule(|commit| steps::keep(commit, writer, copy)),
@@ -312,7 +313,9 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         effects.emitted(Emitter { id, is_published, published, bounds, earlier }, &event);
         if !rules.are_since_5() {
             event.origin = Origin::default();
+        } else if !rules.are_since_12() {
+            event.origin.lives = Vec::new();
         }
-        record.events.push(event);
+        record.events.push(event, *rules);
     }
 }

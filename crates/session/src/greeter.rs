@@ -45,7 +45,6 @@ pub(crate) fn welcome(
         let problem = format!("this server speaks protocol {PROTOCOL}, not {}", hello.protocol);
         return Err(Farewell(Reason::WrongProtocol, problem));
     }
-    shared.signer.eras.follow(cx.map);
     let avatar = (hello.avatar != 0).then_some(ObjectId(hello.avatar));
     let who = shared.authenticate(cx, &hello.token, avatar)?;
     shared.accounts.charge_hello(cx.now, &who)?;
@@ -63,7 +62,10 @@ pub(crate) fn welcome(
     let ticket = ticket.ok_or_else(|| Farewell::new(Reason::BadTicket, problem))?;
     let transfer = check_transfer(hello, cx, shared)?;
     let near = hello.near.map(Place::from).filter(|&place| cx.map.world.land.contains(place));
-    if ticket.bearer.is_none() && avatar.is_some() && refuses_logins(near, ticket.number >> 16, cx)
+    let is_full = shared.backlogs_bytes >= meridian_world::limits::FULL_CLIENT_BACKLOGS_BYTES;
+    if ticket.bearer.is_none()
+        && avatar.is_some()
+        && (is_full || refuses_logins(near, ticket.number >> 16, cx))
     {
         shared.counters.refused_logins += 1;
         return Err(Farewell::new(Reason::Busy, "the server is overloaded; try again shortly"));

@@ -172,7 +172,6 @@ impl<O: Outlet> Sessions<O> {
     pub fn make_rounds(&mut self, cx: &mut Context, (turn, of): (usize, usize), missed: usize) {
         self.shared.spare_redirects = limits::REDIRECTS_PER_STEP * of.min(1 + missed);
         self.shared.poll_bans(cx);
-        self.shared.signer.eras.follow(cx.map);
         for id in self.strangers.clone() {
             self.act(cx, id, |connection, cx, shared| connection.await_hello(cx, shared));
         }
@@ -252,9 +251,11 @@ impl<O: Outlet> Sessions<O> {
         if mem::replace(&mut self.silence, silence) != silence {
             self.table.wake_all();
         }
-        let Shared { me, buffer, .. } = &mut self.shared;
+        let Shared { me, buffer, backlogs_bytes, .. } = &mut self.shared;
+        *backlogs_bytes = 0;
         for (connection, rested) in self.table.awake() {
             connection.end_step((now, *me), (silence, rested), buffer);
+            *backlogs_bytes += connection.outlet_mut().backlog_bytes();
         }
     }
 

@@ -40,6 +40,8 @@ const RECOVERY_MS: u32 = 2_000;
 const JUMP_MM: u64 = 4_000;
 /// Events are kept for longer than it takes a view to move here, or a client to reconnect.
 const EVENTS_KEPT_MS: u32 = 1_000;
+/// In normal operation, every viewer has been sent an event by then.
+const EVENTS_SERVED_MS: u32 = 300;
 /// In normal operation, an event reaches two mirrors and their viewers within this much of each other.
 const MIRRORS_DIFFER_MS: u32 = 160;
 /// So many viewers are fetched at a time.
@@ -152,7 +154,9 @@ impl View {
         let key = self.objects.find(avatar, None)?;
         let place = self.objects.placed(key, &self.index)?.place;
         let from = Viewpoint::of(self.get(avatar)?, place, self.threshold);
-        let is_seen = id == avatar || self.is_in_sight(id, &from, MAX_GROUP_DEPTH);
+        let is_in_sight =
+            |key| !self.groups.in_sight(key, &from, &self.objects, &self.index).is_empty();
+        let is_seen = id == avatar || self.objects.find(id, None).is_some_and(is_in_sight);
         Some((from, is_seen))
     }
 
@@ -162,14 +166,6 @@ impl View {
         let key = self.objects.find(avatar, viewer.and_then(|it| it.avatar_key))?;
         let extras = self.objects.entry(key).object.data.extras();
         extras.area.is_none().then(|| (&extras.settings.layers, self.index.layer(key)))
-    }
-
-    /// Whether the object is visible, or anything that hangs from it so many levels down.
-    fn is_in_sight(&self, id: ObjectId, from: &Viewpoint, levels: usize) -> bool {
-        let Some(key) = self.objects.find(id, None) else { return false };
-        self.objects.observe_key(key, &self.index).is_visible(from)
-            || levels > 0
-                && self.groups.children_of(id).any(|it| self.is_in_sight(it, from, levels - 1))
     }
 
     /// Whether the viewer's client holds this object, and the mirror can't yet say where it is.
@@ -338,7 +334,8 @@ impl View {
         self.readings.forget_old(self.now);
         self.frame_notes.forget_old(self.now);
         self.groups.forget_old(self.now);
-        self.events.forget_before(self.now.saturating_sub(self.config.steps_in(EVENTS_KEPT_MS)));
+        let ago = |ms| self.now.saturating_sub(self.config.steps_in(ms));
+        self.events.forget_before([EVENTS_KEPT_MS, EVENTS_SERVED_MS].map(ago));
         self.records.begin(self.now + 1);
         self.shrink_if_unused();
     }
@@ -598,6 +595,10 @@ impl Scene for View {
         }
         let id = self.objects.entry(key).object.id;
         self.groups.set_children(id, children, self.now + 1, &self.objects, &mut self.index);
+    }
+
+    fn set_absent(&mut self, key: Key, absent: &[ObjectId]) {
+        self.groups.set_absent(self.objects.entry(key).object.id, absent);
     }
 
     fn set_hanging(&mut self, key: Key, Hanging { layer, is_away }: Hanging) {

@@ -212,14 +212,23 @@ impl Story {
                 |it| std::iter::successors(Some(it), |it: &&Object| shown(it.data.parent()?.0));
             let due: BTreeSet<_> = visible.flat_map(upward).map(|it| it.id).collect();
             let is_visible = |object: &&Object| due.contains(&object.id);
-            let event = |&id: &u64| match self.as_of(id, shown_ms(id, at_ms)).filter(is_visible) {
-                None => set.remove(&id).map(|_| Event::Leave(ObjectId(id))),
-                Some(object) => match set.insert(id, object.version) {
+            let mut events = Vec::new();
+            for &id in self.versions.keys() {
+                let object = self.as_of(id, shown_ms(id, at_ms)).filter(is_visible);
+                let leaves = |held: &Version| {
+                    object.is_none_or(|it| {
+                        it.version > held.next() && self.was_deleted(id, *held..it.version)
+                    })
+                };
+                if set.get(&id).is_some_and(leaves) {
+                    set.remove(&id);
+                    events.push(Event::Leave(ObjectId(id)));
+                }
+                events.extend(object.and_then(|object| match set.insert(id, object.version) {
                     None => Some(Event::Enter(object.clone())),
                     Some(held) => (held != object.version).then(|| Event::Update(object.clone())),
-                },
-            };
-            let mut events: Vec<_> = self.versions.keys().filter_map(event).collect();
+                }));
+            }
             let settings = &avatar.data.extras().settings;
             if std::mem::replace(&mut told, settings.clone()) != *settings {
                 events.push(Event::Settings(settings.clone()));
@@ -234,6 +243,12 @@ impl Story {
         };
         self.stored = last.map(|it| (self.run.world.land.region_at(root(&it)), it)).collect();
         self
+    }
+
+    fn was_deleted(&self, id: u64, between: std::ops::Range<Version>) -> bool {
+        let versions = self.versions[&id].iter().map(|(_, it)| it.as_ref().map(|it| it.version));
+        let since = versions.skip_while(|it| *it != Some(between.start));
+        since.take_while(|it| *it != Some(between.end)).any(|it| it.is_none())
     }
 
     /// Has the history say that each acknowledged change was committed 10 ms after it was scheduled.
