@@ -6,13 +6,17 @@ use std::{
 };
 
 use meridian_region::{Found, WriterId};
-use meridian_world::{Land, Moment, ObjectId, Place, RegionId, ServerId, Stamp, World, timing};
+use meridian_world::{
+    Area, Land, Moment, ObjectId, Place, RegionId, ServerId, Stamp, World, timing,
+};
 
 use crate::{
     Ask, Delivery, Interest, Move, Orphan, Scene, Takeover, ToPublisher,
+    echoes::Echoes,
     leases::Leases,
     merge::Merge,
     message::{Page, PageKind, short_name},
+    priority,
     stream::{Arrival, Stream},
 };
 
@@ -27,6 +31,9 @@ const SILENCE_A_PUBLISHER_BESIDE_A_STOP: Duration = Duration::from_millis(5);
 /// So many objects of one region may skip the line of its slices at a time.
 const MAX_URGENT: usize = 256;
 
+/// A mirror makes sure of the regions within so many of their sides of a viewer. Asking all would cost a large cluster too much.
+const CONFIRMED_SIDES: u64 = 4;
+
 /// One server's copy of all that can be seen from its interest.
 #[derive(Debug)]
 pub struct Mirror<K> {
@@ -38,6 +45,7 @@ pub struct Mirror<K> {
     has_overdue_regions: bool,
     merge: Merge<K>,
     leases: Leases,
+    echoes: Echoes,
     /// Stamps that viewers are waiting for regions to pass.
     awaited: BTreeMap<RegionId, Ask>,
     /// Revisions for which regions have told all, but of which something may still be withheld.
@@ -70,6 +78,8 @@ struct Feed {
     covered_since: Option<u64>,
     /// Whether its last page left some of a snapshot, or of a change of interest, to come.
     is_partial: bool,
+    /// The size of such pages, since the owner was last told where the viewers are.
+    partial_bytes: usize,
     /// When an owner was last heard from.
     heard_at: Option<Moment>,
     /// When an owner was last known to live, or else when one was first missed.
@@ -100,6 +110,7 @@ impl<K: Copy> Mirror<K> {
             has_overdue_regions: false,
             merge: Merge::new(world),
             leases: Leases::default(),
+            echoes: Echoes::default(),
             awaited: BTreeMap::new(),
             told: BTreeMap::new(),
             gaps: 0,
@@ -279,6 +290,10 @@ impl<K: Copy> Mirror<K> {
                 self.leases.extend(page.region, asked_at);
                 return true;
             }
+            PageKind::Echo { asked_at } if is_followed => {
+                self.echoes.hear(page.region, asked_at);
+                return true;
+            }
             PageKind::Resigned if feed.owner.is_some_and(|(owner, _)| owner == sender.0) => {
                 feed.owner = None;
                 return true;
@@ -297,6 +312,8 @@ impl<K: Copy> Mirror<K> {
             return true;
         }
         let was_partial = std::mem::replace(&mut feed.is_partial, page.is_partial);
+        let bytes = feed.partial_bytes + page.parts.iter().map(|it| it.len()).sum::<usize>();
+        feed.partial_bytes = if page.is_partial { bytes } else { 0 };
         if let PageKind::Snapshot { lineage } = page.kind {
             (feed.lineage, feed.needs_snapshot) = (lineage, false);
             // While slices come, the scene still has what it had, however old.
@@ -352,6 +369,20 @@ impl<K: Copy> Mirror<K> {
         partial().map(move |(&server, _)| (server, ToPublisher::Grant { shared_by }))
     }
 
+    /// Has the regions that take long to come send first what is seen from these `places`. Call it in each step.
+    pub fn note_viewers(&mut self, places: impl Fn() -> Vec<Place>) {
+        if !self.streams.values().any(|it| it.is_partial) {
+            return;
+        }
+        for (region, feed) in self.land.regions().zip(&mut self.feeds) {
+            if feed.partial_bytes >= priority::BYTES_PER_REPORT {
+                let viewers = priority::choose_viewers(places(), self.land.area_of(region));
+                self.awaited.entry(region).or_default().viewers = viewers;
+                feed.partial_bytes = 0;
+            }
+        }
+    }
+
     /// What to tell publishers now. Each that has been silent for longer than `silence` is asked why.
     pub fn poll_requests(
         &mut self,
@@ -370,8 +401,11 @@ impl<K: Copy> Mirror<K> {
             }
         }
         let mut questions = std::mem::take(&mut self.awaited);
-        questions
-            .retain(|&region, ask| ask.past > self.merge.passed(region) || !ask.urgent.is_empty());
+        questions.retain(|&region, ask| {
+            ask.past > self.merge.passed(region)
+                || !ask.urgent.is_empty()
+                || !ask.viewers.is_empty()
+        });
         for (region, ask) in self.merge.questions(now) {
             questions.entry(region).or_default().include(ask);
         }
@@ -436,17 +470,39 @@ impl<K: Copy> Mirror<K> {
         region.is_some_and(|region| self.leases.require(moment, region))
     }
 
+    /// Whether the mirror is sure to have all that the running regions around `place` had acknowledged by a `moment`
+    /// of the steady clock. Those that have yet to say so are asked.
+    pub fn confirm_around(&mut self, moment: Moment, place: Place) -> bool {
+        let reach_mm = (CONFIRMED_SIDES * u64::from(self.land.region_side_mm)).min(u32::MAX.into());
+        let mut is_sure = true;
+        for (region, feed) in self.land.regions().zip(&self.feeds) {
+            let is_near =
+                self.land.area_of(region).gap_squared(Area::under(place)) <= reach_mm.pow(2);
+            if is_near && !feed.is_overdue {
+                is_sure &= self.echoes.require(moment, region) && !feed.is_partial;
+            }
+        }
+        is_sure
+    }
+
     /// Has a lease on the region under `place` asked for, ahead of the need.
     pub fn prepare_lease(&mut self, now: Moment, place: Place) {
         self.leases.require(now, self.land.region_at(place));
     }
 
-    /// The requests for leases that are due. They must leave no earlier than `now`, by the steady clock.
+    /// The requests for leases and echoes that are due. They must leave no earlier than `now`, by the steady clock.
     pub fn poll_renewals(&mut self, now: Moment) -> Vec<(ServerId, ToPublisher)> {
         let owner_of =
             |region: RegionId| self.feeds[region.index()].owner.map(|(server, _)| server);
         let due = self.leases.poll_renewals(now, owner_of).into_iter();
-        due.map(|(owner, regions)| (owner, ToPublisher::Renew { regions, asked_at: now })).collect()
+        let renewals =
+            due.map(|(owner, regions)| (owner, ToPublisher::Renew { regions, asked_at: now }));
+        let due = self.echoes.poll(now, owner_of).into_iter();
+        renewals
+            .chain(
+                due.map(|(owner, regions)| (owner, ToPublisher::Echo { regions, asked_at: now })),
+            )
+            .collect()
     }
 
     /// The regions that have had no owner for so long that nothing waits for them.

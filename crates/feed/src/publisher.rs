@@ -181,8 +181,17 @@ impl Publisher {
     /// Answers `server`'s [`Renew`](crate::ToPublisher::Renew) for an open region. The caller must be sure
     /// that the region has had no other owner since the request came.
     pub fn renew_lease(&mut self, server: ServerId, region: &Region, asked_at: Moment) {
+        self.tell(server, region, PageKind::Lease { asked_at });
+    }
+
+    /// Answers `server`'s [`Echo`](crate::ToPublisher::Echo) for an open region.
+    pub fn echo(&mut self, server: ServerId, region: &Region, asked_at: Moment) {
+        self.tell(server, region, PageKind::Echo { asked_at });
+    }
+
+    fn tell(&mut self, server: ServerId, region: &Region, kind: PageKind) {
         if let Some(them) = find(&mut self.subscribers, server) {
-            them.send_events(region, PageKind::Lease { asked_at });
+            them.send_events(region, kind);
             self.owed.insert(server);
         }
     }
@@ -203,7 +212,7 @@ impl Publisher {
             self.snapshots.cohorts().remove(&region);
         }
         Edition::new(
-            self.ruler,
+            (self.ruler, self.config.early_bytes),
             (audience, &mut self.subscribers),
             self.snapshots.listeners(region),
         )
@@ -227,6 +236,7 @@ impl Publisher {
         }
         if let Some(them) = find(&mut self.subscribers, server) {
             them.send_urgent(region, self.ruler, &std::mem::take(&mut ask.urgent));
+            them.note_viewers(region.id(), &std::mem::take(&mut ask.viewers), &mut self.snapshots);
         }
         let must_commit = ask.past > region.stamp();
         self.asks.entry(region.id()).or_default().entry(server).or_default().include(ask);

@@ -2,6 +2,8 @@
 
 mod copies;
 mod cuts;
+#[cfg(test)]
+mod fault_tests;
 mod leaders;
 mod log;
 mod membership;
@@ -43,6 +45,7 @@ use crate::{
     scans::Scans,
     slots::{Slots, Urgency},
     stand_ins::StandIns,
+    stopwatch::BACKED_UP,
     succession::Successions,
     verdict::Verdict,
     wall_clocks::{DayClock, WallClocks},
@@ -112,6 +115,8 @@ pub struct Host {
     unconsulted: BTreeSet<ServerId>,
     stopping_since: Option<Moment>,
     reach: Reach,
+    /// When the last pause or stall of this host ended.
+    woke_at: Moment,
     ceding: Ceding,
     stand_ins: StandIns,
     paces: Paces,
@@ -206,6 +211,7 @@ impl Host {
             unconsulted: BTreeSet::new(),
             stopping_since: None,
             reach: Reach::default(),
+            woke_at: now,
             ceding: Ceding::new(settings.me),
             stand_ins: StandIns::default(),
             paces: Paces::default(),
@@ -451,9 +457,11 @@ impl Host {
         open_regions(&self.owned, &self.regions)
     }
 
-    /// What each region has cost since this server came to own it, counted in changes.
+    /// What each region has cost since this server came to own it, counted in changes. It leaves out
+    /// any that can commit nothing.
     pub fn work_by_region(&self) -> impl Iterator<Item = (RegionId, u64)> {
-        self.owned.iter().map(|(&region, ownership)| (region, ownership.work))
+        let running = self.owned.iter().filter(|(_, it)| !it.commit_watch.is_stuck());
+        running.map(|(&region, ownership)| (region, ownership.work))
     }
 
     /// What has been done so far.
@@ -475,7 +483,10 @@ impl Host {
             self.stamp_clock.catch_up(self.clock, now);
             self.clock = self.stamp_clock.at(now);
         }
-        self.now = self.timeouts.advance(now);
+        let before = std::mem::replace(&mut self.now, self.timeouts.advance(now));
+        if self.now - before > BACKED_UP {
+            self.woke_at = self.now;
+        }
         self.mesh.set_time(self.timeouts.real_now());
     }
 
@@ -503,6 +514,7 @@ impl Host {
             self.replicas.handle_silence(server);
         }
         self.replicas.handle_timeout(self.now);
+        self.close_stuck_regions();
         self.router.handle_tick(self.now);
         self.catch_up();
         self.review_unconsulted();
@@ -775,6 +787,13 @@ impl Host {
                             self.replicas.send_probe(region);
                             self.enqueue_in_a_hurry(region, &[]);
                         }
+                    }
+                }
+            }
+            ToPublisher::Echo { regions, asked_at } => {
+                for region in regions {
+                    if self.owned.get(&region).is_some_and(|owned| owned.is_open) {
+                        self.publisher.echo(server, &self.regions[&region], asked_at);
                     }
                 }
             }

@@ -95,14 +95,19 @@ impl Audible {
         self.chosen.iter().map(|&(_, number)| log.get(number))
     }
 
+    /// So many more can't be sent.
+    pub fn count_dropped(&mut self, count: usize) {
+        self.dropped += count;
+    }
+
     /// Leaves out the events that may not be sent after all.
     pub fn retain(&mut self, log: &EventLog, is_kept: impl Fn(&Logged) -> bool) {
         self.chosen.retain(|&(_, number)| is_kept(log.get(number)));
     }
 
-    /// Takes out the events of the objects that are `meant`, and the count of those that are dropped.
-    pub fn split_off(&mut self, log: &EventLog, is_meant: impl Fn(ObjectId) -> bool) -> Self {
-        let chosen = self.chosen.extract_if(.., |(_, it)| is_meant(log.get(*it).id)).collect();
+    /// Takes out the events that are `meant`, and the count of those that are dropped.
+    pub fn split_off(&mut self, log: &EventLog, is_meant: impl Fn(&Logged) -> bool) -> Self {
+        let chosen = self.chosen.extract_if(.., |(_, it)| is_meant(log.get(*it))).collect();
         Self { chosen, dropped: std::mem::take(&mut self.dropped) }
     }
 
@@ -128,6 +133,11 @@ impl Hearing {
     /// The client's earlier views have shown it nothing above this.
     pub fn shown_before(&self) -> Stamp {
         self.earlier.heard.shown
+    }
+
+    /// How many events have been pushed out of a full log before they could be considered.
+    pub fn missed(&self, log: &EventLog) -> usize {
+        log.pushed_out().saturating_sub(self.next).min(u64::from(u32::MAX / 2)) as usize
     }
 
     /// Considers the events that have come since the last call. `distance_to` says how far each is,
