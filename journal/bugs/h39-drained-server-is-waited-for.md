@@ -10,6 +10,8 @@
 
 **Fix.** The ledger notes when a drain has ended, and `meridian drain` waits for that note. Such a server is forgotten whether or not regions run, and after 4 s of silence if one reports waiting for it. A newcomer that never had work has the same note. Replication's rules are unchanged. We considered excusing such a server from the survey at once, but an old map would then excuse one whose drain had been taken back.
 
+**What failed.** At first the ledger's note was enough. A tester put a machine back with its directory, to a time before a drain was undone. It forgot the server that held the world, and acknowledged changes on an old copy. So the drain must now have been seen to end since the directory last started (`it_goes_on_waiting_if_only_a_backup_says_that_the_drain_has_ended`).
+
 **Test.** `a_stopped_region_waits_for_a_draining_server_only_if_the_drain_never_ended`, in `crates/directory/src/member/tests/phases.rs`.
 
-**Cost.** One more edit of the ledger for each drain. Only the coordinator can forget a server, so the wait lasts while the directory is down. If the directory is lost in those 30 s, start the drained server again or force recovery, as `status` says.
+**Cost.** One more edit of the ledger for each drain. Only the coordinator can forget a server, so the wait lasts while the directory is down. If the directory restarts or is lost in those 30 s, start the drained server again or force recovery, as `status` says.

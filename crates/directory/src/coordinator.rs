@@ -32,6 +32,9 @@ pub(crate) struct Coordinator {
     inherited: Silences,
     restarts: Restarts,
     balance: Balance,
+    /// The servers that running regions have been done with, since the directory last started. The ledger's own word
+    /// for that may be from a backup, and the drain may have been taken back since.
+    pub surely_drained: BTreeSet<ServerId>,
 }
 
 /// When a server's report last changed.
@@ -106,6 +109,11 @@ impl Coordinator {
         }
         next.count_copies(&survey.voters);
         Self::note_empty(&mut next, &survey);
+        if survey.all_regions_run() {
+            let is_draining =
+                |id: &ServerId| next.listings.get(id).is_some_and(|it| it.phase == Phase::Draining);
+            self.surely_drained = next.empty.iter().copied().filter(is_draining).collect();
+        }
         self.forget_drained(now, &mut next, &survey);
         let is_calm = next == *ledger && survey.is_settled(ledger);
         if is_calm {
@@ -311,7 +319,9 @@ impl Coordinator {
                     it.phase == Phase::Draining && self.silence(now, &it.profile.name) >= patience
                 })
         };
-        let gone = Vec::from_iter(ledger.empty.iter().copied().filter(is_gone));
+        let gone = Vec::from_iter(
+            ledger.empty.intersection(&self.surely_drained).copied().filter(is_gone),
+        );
         gone.into_iter().for_each(|id| ledger.forget(id));
     }
 }

@@ -49,6 +49,9 @@ pub(crate) struct Candidate {
     compaction: Compaction,
 }
 
+/// The name of the coordinators' note, which no server can have.
+const DRAINED: &str = "/drained";
+
 impl Candidate {
     pub fn new(directory: Directory, name: String) -> Self {
         Self {
@@ -74,7 +77,16 @@ impl Candidate {
             _ = self.directory.store.compact(before);
         }
         let Some((ledger, read_at)) = self.directory.read_ledger()? else { return Ok(()) };
-        if let Some(next) = coordinator.review(now, &ledger, &self.directory.read_reports()?)
+        let noted: std::collections::BTreeSet<_> = match ledger.empty.is_empty() {
+            true => Default::default(),
+            false => self.directory.read_note(DRAINED)?.unwrap_or_default(),
+        };
+        coordinator.surely_drained.clone_from(&noted);
+        let next = coordinator.review(now, &ledger, &self.directory.read_reports()?);
+        if coordinator.surely_drained != noted {
+            self.directory.leave_note(DRAINED, || &coordinator.surely_drained)?;
+        }
+        if let Some(next) = next
             && self.directory.write_ledger(&next, read_at, Some(fence))?
         {
             tracing::info!(next.revision, "{}", next.changes_since(&ledger));

@@ -1,4 +1,4 @@
-//! What a server's process leaves for its next one when it stops in order.
+//! What a server's process leaves for its next one when it stops in order, or a coordinator for the next.
 //!
 //! A note lies in the directory and not in the data folder, because a folder can be copied. Taking it
 //! is a guarded write, so only one process is given it. The directory can be copied too, so a note counts
@@ -40,18 +40,27 @@ impl Directory {
         if !self.write_note(name, String::new(), entry.revision)? {
             return Ok(None);
         }
-        let is_of_this_run = |note: &Note<T>| {
-            self.store.runs().is_none_or(|mut runs| runs.any(|run| note.runs.contains(&run)))
-        };
-        // One that another release left can't be read.
-        let note = document::decode("this server's note", &entry.value).ok().filter(is_of_this_run);
+        let note = self.open_note(&entry.value);
         if note.is_none() {
             tracing::info!(
                 "this server will catch up before it votes again, since the directory can't show \
                  that it has had no restart or election since this server stopped"
             );
         }
-        Ok(note.map(|note| note.contents))
+        Ok(note)
+    }
+
+    /// Reads a note, and leaves it there.
+    pub(crate) fn read_note<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, Error> {
+        Ok(self.read_key(&key(name))?.and_then(|entry| self.open_note(&entry.value)))
+    }
+
+    fn open_note<T: DeserializeOwned>(&self, text: &str) -> Option<T> {
+        let is_of_this_run = |note: &Note<T>| {
+            self.store.runs().is_none_or(|mut runs| runs.any(|run| note.runs.contains(&run)))
+        };
+        // One that another release left can't be read.
+        Some(document::decode("a note", text).ok().filter(is_of_this_run)?.contents)
     }
 
     fn write_note(&self, name: &str, value: String, guard: Revision) -> Result<bool, Error> {

@@ -477,6 +477,7 @@ impl Track {
         let (first, last) = (one.min(other), one.max(other));
         let between = self.states.get(first as usize + 1..last as usize).unwrap_or_default();
         !self.is_rolled_back
+            && !self.restorations.iter().any(|it| (first + 1..=last).contains(it))
             && last < self.untraced_from
             && between.iter().any(|it| it.presence == Presence::Absent)
     }

@@ -66,6 +66,21 @@ fn a_stopped_region_waits_for_a_draining_server_only_if_the_drain_never_ended() 
 }
 
 #[test]
+fn it_goes_on_waiting_if_only_a_backup_says_that_the_drain_has_ended() {
+    let cluster = &mut Cluster::found(1, 4);
+    cluster.own_all_regions(0);
+    cluster.directory.give(&Order::Drain(vec!["s3".into()])).unwrap();
+    cluster.run(2);
+    assert!(!cluster.ledger().empty.is_empty());
+    let mut backup = cluster.back_directory_up();
+    backup.retain(|key, _| !key.starts_with("notes/"));
+    cluster.start_over(backup, &[0, 1, 2]);
+    cluster.offer(0, &[3]).unwrap();
+    cluster.run(100);
+    assert!(cluster.ledger().id_of("s3").is_some());
+}
+
+#[test]
 fn a_server_is_lost_however_long_each_of_its_tries_takes_to_fail() {
     for (reading_s, catching_up_s) in [(20, 0), (100, 0), (20, 2), (0, 20)] {
         let cluster = &mut Cluster::found(1, 4);
