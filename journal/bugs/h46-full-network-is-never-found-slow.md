@@ -16,7 +16,7 @@
 
 The age of the oldest unanswered envelope won't do by itself, since a paused host or a long way adds to it. Neither adds to the time between two lanes.
 
-With the narrow network one change now takes 2.8 s, and the rest under 1 s. With the narrow link none takes 1 s.
+In two runs with the narrow network, one change took 2.8 and 3.7 s, and the rest under 1 s. With the narrow link the slowest took 1.0 s.
 
 **Tests.** `a_server_whose_network_is_full_either_way_gives_its_region_away` and `one_full_link_is_gone_round_and_is_tried_again_later`, in `host/src/host/fault_tests.rs`. The simulator has no express lane, so its seeds don't reach this.
 
