@@ -2,7 +2,7 @@
 
 import { Captions } from "./captions.js";
 import { drawMap, spotOf } from "./map.js";
-import { Player } from "./player.js";
+import { chooseId, Player } from "./player.js";
 import { Scene } from "./scene.js";
 import { DOORWAY, PLOT, SHOP, START, TRACK } from "./town.js";
 
@@ -23,7 +23,7 @@ const servers = (
   new URLSearchParams(location.search).get("servers") ?? "ws://127.0.0.1:7400"
 ).split(",");
 
-export const player = new Player(servers);
+export const player = new Player(servers, await chooseId());
 const { client } = player;
 const captions = new Captions(player);
 const complain = (error) => captions.tell(error.message);
@@ -42,14 +42,28 @@ setInterval(() => player.sendPose(), 100);
 const scene = new Scene(element("view"), client.world);
 const pressed = new Set();
 let [pitch, choice] = [0, undefined];
+const underWay = new Set();
+
+/** A second press would only be refused, until the first has its answer. */
+async function act(chosen) {
+  if (underWay.has(chosen.text)) return;
+  underWay.add(chosen.text);
+  const words = await chosen.act().catch(complain);
+  if (words) captions.tell(words);
+  underWay.delete(chosen.text);
+  if (choice?.text === chosen.text) choice = undefined;
+}
 
 addEventListener("keydown", (event) => {
   if (event.target === element("chat")) return;
   pressed.add(event.code);
-  if (event.code === "KeyE" && !event.repeat)
-    choice?.act().then((words) => words && captions.tell(words), complain);
+  if (event.code === "KeyE" && !event.repeat && choice) act(choice);
+  if (event.code.startsWith("Arrow")) event.preventDefault();
   if (event.code === "Enter" && event.target === document.body) element("chat").focus();
 });
+// Or Enter would follow the link again, and not open the chat.
+for (const type of ["click", "auxclick"])
+  addEventListener(type, ({ target }) => target.closest("a, button")?.blur());
 addEventListener("keyup", ({ code }) => pressed.delete(code));
 addEventListener("blur", () => pressed.clear());
 element("chat").addEventListener("keydown", ({ key, target }) => {
@@ -65,10 +79,7 @@ element("view").addEventListener("pointermove", ({ buttons, movementX, movementY
 });
 element("map").addEventListener("click", (event) => player.teleport(spotOf(event, player.pose)));
 for (const button of document.querySelectorAll("[data-sight]")) {
-  button.addEventListener("click", () => {
-    player.teleport(SIGHTS[button.dataset.sight]);
-    button.blur();
-  });
+  button.addEventListener("click", () => player.teleport(SIGHTS[button.dataset.sight]));
 }
 
 let drawnAt = performance.now();

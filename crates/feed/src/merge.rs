@@ -57,6 +57,8 @@ pub trait Scene {
     );
     /// The data just given is of an object that was created at this version, and that has these `children`.
     fn set_details(&mut self, _key: Self::Key, _created: Version, _children: &[ObjectId]) {}
+    /// It also keeps room for these children, which have set out for other parents and may come back.
+    fn set_absent(&mut self, _key: Self::Key, _absent: &[ObjectId]) {}
     /// The version just given has a parent.
     fn set_hanging(&mut self, _key: Self::Key, _hanging: Hanging) {}
     /// Its region no longer has it, so nothing is known of it beyond its source's stamp.
@@ -165,12 +167,35 @@ impl<K: Copy> Mirrored<K> {
         self.teller == region && !self.is_orphan && !self.is_departing
     }
 
+    /// Whether the `next` news can build on it. A copy from before a snapshot may have missed anything.
+    fn leads_to(&self, next: &Self) -> bool {
+        self.follows(next.teller) && self.snapshot == next.snapshot
+    }
+
     fn show(&mut self, newcomer: Newcomer, source: Source, scene: &mut impl Scene<Key = K>) {
         let key = *self.key.insert(scene.insert(newcomer.object, source));
         scene.set_details(key, newcomer.created, &newcomer.children);
+        scene.set_absent(key, &newcomer.absent);
         if let Some(hanging) = newcomer.hanging {
             scene.set_hanging(key, hanging);
         }
+    }
+}
+
+/// Tells a scene the rest of the state that it has just been given.
+#[inline(always)]
+fn describe<K: Copy>(
+    key: K,
+    details: Option<&Details>,
+    hanging: Option<Hanging>,
+    scene: &mut impl Scene<Key = K>,
+) {
+    if let Some(details) = details {
+        scene.set_details(key, details.created, details.children());
+        scene.set_absent(key, details.absent());
+    }
+    if let Some(hanging) = hanging {
+        scene.set_hanging(key, hanging);
     }
 }
 
@@ -325,17 +350,12 @@ impl<K: Copy> Merge<K> {
         let arrival = (id, Some((departure.map_or(page.region, |it| it.target), version)));
         if let Some(known) = self.objects.get_mut(id) {
             // An event without details builds on an earlier one of its feed, which must have counted.
-            if stamp < known.stamp || (details.is_none() && !known.follows(page.region)) {
+            if stamp < known.stamp || (details.is_none() && !known.leads_to(&told)) {
                 return;
             }
             if let Some(key) = known.key {
                 scene.update(key, version, pose, details.map(|it| Data::clone(&it.data)), source);
-                if let Some(details) = details {
-                    scene.set_details(key, details.created, &details.children);
-                }
-                if let Some(hanging) = hanging {
-                    scene.set_hanging(key, hanging);
-                }
+                describe(key, details, hanging, scene);
             } else if let Some((old, Wait { floor, .. })) = self.withheld.remove(id) {
                 let moved = || Newcomer { object: object(old.object.data), hanging, ..old };
                 self.withheld.insert(details.map_or_else(moved, newcomer), wait(floor));

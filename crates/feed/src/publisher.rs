@@ -159,6 +159,7 @@ impl Publisher {
     pub fn handle_tick<'a>(&mut self, open: impl Fn(RegionId) -> Option<&'a Region>) {
         self.ticks += 1;
         self.snapshots.handle_tick();
+        self.subscribers.iter_mut().for_each(Subscriber::handle_tick);
         let unchecked =
             self.by_tree.iter().filter(|(_, since)| self.ticks - **since >= TICKS_BY_TREE);
         self.owed.extend(unchecked.map(|(server, _)| server));
@@ -181,8 +182,17 @@ impl Publisher {
     /// Answers `server`'s [`Renew`](crate::ToPublisher::Renew) for an open region. The caller must be sure
     /// that the region has had no other owner since the request came.
     pub fn renew_lease(&mut self, server: ServerId, region: &Region, asked_at: Moment) {
+        self.tell(server, region, PageKind::Lease { asked_at });
+    }
+
+    /// Answers `server`'s [`Echo`](crate::ToPublisher::Echo) for an open region.
+    pub fn echo(&mut self, server: ServerId, region: &Region, asked_at: Moment) {
+        self.tell(server, region, PageKind::Echo { asked_at });
+    }
+
+    fn tell(&mut self, server: ServerId, region: &Region, kind: PageKind) {
         if let Some(them) = find(&mut self.subscribers, server) {
-            them.send_events(region, PageKind::Lease { asked_at });
+            them.send_events(region, kind);
             self.owed.insert(server);
         }
     }
@@ -203,7 +213,7 @@ impl Publisher {
             self.snapshots.cohorts().remove(&region);
         }
         Edition::new(
-            self.ruler,
+            (self.ruler, self.config.early_bytes),
             (audience, &mut self.subscribers),
             self.snapshots.listeners(region),
         )
@@ -227,6 +237,7 @@ impl Publisher {
         }
         if let Some(them) = find(&mut self.subscribers, server) {
             them.send_urgent(region, self.ruler, &std::mem::take(&mut ask.urgent));
+            them.note_viewers(region.id(), &std::mem::take(&mut ask.viewers), &mut self.snapshots);
         }
         let must_commit = ask.past > region.stamp();
         self.asks.entry(region.id()).or_default().entry(server).or_default().include(ask);
@@ -294,12 +305,19 @@ impl Publisher {
     }
 
     fn send_events(&mut self, region: &Region, reached: usize, kind: PageKind) {
-        for at in self.audiences[&region.id()].nearest(reached) {
+        let (audience, mut is_outdated) = (&self.audiences[&region.id()], false);
+        for (rank, at) in audience.nearest(reached).enumerate() {
             let subscriber = &mut self.subscribers[at];
+            let has_new_backfill =
+                subscriber.is_backfilling(region.id()) && !audience.allows_backfill(rank);
+            is_outdated |= has_new_backfill;
             if subscriber.has_events() {
                 subscriber.send_events(region, kind);
                 self.owed_changes.insert(subscriber.server());
             }
+        }
+        if is_outdated {
+            self.audiences.remove(&region.id());
         }
     }
 

@@ -4,17 +4,20 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use meridian_region::{Region, Transition};
-use meridian_world::{ObjectId, RegionId, ServerId, Stamp};
+use meridian_world::{ObjectId, Place, RegionId, ServerId, Stamp};
 
 use crate::{
     Ask, Delivery, Interest, Takeover,
-    backfill::Backfill,
+    backfill::{Backfill, Patience},
     cohort::Remainder,
     history::History,
     interest::Ruler,
     message::{Event, Page, PageKind},
     snapshots::Snapshots,
 };
+
+/// Objects that move into a mirror's reach bring up to this much data in a tick. The rest wait for slices.
+const ENTERING_BYTES_A_TICK: usize = 1 << 20;
 
 #[derive(Debug)]
 pub(crate) struct Subscriber {
@@ -26,6 +29,7 @@ pub(crate) struct Subscriber {
     backfills: BTreeMap<RegionId, Remainder>,
     /// How much of those the mirror has room for.
     granted_bytes: Option<usize>,
+    entered_bytes: usize,
     /// The regions that this server has taken over, and has sent it no snapshot of since.
     continued: BTreeSet<RegionId>,
     next: Delivery,
@@ -41,6 +45,7 @@ impl Subscriber {
             events: Vec::new(),
             backfills: BTreeMap::new(),
             granted_bytes: None,
+            entered_bytes: 0,
             continued: BTreeSet::new(),
             next,
             history: History::default(),
@@ -87,11 +92,50 @@ impl Subscriber {
         matches!(self.backfills.get(&region), Some(Remainder::Shared { .. }))
     }
 
-    /// Whether an object that has changed was waiting in its own backfill. If so, it must be told in full.
+    /// Whether an object that has changed was waiting in its own backfill, and can wait no longer. If so, it must be told in full.
     #[inline]
-    pub fn take_untold(&mut self, region: RegionId, transition: &Transition<'_>) -> bool {
+    pub fn take_untold(
+        &mut self,
+        region: RegionId,
+        transition: &Transition<'_>,
+        patience: impl FnOnce() -> Patience,
+    ) -> bool {
         let Some(Remainder::Own(backfill)) = self.backfills.get_mut(&region) else { return false };
-        backfill.take(transition.id)
+        backfill.take(transition, patience)
+    }
+
+    /// An object has come into its reach. Returns whether that is left for a slice, since too much has in this tick.
+    pub fn put_off(&mut self, region: RegionId, step: &Transition<'_>, patience: Patience) -> bool {
+        self.entered_bytes += step.after.map_or(0, |(_, data)| data.size_bytes());
+        let waits = match patience {
+            Patience::None => false,
+            Patience::Beyond { .. } => {
+                self.entered_bytes > ENTERING_BYTES_A_TICK && step.session.is_none()
+            }
+            Patience::With(parent) => self.is_untold(region, parent),
+        };
+        if waits && let Remainder::Own(backfill) = self.backfills.entry(region).or_default() {
+            if backfill.is_done() {
+                // The mirror grants no slice until a page has told it that there is more.
+                self.parts.push(Bytes::new());
+            }
+            backfill.defer(step);
+            return true;
+        }
+        false
+    }
+
+    pub fn handle_tick(&mut self) {
+        self.entered_bytes = 0;
+    }
+
+    /// It has viewers at these places.
+    pub fn note_viewers(&mut self, region: RegionId, places: &[Place], snapshots: &mut Snapshots) {
+        match (self.backfills.get_mut(&region), snapshots.cohorts().get_mut(&region)) {
+            (Some(Remainder::Own(backfill)), _) => backfill.note_viewers(places),
+            (Some(Remainder::Shared { .. }), Some(cohort)) => cohort.note_viewers(places),
+            _ => {}
+        }
     }
 
     /// Whether the object still waits in its own backfill.

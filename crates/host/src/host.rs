@@ -556,7 +556,9 @@ impl Host {
             self.presence = Presence::default();
         }
         let load = self.lateness.load(self.timeouts.real_now());
-        self.verdict.review((self.now, load), (&self.lateness, &mut self.disk_watch), &self.mesh);
+        let misses_a_newcomer = self.misses_a_newcomer();
+        let gauges = (&self.lateness, &mut self.disk_watch);
+        self.verdict.review((self.now, load), gauges, &self.mesh, misses_a_newcomer);
         let health = self.health();
         let millis = |span: Duration| span.as_millis().try_into().unwrap_or(u16::MAX);
         let host_busy = self.lateness.busy();
@@ -785,6 +787,13 @@ impl Host {
                             self.replicas.send_probe(region);
                             self.enqueue_in_a_hurry(region, &[]);
                         }
+                    }
+                }
+            }
+            ToPublisher::Echo { regions, asked_at } => {
+                for region in regions {
+                    if self.owned.get(&region).is_some_and(|owned| owned.is_open) {
+                        self.publisher.echo(server, &self.regions[&region], asked_at);
                     }
                 }
             }

@@ -125,11 +125,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             Operation::Change(submission) => self.change_with_replaced(request, submission),
             Operation::Touch(id) => self.touch(writer, *id),
             Operation::Read(id) | Operation::Locate(id) | Operation::Summon { id, .. } => {
-                let mut found = forest.read(*id, land).map(Box::new);
-                if let Some(found) = found.as_mut().filter(|_| writer.is_player()) {
-                    rights::conceal_if_fallen(found, forest);
-                }
-                Answer::Read(found)
+                Answer::Read(forest.read(*id, land).map(Box::new))
             }
             Operation::ReadWithRevocations(id) => {
                 let record = forest.get(*id);
@@ -145,6 +141,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             Operation::Scan => {
                 let mut contents = exchange.contents_with(forest);
                 contents.rules.extend(rulebook.listed(*here, land));
+                forest.table().effort().add_visits(contents.items());
                 Answer::Scanned(Box::new(contents))
             }
             Operation::Rule(copy) => self.rule(|commit| steps::keep(commit, writer, copy)),
@@ -316,7 +313,9 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         effects.emitted(Emitter { id, is_published, published, bounds, earlier }, &event);
         if !rules.are_since_5() {
             event.origin = Origin::default();
+        } else if !rules.are_since_12() {
+            event.origin.lives = Vec::new();
         }
-        record.events.push(event);
+        record.events.push(event, *rules);
     }
 }

@@ -17,6 +17,7 @@ use crate::{
     merges::Credit,
     pacer::{Pacer, Reporting},
     redirects::Transfer,
+    requests::RULING_WINDOW,
     round_trip::RoundTrip,
     session::Session,
     signer::Ticket,
@@ -61,7 +62,10 @@ pub(crate) fn welcome(
     let ticket = ticket.ok_or_else(|| Farewell::new(Reason::BadTicket, problem))?;
     let transfer = check_transfer(hello, cx, shared)?;
     let near = hello.near.map(Place::from).filter(|&place| cx.map.world.land.contains(place));
-    if ticket.bearer.is_none() && avatar.is_some() && refuses_logins(near, ticket.number >> 16, cx)
+    let is_full = shared.backlogs_bytes >= meridian_world::limits::FULL_CLIENT_BACKLOGS_BYTES;
+    if ticket.bearer.is_none()
+        && avatar.is_some()
+        && (is_full || refuses_logins(near, ticket.number >> 16, cx))
     {
         shared.counters.refused_logins += 1;
         return Err(Farewell::new(Reason::Busy, "the server is overloaded; try again shortly"));
@@ -75,6 +79,7 @@ pub(crate) fn welcome(
         world: Some((&cx.map.world).into()),
         window: who.window(),
         server: Some(shared.me.0),
+        ruling_window: if who.is_player() { 0 } else { RULING_WINDOW as u32 },
         copies: cx.map.copies() as u32,
         features: features.bits(),
         stride_mm: stride_mm.map_or(0, |it| it.max(1) as u32),
@@ -92,7 +97,7 @@ pub(crate) fn welcome(
         viewing.set_features(features);
         viewing
     });
-    viewing.iter_mut().zip(transfer).for_each(|(viewing, it)| viewing.adopt(it, shared));
+    viewing.iter_mut().zip(transfer).for_each(|(viewing, it)| viewing.adopt(cx.now, it, shared));
     shared.accounts.connect(cx.now, &who);
     cx.gateway.open(id, writer);
     cx.gateway.set_round_trip(id, cx.now - greeted_at);
