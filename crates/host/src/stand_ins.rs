@@ -38,11 +38,16 @@ impl StandIns {
         if !heard.contains(&(me, Health::Slow)) {
             self.healthy.retain(|server| heard.iter().any(|(it, _)| it == server));
         }
+        // Servers that recover together get their copies back in one move, and not by way of new stand-ins.
+        let is_another_returning =
+            self.slow.iter().any(|&it| heard.contains(&(it, Health::OnProbation)));
         for &(server, health) in heard {
             if health == Health::Slow {
                 self.healthy.remove(&server);
                 self.slow.insert(server);
-            } else if health == Health::Healthy {
+            } else if health == Health::Healthy
+                && !(is_another_returning && self.slow.contains(&server))
+            {
                 self.slow.remove(&server);
                 self.healthy.insert(server);
             }

@@ -69,6 +69,7 @@ fn a_stopped_region_waits_for_a_draining_server_only_if_the_drain_never_ended() 
 fn it_goes_on_waiting_if_only_a_backup_says_that_the_drain_has_ended() {
     let cluster = &mut Cluster::found(1, 4);
     cluster.own_all_regions(0);
+    cluster.process(3).health.copies = 0;
     cluster.directory.give(&Order::Drain(vec!["s3".into()])).unwrap();
     cluster.run(2);
     assert!(!cluster.ledger().empty.is_empty());
