@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Absentee, Departure, Emitted, Player, Transition, WriterId,
-    absence::{Absence, Ticket},
+    absence::{Absence, AbsentChildren, Ticket},
     anchor::Anchor,
     cargo::Cargo,
     expiry::{Silence, Uptime},
@@ -231,6 +231,11 @@ impl Record {
         self.links.iter().flat_map(|links| &links.absences)
     }
 
+    #[inline]
+    pub fn absent_children(&self) -> AbsentChildren<'_> {
+        AbsentChildren(self.links.as_ref().map(|links| &links.absences))
+    }
+
     pub fn absence(&self, ticket: Ticket) -> Option<&Absence> {
         self.links.as_ref()?.absences.get(&ticket)
     }
@@ -347,6 +352,7 @@ impl Record {
             events: self.events.all(),
             created: self.created,
             children: self.children(),
+            absent: self.absent_children(),
             departure,
             group: None,
         }
