@@ -15,3 +15,5 @@
 **Cost.** One gateway sends one owner at most 2,048 such changes for each round trip of a commit, even if their objects are loose. Owners and followers decode each command once more, but for plain moves. We measured neither.
 
 **Rejected on paper.** A region could stop serving once an entry has used up its effort. But owners and followers count effort differently, and would stop at different requests.
+
+**What is left.** The longest wait is now under 1 s. But regions still changed owner 8 times during the burst, with four servers on three cores of a crowded machine, and 9 times during 30,000 creations under parents. We did not find out whether those were elections, or hand-overs from a busy host.
