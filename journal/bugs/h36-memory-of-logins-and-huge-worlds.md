@@ -17,3 +17,5 @@ A new world has at most 4,096 regions. So many start in 23 s and 210 MB on one s
 **Cost.** One server takes about 50 logins a minute to such a place, if each client reads at 5 Mbit/s.
 
 **Not tried.** Writing a set only as fast as its client reads would admit far more of them.
+
+**What a tester broke.** At 1 GiB every new view waited, so others' backlogs froze a walker at a border for over 10 s. Only logins and teleports wait now.

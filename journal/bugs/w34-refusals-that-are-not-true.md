@@ -14,6 +14,8 @@
 
 **What failed.** A lease would also prove that the owner still leads. But it takes a majority and an entry, so a player could make regions write, and one whose boarding was refused stood still for longer than `stories/distance.rs` allows.
 
+A tester then had a second boarding share the refusal of a first, though the bus had been created between them. Each request now has its own question, and a no names the one that it answers.
+
 **Cost.** A refusal by sight takes one more round trip between servers. While a nearby region has no owner it waits, and after 2 s is `UNAVAILABLE`.
 
 **What is left.** A new object can still be denied if its region is over four regions away, has had no owner for 3 s, or is fed by an owner that has yet to learn that it is deposed. A test shows the first, and is expected to fail.

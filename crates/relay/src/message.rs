@@ -66,6 +66,8 @@ pub enum ToView {
     /// Whether an avatar sees an object. Answered by [`FromView::Seen`]. Once the view has ended,
     /// only a yes is given.
     Sees {
+        /// When the request came that needs to know, by the session's clock.
+        since: meridian_world::Moment,
         /// From a connection whose view was adopted: the view that is to answer.
         heir: Option<Heir>,
         /// The session's avatar.
@@ -132,7 +134,8 @@ pub enum FromView {
         frames: u64,
     },
     /// The viewer's place and settings if it sees this object, and otherwise `None`.
-    Seen(ObjectId, Option<Box<Viewpoint>>),
+    /// A no holds only for requests that had come by the moment which the question named.
+    Seen((ObjectId, meridian_world::Moment), Option<Box<Viewpoint>>),
     /// The view has ended, and the session should open another.
     Ended(Box<Ending>),
     /// The session has adopted the view from another connection, after this many frames.

@@ -114,22 +114,23 @@ impl HeldChanges {
         self.queue.push((change, waiting.unwrap_or(Check::Done { veto: None })));
     }
 
-    /// The objects to ask the view about.
-    pub fn questions(&self) -> impl Iterator<Item = ObjectId> {
+    /// The objects to ask the view about, each with when its change came.
+    pub fn questions(&self) -> impl Iterator<Item = (ObjectId, Moment)> {
         self.queue.iter().filter_map(|(_, check)| match check {
-            Check::Waiting { needed, .. } => Some(needed.object),
+            Check::Waiting { needed, since } => Some((needed.object, *since)),
             Check::Doubted { .. } | Check::Done { .. } => None,
         })
     }
 
     /// The view has said that it sees `id` `from` there, or doesn't.
-    pub fn hear(&mut self, id: ObjectId, from: Option<&Viewpoint>) {
+    pub fn hear(&mut self, (id, asked): (ObjectId, Moment), from: Option<&Viewpoint>) {
         if let Some(Viewpoint { layers, .. }) = from {
             (self.layers, self.has_no_layers) = (layers.clone(), layers.is_empty());
         }
         for (_, check) in &mut self.queue {
-            if let Check::Waiting { needed, .. } = *check
+            if let Check::Waiting { needed, since } = *check
                 && needed.object == id
+                && (from.is_some() || since <= asked)
             {
                 if from.is_none() && needed.refusal.is_none() {
                     // Its view doesn't have its avatar, so it sees nothing.

@@ -24,8 +24,8 @@ impl SightChecks {
         self.waiting.push((request, id, now));
     }
 
-    pub fn objects(&self) -> impl Iterator<Item = ObjectId> {
-        self.waiting.iter().map(|(_, id, _)| *id)
+    pub fn objects(&self) -> impl Iterator<Item = (ObjectId, Moment)> {
+        self.waiting.iter().map(|&(_, id, came)| (id, came))
     }
 
     /// The viewer's place and settings when its view last allowed a read.
@@ -34,9 +34,15 @@ impl SightChecks {
     }
 
     /// The view has said that it sees `id` `from` there, or doesn't. Returns the requests for it.
-    pub fn take(&mut self, id: ObjectId, from: Option<Box<Viewpoint>>) -> Vec<u64> {
-        let requests =
-            self.waiting.extract_if(.., |(_, it, _)| *it == id).map(|(request, ..)| request);
+    pub fn take(
+        &mut self,
+        (id, asked): (ObjectId, Moment),
+        from: Option<Box<Viewpoint>>,
+    ) -> Vec<u64> {
+        let requests = self
+            .waiting
+            .extract_if(.., |(_, it, came)| *it == id && (from.is_some() || *came <= asked))
+            .map(|(request, ..)| request);
         let requests = Vec::from_iter(requests);
         self.allowed
             .extend(requests.iter().filter(|_| from.is_some()).map(|&request| (request, id)));
@@ -55,5 +61,18 @@ impl SightChecks {
             .extract_if(.., |(.., came)| all || now - *came > PATIENCE)
             .map(|(request, ..)| request)
             .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_no_settles_no_request_that_came_after_its_question() {
+        let (mut checks, bus) = (SightChecks::default(), ObjectId(7));
+        (1..=2).for_each(|request| checks.push(Moment(request), request, bus));
+        assert_eq!(checks.take((bus, Moment(1)), None), [1]);
+        assert_eq!(Vec::from_iter(checks.objects()), [(bus, Moment(2))]);
     }
 }

@@ -20,6 +20,8 @@ pub(crate) struct Question {
     pub heir: Option<Heir>,
     pub avatar: ObjectId,
     pub id: ObjectId,
+    /// When its request came, by the session's clock. A later request needs a later echo.
+    pub since: Moment,
     pub clearance: Option<Box<Clearance>>,
     /// When it first came and when it last did, by the steady clock.
     pub came: [Moment; 2],
@@ -27,7 +29,7 @@ pub(crate) struct Question {
 
 /// Players' windows bound it.
 #[derive(Default)]
-pub(crate) struct Denials(BTreeMap<(Name, ObjectId), Question>);
+pub(crate) struct Denials(BTreeMap<(Name, ObjectId, Moment), Question>);
 
 impl Denials {
     pub fn is_empty(&self) -> bool {
@@ -35,7 +37,7 @@ impl Denials {
     }
 
     pub fn put_off(&mut self, mut question: Question) {
-        let key = (name_of(question.session), question.id);
+        let key = (name_of(question.session), question.id, question.since);
         if let Some(earlier) = self.0.get(&key) {
             question.came[0] = earlier.came[0];
         }
@@ -44,7 +46,7 @@ impl Denials {
 
     /// The object has been found in sight after all.
     pub fn withdraw(&mut self, question: &Question) {
-        self.0.remove(&(name_of(question.session), question.id));
+        self.0.remove(&(name_of(question.session), question.id, question.since));
     }
 
     /// Takes out all that are still being asked.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use meridian_region::WriterId;
 use meridian_relay::{Clearance, Ending, FrameHeader, Opening, Terms, ViewId};
 use meridian_view::{Config, HeldSet, Scratch, Step, View, Viewer};
-use meridian_world::{Area, Moment, Place, ServerId, Stamp, Version, timing};
+use meridian_world::{Moment, Place, ServerId, Stamp, Version, timing};
 
 use crate::{mirror_state::MirrorState, outbox::Premise};
 
@@ -74,16 +74,6 @@ pub(crate) enum Footing {
 const EXTRA_TURNS: u8 = 4;
 /// By then a region that was asked to pass a floor has done so, unless it is in trouble.
 const FLOOR_STEPS: Step = 3;
-/// A viewer that has come no farther since its last frame sees much the same distant objects.
-const LONGEST_WALK_MM: u64 = 32_000;
-
-fn has_walked_here(held: &HeldSet, place: Place) -> bool {
-    let is_near =
-        |from: Place| Area::under(from).gap_squared(Area::under(place)) <= LONGEST_WALK_MM.pow(2);
-    let mut trail = held.trail.iter().flatten().peekable();
-    trail.peek().is_some() && trail.all(|it| is_near(it.place))
-}
-
 impl HostedView {
     pub fn new(
         now: Moment,
@@ -96,7 +86,7 @@ impl HostedView {
         let held = resumed.as_deref().unwrap_or(&opening.held);
         let held = if *held == HeldSet::default() { &fresh } else { held };
         // Asked now, so that the answers are here by the time that the avatar is.
-        if has_walked_here(held, opening.place) {
+        if held.has_walked_to(opening.place) {
             // It holds the distant objects already. Asking their regions would cost a round trip to each.
             state.mirror.await_stamp_nearby(held.floor);
         } else {
@@ -107,7 +97,7 @@ impl HostedView {
         }
         // An avatar that is being chased may have gone on by the next step.
         let has_jumped =
-            held.trail != [None; 2] && !has_walked_here(held, opening.place) && !opening.is_chasing;
+            held.trail != [None; 2] && !held.has_walked_to(opening.place) && !opening.is_chasing;
         Self {
             session,
             writer: opening.writer,
@@ -259,7 +249,7 @@ impl HostedView {
     pub fn awaits_its_surroundings(&self, state: &MirrorState) -> bool {
         self.frames == 0
             && state.view.steps() < self.waits_until
-            && !state.mirror.has_passed_around(self.floor, self.place, LONGEST_WALK_MM)
+            && !state.mirror.has_passed_around(self.floor, self.place, HeldSet::LONGEST_WALK_MM)
     }
 
     /// Whether its client may be shown what the avatar sees.

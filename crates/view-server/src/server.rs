@@ -148,9 +148,9 @@ impl ViewServer {
             (ToView::Open(opening), _) => self.open(conditions, session, &opening),
             (ToView::Adopt { from, writer }, _) => Some(self.adopt(now, from, writer, session)),
             (ToView::Close, _) => return self.close(name_of(session)),
-            (ToView::Sees { heir, avatar, id, clearance }, _) => {
+            (ToView::Sees { since, heir, avatar, id, clearance }, _) => {
                 let came = [self.state.clock.real_now(); 2];
-                return self.answer(Question { session, heir, avatar, id, clearance, came });
+                return self.answer(Question { session, heir, avatar, id, since, clearance, came });
             }
             (_, None) => Some(FromView::Unknown),
             (ToView::Poll { credit, terms }, Some(view)) => {
@@ -167,7 +167,8 @@ impl ViewServer {
     /// A mirror that lacks the avatar, or may be behind the client, says nothing yet. Without the view it can't tell
     /// whether it is behind.
     fn answer(&mut self, question: Question) {
-        let Question { session, heir, avatar, id, ref clearance, came: [asked, _] } = question;
+        let Question { session, heir, avatar, id, since, ref clearance, came: [asked, _] } =
+            question;
         let state = &mut self.state;
         let is_cleared = clearance.as_ref().is_none_or(|it| state.may_show((avatar, None), it));
         let Some((from, is_seen)) = state.view.sight_of(avatar, id).filter(|_| is_cleared) else {
@@ -183,7 +184,7 @@ impl ViewServer {
         }
         self.denials.withdraw(&question);
         let premise = clearance.as_ref().and_then(|it| state.premise(avatar, it));
-        let reply = FromView::Seen(id, is_seen.then(|| Box::new(from)));
+        let reply = FromView::Seen((id, since), is_seen.then(|| Box::new(from)));
         self.outbox.push_given((session, reply), premise);
     }
 
@@ -571,7 +572,7 @@ mod tests {
             server.handle(
                 &conditions,
                 session,
-                ToView::Sees { heir: None, avatar, id: cup, clearance: None },
+                ToView::Sees { since: Moment(0), heir: None, avatar, id: cup, clearance: None },
             );
             server.poll_message().map(|(_, reply)| reply)
         };

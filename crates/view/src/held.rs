@@ -4,7 +4,7 @@ mod objects;
 
 use meridian_feed::Observation;
 use meridian_protocol::frame::Carry;
-use meridian_world::{ObjectId, Place, Stamp, Threshold, Version};
+use meridian_world::{Area, ObjectId, Place, Stamp, Threshold, Version};
 use serde::{Deserialize, Serialize};
 
 pub use self::objects::HeldObjects;
@@ -59,6 +59,18 @@ pub enum Known {
 }
 
 impl HeldSet {
+    /// A viewer that has come no farther since its last frame sees much the same distant objects.
+    pub const LONGEST_WALK_MM: u64 = 32_000;
+
+    /// Whether its last frames are known to have been seen from near this `place`.
+    pub fn has_walked_to(&self, place: Place) -> bool {
+        let is_near = |from: Place| {
+            Area::under(from).gap_squared(Area::under(place)) <= Self::LONGEST_WALK_MM.pow(2)
+        };
+        let mut trail = self.trail.iter().flatten().peekable();
+        trail.peek().is_some() && trail.all(|it| is_near(it.place))
+    }
+
     /// The set of a client that has these ids, in rising order, at these versions or later ones.
     pub fn claimed(floor: Stamp, (ids, versions): (Vec<u64>, Vec<u64>)) -> Self {
         Self {
