@@ -16,6 +16,8 @@
 
 A tester then had a second boarding share the refusal of a first, though the bus had been created between them. Each request now has its own question, and a no names the one that it answers.
 
+A change that came with a login waited first for the view, and then for the echo, which made `400000895 --hostile --links internet` 7 ms late. A view now asks for the echo while it opens.
+
 **Cost.** A refusal by sight takes one more round trip between servers. While a nearby region has no owner it waits, and after 2 s is `UNAVAILABLE`.
 
 **What is left.** A new object can still be denied if its region is over four regions away, has had no owner for 3 s, or is fed by an owner that has yet to learn that it is deposed. A test shows the first, and is expected to fail.

@@ -44,6 +44,7 @@ pub(crate) struct HeldChanges {
     /// The last timestamp that the connection named.
     timestamp: Option<Stamp>,
     asked: Option<Address>,
+    warned: Option<Address>,
     /// The private layers that the player may see, as its view last said.
     layers: Layers,
     /// Whether it is known to see none, so that no change need wait to learn them.
@@ -95,6 +96,11 @@ impl HeldChanges {
     /// Notes which view is live, and returns whether it has yet to be asked what is waiting.
     pub fn is_news_to(&mut self, view: Option<Address>) -> bool {
         !self.queue.is_empty() && std::mem::replace(&mut self.asked, view) != view
+    }
+
+    /// The same for a view that is still opening.
+    pub fn is_news_to_opening(&mut self, view: Address) -> bool {
+        !self.queue.is_empty() && self.warned.replace(view) != Some(view)
     }
 
     /// Another view answers now, though it may have the same address.

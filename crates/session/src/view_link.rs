@@ -93,6 +93,11 @@ impl ViewLink {
         }
     }
 
+    /// The view that has been asked for, until its first frame.
+    pub fn opening(&self) -> Option<Address> {
+        if let Self::Opening { at, .. } = *self { Some(at) } else { None }
+    }
+
     /// The view that is to answer there, if it is another connection's.
     pub fn heir(&self) -> Option<Heir> {
         if let Self::Moved { heir, .. } = *self { heir } else { None }

@@ -27,6 +27,12 @@ pub(crate) struct Question {
     pub came: [Moment; 2],
 }
 
+impl Question {
+    fn key(&self) -> (Name, ObjectId, Moment) {
+        (name_of(self.session), self.id, self.since)
+    }
+}
+
 /// Players' windows bound it.
 #[derive(Default)]
 pub(crate) struct Denials(BTreeMap<(Name, ObjectId, Moment), Question>);
@@ -36,17 +42,21 @@ impl Denials {
         self.0.is_empty()
     }
 
-    pub fn put_off(&mut self, mut question: Question) {
-        let key = (name_of(question.session), question.id, question.since);
-        if let Some(earlier) = self.0.get(&key) {
+    /// Gives a question that is a repeat the time at which it first came.
+    pub fn date(&self, mut question: Question) -> Question {
+        if let Some(earlier) = self.0.get(&question.key()) {
             question.came[0] = earlier.came[0];
         }
-        self.0.insert(key, question);
+        question
+    }
+
+    pub fn put_off(&mut self, question: Question) {
+        self.0.insert(question.key(), question);
     }
 
     /// The object has been found in sight after all.
     pub fn withdraw(&mut self, question: &Question) {
-        self.0.remove(&(name_of(question.session), question.id, question.since));
+        self.0.remove(&question.key());
     }
 
     /// Takes out all that are still being asked.

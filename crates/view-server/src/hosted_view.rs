@@ -122,6 +122,11 @@ impl HostedView {
         }
     }
 
+    /// Whether it has yet to write a frame.
+    pub fn is_opening(&self) -> bool {
+        self.frames == 0
+    }
+
     pub fn session(&self) -> (ServerId, ViewId) {
         self.session
     }

@@ -150,7 +150,8 @@ impl ViewServer {
             (ToView::Close, _) => return self.close(name_of(session)),
             (ToView::Sees { since, heir, avatar, id, clearance }, _) => {
                 let came = [self.state.clock.real_now(); 2];
-                return self.answer(Question { session, heir, avatar, id, since, clearance, came });
+                let question = Question { session, heir, avatar, id, since, clearance, came };
+                return self.answer(self.denials.date(question));
             }
             (_, None) => Some(FromView::Unknown),
             (ToView::Poll { credit, terms }, Some(view)) => {
@@ -170,6 +171,13 @@ impl ViewServer {
         let Question { session, heir, avatar, id, since, ref clearance, came: [asked, _] } =
             question;
         let state = &mut self.state;
+        if let Some(view) =
+            self.views.get_mut(name_of(session)).filter(|it| heir.is_none() && it.is_opening())
+        {
+            // The echoes can be on their way while the view waits for its avatar.
+            state.mirror.confirm_around(asked, view.place());
+            return self.denials.put_off(question);
+        }
         let is_cleared = clearance.as_ref().is_none_or(|it| state.may_show((avatar, None), it));
         let Some((from, is_seen)) = state.view.sight_of(avatar, id).filter(|_| is_cleared) else {
             return;
