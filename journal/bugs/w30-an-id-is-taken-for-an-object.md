@@ -21,5 +21,6 @@
 **What failed.** The cause on the list was that `Gone` has no `created`. That would have mended one symptom, and is not needed once the set knows what the client holds.
 Putting the enter off by a frame first broke packed frames, in a third of the hostile seeds: a list still named the handle. Such a viewer now starts its lists again.
 The stricter checker then found a sixth way, in 4 of 400 seeds with busy docks. A child counted as gone when its parent was let through, and as in view a moment later, because its id had a new life that was not yet fit to send. A held life now ends as soon as the mirror has a later one.
+That checker was wrong about seed 14 with `--rules`, in which a second forced recovery brought back the very life that a viewer held. It now passes over a deletion that a census has undone.
 
 **Cost.** A few bytes for each event and each held object between servers. A subscriber is told of one dropped event if showing its state would end a life that something must go on hanging from.

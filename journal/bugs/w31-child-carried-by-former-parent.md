@@ -18,5 +18,8 @@ If a stopped region has the news, the child is lost, as it already was for a del
 **Cost.** While a child's news is late, its former group stands still for those who hold the child, and a viewer in that group gets no frames. After a long reconnection that can be the 160 ms of a read.
 There is one more cause for a leave, which both checkers now allow: a lost child leaves while its parent stays. That happens in about one seed in a hundred with busy docks.
 
+Seed 7085054 with `--hostile` lost a child whose former parent had stood still since before it came. A client that reconnects claims each object's version at its enter or rebind, so the new view had to send the parent's state, and could not know that this would move nothing.
+No history shows such a repeat. So the checker takes a former ancestor that was last sent in an update as perhaps sent again. The audit reads the frames, and sees the repeat itself.
+
 **What is left.** If the word of a child's arrival doesn't reach its old region for 3 s, that region moves the parent, and a viewer that also lacks the new region's feed sees the child carried. Nobody on that side can know.
 And a subscriber's extra frame shows only the states that one event came from, so a child may be on its former parent until the frames that follow at once. A test in `partings.rs` shows that, and is expected to fail.

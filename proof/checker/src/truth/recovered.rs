@@ -52,7 +52,7 @@ pub fn check_recovered(
         findings.changes += changes.len() as u64;
         check_answers(*id, changes, &truth, forced.end, &history.run, &mut findings);
         check_changes(*id, changes, &truth, forced.end, objects.get(id), &mut findings);
-        let track = tracks::track(*id, reports.of(*id), changes, stored.get(*id), &forced);
+        let track = tracks::track(*id, &reports, changes, stored.get(*id), &forced);
         if track.end == End::Unknown {
             findings.broke(Promise::WrongState, NEVER, || {
                 format!("{id} is stored as it was never committed")

@@ -206,6 +206,8 @@ pub(crate) struct Track {
     pub is_rolled_back: bool,
     /// The versions that are such earlier ones.
     pub(super) restorations: BTreeSet<u64>,
+    /// Each deletion that a census has undone, with the version at which it brought an earlier state back.
+    pub(super) undone_deletions: Vec<(u64, u64)>,
     /// Those that only a recovery has committed, from a copy that may have been left behind.
     pub(super) revivals: BTreeSet<u64>,
     /// When each such loss was.
@@ -262,6 +264,7 @@ impl Track {
             unseen_lives: Vec::new(),
             is_rolled_back: false,
             restorations: BTreeSet::new(),
+            undone_deletions: Vec::new(),
             revivals: BTreeSet::new(),
             lost_at: Vec::new(),
             has_open_login: false,
@@ -476,10 +479,13 @@ impl Track {
     pub fn are_of_other_lives(&self, one: u64, other: u64) -> bool {
         let (first, last) = (one.min(other), one.max(other));
         let between = self.states.get(first as usize + 1..last as usize).unwrap_or_default();
+        let is_undone =
+            |version| self.undone_deletions.iter().any(|&(it, by)| it == version && by <= last);
         !self.is_rolled_back
-            && !self.restorations.iter().any(|it| (first + 1..=last).contains(it))
             && last < self.untraced_from
-            && between.iter().any(|it| it.presence == Presence::Absent)
+            && (first + 1..)
+                .zip(between)
+                .any(|(version, it)| it.presence == Presence::Absent && !is_undone(version))
     }
 
     /// Whether this avatar, in the state `eye`, sees `object` in the state `state`. `rule` is the world's.

@@ -15,6 +15,8 @@ pub(crate) struct Held {
     pub parent: u64,
     /// Unless the truth has no such state.
     pub state: Option<State>,
+    /// It came in an update, so a new view may be told only of an earlier version.
+    pub is_updated: bool,
 }
 
 /// It is kept only in a run with attachments.
@@ -143,6 +145,11 @@ impl HeldGroups {
         let ancestors = std::iter::successors(parent_of(&id), parent_of).take(MAX_DEPTH);
         let sent = ancestors.filter(|it| self.before.contains_key(it));
         sent.filter_map(|it| Some((it, self.held.get(&it)?.version)))
+    }
+
+    /// Whether the set has `id`, and a new view may take the client to lack its state or an ancestor's.
+    pub fn may_be_repeated(&self, id: ObjectId) -> bool {
+        self.upward(id).any(|it| it.is_updated)
     }
 
     /// The parent that `id` had in the set, if `id` has left in the last frame and is still out.

@@ -74,3 +74,22 @@ fn the_child_may_leave_instead_only_if_a_region_has_stopped() {
     excuse(parting(3300, true), Scope::Regions(vec![RegionId(0)])).check(&[]);
     excuse(parting(3300, true), Scope::Objects(vec![ObjectId(LAMP)])).check(&[Flicker]);
 }
+
+#[test]
+fn so_it_may_for_a_parent_that_stands_still_only_if_a_new_view_may_repeat_that() {
+    let (stop, delay) = (Scope::Regions(vec![RegionId(0)]), Scope::Objects(vec![ObjectId(LAMP)]));
+    for (is_updated, scope, broken) in
+        [(true, stop.clone(), &[][..]), (false, stop, &[Flicker]), (true, delay, &[Flicker])]
+    {
+        let mut story = street();
+        if is_updated {
+            story.write(2500, CART, move_to(111_000));
+        }
+        story.write(3000, LAMP, attach(POST));
+        let mut story = story.serve();
+        let lamp = story.version(LAMP, 2);
+        story.frame(3100).events = vec![Event::Leave(lamp.id)];
+        story.frame(4000).events.push(Event::Enter(lamp));
+        excuse(story, scope).check(broken);
+    }
+}

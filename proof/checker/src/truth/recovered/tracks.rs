@@ -9,7 +9,7 @@ use crate::{
     truth::{
         End, Presence, State, Track,
         ledger::{Submission, Verb},
-        reports::{Reported, Versions},
+        reports::{Reported, Reports},
         skips::Skips,
         stored::Record,
     },
@@ -18,11 +18,12 @@ use crate::{
 /// `forced` runs from the first recovery to the last.
 pub(super) fn track(
     id: ObjectId,
-    commits: &Versions,
+    reports: &Reports,
     changes: &[Submission],
     stored: Option<Record>,
     forced: &Span,
 ) -> Track {
+    let commits = reports.of(id);
     let (mut track, mut gaps, mut last) = (Track::new(id, Skips::default()), Vec::new(), 0);
     let highest = commits.keys().next_back().copied().unwrap_or(0);
     let mut commits = commits.iter().peekable();
@@ -65,6 +66,7 @@ pub(super) fn track(
         }
     }
     track.skips = Skips::of(gaps);
+    track.undone_deletions = undone_deletions(id, reports, &track.skips);
     // A server that returns may learn that a lost entry was committed, long after its successors were.
     track.seal(&[]);
     track.committed = track.states.iter().map(|it| it.from).collect();
@@ -83,6 +85,18 @@ pub(super) fn track(
         }
     });
     track
+}
+
+/// A restored version keeps the lower half of the one that it brings back.
+fn undone_deletions(id: ObjectId, reports: &Reports, skips: &Skips) -> Vec<(u64, u64)> {
+    let (commits, mut undone) = (reports.of(id), Vec::new());
+    for &restored in reports.rollbacks_of(id).into_iter().flat_map(|it| &it.restored) {
+        let Some((&reported, _)) = commits.range(restored..=restored + 1).next() else { continue };
+        let deletions = commits.range(..restored).filter(|(_, it)| it.body.is_none());
+        let later = deletions.filter(|&(&version, _)| version as u32 > restored as u32);
+        undone.extend(later.map(|(&version, _)| (skips.close(version), skips.close(reported))));
+    }
+    undone
 }
 
 fn state(report: &Reported, track: &mut Track) -> State {
