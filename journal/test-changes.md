@@ -1120,9 +1120,10 @@ The last column is the verdict of a model tester that had not written the change
 | The checker: slow parts | A part with a rule may come off at the edge, and a service's change to one may renew a passage. | **Wider than its cause.** |
 | The checker: `WRONG_KIND` | It accepts that for any id of which something is saved. | **Wider than its cause**, if all the values were cleared. |
 | The simulator: `outages.rs` | A player's move may be refused with a later one into a stopped region (H44). | Too wide at first. It now needs the region to have been stopped just then. |
-| The checker and the audit: lost children | A lost child may leave while its parent goes on without it (W31). **The guarantee's exception is wider by that.** | |
+| The checker and the audit: lost children | A lost child may leave while its parent goes on without it (W31). **The guarantee's exception is wider by that.** | **Wider than its cause.** The audit accepts a mere attempt to change parents. The checker also accepts a parent that a new view may have sent again, since no history shows a repeat. |
 | The checker: false alarms | It accepts a respawn within one entry, an offset with a change of holder, and a child whose parting a recovery undid. The simulator accepts two more causes of `UNAVAILABLE`. | |
 | The checker's stories | A respawn is sent as a leave and an enter. Two stories that show W31 now expect `wrong_state` too. | |
 | `client/tests/moving.rs` | One test demanded W43's fault. It now demands a Renew on both connections. | |
 | `node`: the test of a step's intake | It sends moves, since deletions now go 2,048 at a time and can't use the intake up twice. | |
+| `known-failures.txt` | `263007097` must now pass, though only its course has changed. **`400030935 --tumble` now also misses `late` and `leaked`**, which is not traced. | |
 | Backups | The test of renewed marks moved to `region`. Old fixtures are compared without the new fields. The unknown format is 4. | |

@@ -1,6 +1,6 @@
 # H34. A failover freezes the players of a heavy region
 
-**State:** fixed.
+**State:** fixed, but for the last paragraph.
 
 **Found by** a model tester of load, on real processes.
 
@@ -19,3 +19,5 @@ The pause is now 0.3 s after a kill and 0.4 s after SIGTERM, on a busy machine w
 **Rejected on paper.** Larger slices. A mirror grants room at each step whether or not the last slice has come, so they would overflow a slower link.
 
 **What is left.** After a crash, objects that look small from every viewer still wait for their slices.
+
+**What is left.** A tester froze the players of a small region for 10 s, whose owner also had a heavy one. Slices go to regions in the order of their numbers, and viewers have priority only within one.

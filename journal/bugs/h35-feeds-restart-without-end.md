@@ -1,6 +1,6 @@
 # H35. After one restart, feeds break over and over
 
-**State:** fixed.
+**State:** fixed, but for the last paragraph.
 
 **Found by** a model tester of load, on real processes.
 
@@ -15,3 +15,5 @@ A burst of plain moves did the same with no fault. 30,000 such objects that came
 **Test.** `large_objects_that_move_while_a_mirror_fills_are_sent_at_the_pace_of_its_slices`, for loose objects and groups, and for all of a region or a part. `large_objects_that_all_move_into_reach_at_once_come_in_slices` has the burst. The random tests beside it now run with no such allowance, a small one, and an endless one.
 
 **Cost.** While a mirror fills, a large object that moves may stand still until its slice comes. Those near viewers come first.
+
+**What a tester broke.** A ball that moved into sight together with 40 MB of crates entered 3.7 s late, and its events were missed. A light object now never waits. A heavy one still does, and still misses its events.

@@ -1,6 +1,6 @@
 # S18. A healed split makes a superseded session's changes
 
-**State:** fixed.
+**State:** fixed, but for a session that reconnects, which a tester has shown with no fault in any server.
 
 **Found by** a model tester of earlier fixes, on real processes.
 

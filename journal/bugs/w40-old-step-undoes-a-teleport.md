@@ -17,3 +17,5 @@ Telling of every move one poll later failed a test in C: a game that found its n
 **Test.** `nor_does_a_step_of_a_game_that_is_slow_to_read_its_news` in `crates/cli/tests/sdk/rules.rs`, the rules in `sdk/c/tests/features.c` and `sdk/csharp/Tests~/Features.cs`, and "an acknowledgement of a move that was refused goes again before the next step" in `session.test.ts`.
 
 **Cost.** C and C# hear of a move before the events that led up to it, or at a login one poll later. Rust can't tell which of several listeners is the game's, so the first to read the news counts.
+
+**What a tester broke.** A Rust game that went by its set, and had a listener that it never read, was stuck for good once a service had put it one step back. Its step now counts once that listener has been set aside.

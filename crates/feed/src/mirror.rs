@@ -356,12 +356,6 @@ impl<K: Copy> Mirror<K> {
         }
     }
 
-    /// Whether each region within `reach_mm` of a `place` has passed `stamp`, unless it has nothing in the mirror.
-    pub fn has_passed_around(&self, stamp: Stamp, place: Place, reach_mm: u64) -> bool {
-        let gap_squared = |region| self.land.area_of(region).gap_squared(Area::under(place));
-        self.merge.regions_behind(stamp).all(|region| gap_squared(region) > reach_mm.pow(2))
-    }
-
     /// Whether any viewer has come to wait for a region since the last [`Mirror::poll_requests`].
     pub fn has_awaited_stamps(&self) -> bool {
         !self.awaited.is_empty()

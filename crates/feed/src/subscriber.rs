@@ -18,6 +18,8 @@ use crate::{
 
 /// Objects that move into a mirror's reach bring up to this much data in a tick. The rest wait for slices.
 const ENTERING_BYTES_A_TICK: usize = 1 << 20;
+/// A lone object with no more data than this never waits.
+const LIGHT_BYTES: usize = 256;
 
 #[derive(Debug)]
 pub(crate) struct Subscriber {
@@ -106,11 +108,13 @@ impl Subscriber {
 
     /// An object has come into its reach. Returns whether that is left for a slice, since too much has in this tick.
     pub fn put_off(&mut self, region: RegionId, step: &Transition<'_>, patience: Patience) -> bool {
-        self.entered_bytes += step.after.map_or(0, |(_, data)| data.size_bytes());
+        let bytes = step.after.map_or(0, |(_, data)| data.size_bytes());
+        let is_light = bytes <= LIGHT_BYTES && step.children.is_empty();
+        self.entered_bytes += bytes;
         let waits = match patience {
             Patience::None => false,
             Patience::Beyond { .. } => {
-                self.entered_bytes > ENTERING_BYTES_A_TICK && step.session.is_none()
+                self.entered_bytes > ENTERING_BYTES_A_TICK && step.session.is_none() && !is_light
             }
             Patience::With(parent) => self.is_untold(region, parent),
         };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use meridian_region::WriterId;
 use meridian_relay::{Clearance, Ending, FrameHeader, Opening, Terms, ViewId};
-use meridian_view::{Config, HeldSet, Scratch, Step, View, Viewer};
+use meridian_view::{Config, HeldSet, Scratch, View, Viewer};
 use meridian_world::{Moment, Place, ServerId, Stamp, Version, timing};
 
 use crate::{mirror_state::MirrorState, outbox::Premise};
@@ -32,8 +32,6 @@ pub(crate) struct HostedView {
     is_in_line: bool,
     /// When it first had its turn and could write no first frame, and when it last did.
     vain_turns: Option<[Moment; 2]>,
-    /// Until this step, its first frame waits for the feeds of what is nearest.
-    waits_until: Step,
     /// How many more turns it may have out of order, while something is held back.
     extra_turns: u8,
     is_rationed: bool,
@@ -72,8 +70,6 @@ pub(crate) enum Footing {
 
 /// An object that is held back has its region asked, and its viewer is served at each step until the answer comes.
 const EXTRA_TURNS: u8 = 4;
-/// By then a region that was asked to pass a floor has done so, unless it is in trouble.
-const FLOOR_STEPS: Step = 3;
 impl HostedView {
     pub fn new(
         now: Moment,
@@ -95,9 +91,6 @@ impl HostedView {
         if opening.clearance.as_ref().is_some_and(|it| !it.layers.is_empty()) {
             state.mirror.prepare_lease(state.clock.real_now(), opening.place);
         }
-        // An avatar that is being chased may have gone on by the next step.
-        let has_jumped =
-            held.trail != [None; 2] && !held.has_walked_to(opening.place) && !opening.is_chasing;
         Self {
             session,
             writer: opening.writer,
@@ -113,7 +106,6 @@ impl HostedView {
             is_login: held.objects.is_empty(),
             is_in_line: false,
             vain_turns: None,
-            waits_until: if has_jumped { state.view.steps() + FLOOR_STEPS } else { 0 },
             extra_turns: 0,
             is_rationed: false,
             leaving: None,
@@ -248,13 +240,6 @@ impl HostedView {
 
     pub fn has_credit(&self) -> bool {
         self.frames < self.credit
-    }
-
-    /// Whether its first frame after a teleport would lack what is nearest, since that is held back by the client's floor.
-    pub fn awaits_its_surroundings(&self, state: &MirrorState) -> bool {
-        self.frames == 0
-            && state.view.steps() < self.waits_until
-            && !state.mirror.has_passed_around(self.floor, self.place, HeldSet::LONGEST_WALK_MM)
     }
 
     /// Whether its client may be shown what the avatar sees.

@@ -89,7 +89,9 @@ impl Displacement {
         }
         let step_from = |from: Option<Place>| Some(from?.distance_squared(to?));
         let steps_on = step_from(self.place).is_some_and(|step| {
-            step <= LONGEST_STEP_MM.pow(2) && step_from(self.own_place).is_none_or(|it| step < it)
+            step <= LONGEST_STEP_MM.pow(2)
+                && (audience.reads_only_the_set
+                    || step_from(self.own_place).is_none_or(|it| step < it))
         });
         if !(steps_on && self.version.is_some()) {
             self.own_place = to.or(self.own_place);

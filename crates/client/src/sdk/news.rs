@@ -130,6 +130,8 @@ pub(super) struct Audience {
     kept: Vec<News>,
     has_overflowed: bool,
     has_looked: bool,
+    /// Whether the game looks at the set, and has left every listener unread for a while.
+    pub reads_only_the_set: bool,
     /// Until then the game counts as reading the set itself.
     looks_until: Moment,
 }
@@ -206,9 +208,10 @@ impl Audience {
         }
         let looker = (now < self.looks_until).then_some((0, None));
         let observer = self.observer.as_ref().map(|it| (it.untaken_frames(), None));
-        let listeners = self.listeners.iter_mut().filter_map(|it| it.backlog.measure(now));
+        let listeners = self.listeners.iter_mut().filter_map(|it| it.backlog.measure(now)).min();
+        self.reads_only_the_set = looker.is_some() && observer.or(listeners).is_none();
         // An observer's wrapper looks at the set for its own ends, which says nothing of its game.
-        listeners.chain(observer.or(looker)).min().unwrap_or_default()
+        listeners.into_iter().chain(observer.or(looker)).min().unwrap_or_default()
     }
 
     /// Tells news that a later listener could not find in the set.
@@ -286,6 +289,18 @@ mod tests {
                 _ = other.next().await
             }
             assert_eq!(audience.untaken_frames(Moment(0)).0, 0);
+        }
+    }
+
+    #[test]
+    fn a_game_that_leaves_its_listener_unread_goes_by_the_set() {
+        let mut audience = Audience::default();
+        let _unread = audience.join(&frame::Set::default(), Arc::default());
+        audience.end_frame();
+        audience.note_look();
+        for (second, expected) in [(0, false), (1, true)] {
+            audience.untaken_frames(Moment(second * 1_000_000));
+            assert_eq!(audience.reads_only_the_set, expected);
         }
     }
 
