@@ -17,3 +17,5 @@
 **Rejected on paper.** A region could stop serving once an entry has used up its effort. But owners and followers count effort differently, and would stop at different requests.
 
 **What is left.** The longest wait is now under 1 s. But regions still changed owner 8 times during the burst, with four servers on three cores of a crowded machine, and 9 times during 30,000 creations under parents. We did not find out whether those were elections, or hand-overs from a busy host.
+
+**What a tester broke.** At first every change but a plain move took a walk. Then 16,000 objects that moved with 8 bytes of data fell up to 8 s behind. Events, and updates that alter no group, take none now. So nothing bounds a burst of one-byte updates of large objects, which once paused a region for 6 s.

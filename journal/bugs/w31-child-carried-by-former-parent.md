@@ -23,3 +23,5 @@ No history shows such a repeat. So the checker takes a former ancestor that was 
 
 **What is left.** If the word of a child's arrival doesn't reach its old region for 3 s, that region moves the parent, and a viewer that also lacks the new region's feed sees the child carried. Nobody on that side can know.
 And a subscriber's extra frame shows only the states that one event came from, so a child may be on its former parent until the frames that follow at once. A test in `partings.rs` shows that, and is expected to fail.
+
+A new view whose mirror lacks the former parent itself can't tell that the child has gone, and sends a higher ancestor. `9062152 --hostile` showed that, with an ancestor that had not moved. The checker now asks for a move.

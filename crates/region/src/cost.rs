@@ -45,7 +45,15 @@ impl Operation {
             Self::Change(it) => {
                 let walks = match &it.change.edit {
                     edit if edit.parent().is_some() => ATTACHMENT_WALKS,
-                    Edit::Create(..) => 0,
+                    Edit::Create(..) | Edit::Emit(_) => 0,
+                    // Games send these as often as moves.
+                    edit @ Edit::Update(_)
+                        if edit.attachment() == Default::default()
+                            && edit.layer().is_none()
+                            && edit.control().is_none() =>
+                    {
+                        0
+                    }
                     _ => 1,
                 };
                 write(it.carried_bytes(), walks)
@@ -93,5 +101,23 @@ impl Entry {
         let Stored::Live(rules, mut rest) = Self::open(entry).1 else { return 0 };
         let next = || (!rest.is_empty()).then(|| Command::split_off_first(&mut rest).1);
         rules.read(|| std::iter::from_fn(next).sum())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_world::{Change, ObjectId, Patch};
+
+    use super::*;
+    use crate::Submission;
+
+    #[test]
+    fn an_update_takes_a_walk_only_if_it_may_alter_a_group() {
+        let data = Patch { data: Some([1; 8][..].into()), ..Patch::default() };
+        let walks = [data, Patch::of_properties([(1, b"x")]), Patch::detach()].map(|patch| {
+            let change = Change { id: ObjectId(1), edit: Edit::Update(patch), expected: None };
+            Operation::Change(Submission::new(change, 1)).cost().walks
+        });
+        assert_eq!(walks, [0, 0, 1]);
     }
 }

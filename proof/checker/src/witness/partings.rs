@@ -66,7 +66,21 @@ impl Partings {
                 let track =
                     truth.track(id).filter(|it| version < it.untraced_from && !it.is_rolled_back);
                 track.is_some_and(|it| {
-                    (by..NEVER).contains(&it.era(version, truth.clock_error).start)
+                    let is_after = |version| it.era(version, truth.clock_error).start >= by;
+                    let pose = |version| match it.possible(version) {
+                        [it] if !it.unreported.any() => {
+                            Some((it.parent, it.place, it.rotation, it.layer))
+                        }
+                        _ => None,
+                    };
+                    // One that still stands exactly as it did then has carried nothing.
+                    let then = (1..version).rev().find(|&it| !is_after(it));
+                    let stands_still = then.is_some_and(|then| {
+                        pose(then).is_some()
+                            && pose(then) == pose(version)
+                            && !it.are_of_other_lives(then, version)
+                    });
+                    (by..NEVER).contains(&it.era(version, truth.clock_error).start) && !stands_still
                 })
             };
             if at < self.by_child[&child].known_until && groups.sent_above(child).any(is_later) {
