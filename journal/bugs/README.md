@@ -128,7 +128,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [S15](s15-a-split-keeps-an-old-session.md) | In a split, a superseded session still writes. | partly fixed |
 | [S16](s16-sellers-and-cameras-see-too-much.md) | A seller finds what it has sold, and a camera gets a subscriber's frames. | partly fixed |
 | [S17](s17-gaps-in-bans.md) | Some accounts cannot be banned, and a ban can take 6 s. | fixed |
-| [S18](s18-healed-split-frees-old-session.md) | A healed split makes a superseded session's changes. | fixed |
+| [S18](s18-healed-split-frees-old-session.md) | A healed split makes a superseded session's changes. | partly fixed |
 | **Crashes and hangs** | | |
 | [H1](h1-large-entry-sets-off-elections.md) | One large entry sets off elections without end. | fixed |
 | [H2](h2-snapshot-is-one-packet.md) | A snapshot is one packet, and one write. | fixed |
@@ -159,13 +159,12 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [H27](h27-reads-queue-behind-a-stopped-region.md) | A client's reads of running regions queued behind its reads of a stopped one. | fixed |
 | [H28](h28-tested-folder-stops-live-servers.md) | A tested folder makes the live servers exit. | fixed |
 | [H29](h29-recalled-server-feeds-nobody.md) | A server that had been slow for a moment fed no new mirror for 10 s. | fixed |
-| | [Smaller faults of operation](operations-leads.md). | partly fixed |
 | [H30](h30-failed-log-line-kills-server.md) | A log line that can't be written kills the server. | fixed |
 | [H31](h31-burst-of-scans-stops-a-region.md) | A burst of scans stops a region. | fixed |
 | [H32](h32-burst-of-detachments-stalls-servers.md) | A burst of detachments stalls servers. | fixed |
 | [H33](h33-parcels-set-off-elections.md) | Large parcels set off elections. | fixed |
-| [H34](h34-heavy-region-freezes-viewers.md) | A failover freezes the players of a heavy region. | fixed |
-| [H35](h35-feeds-restart-without-end.md) | After one restart, feeds break over and over. | fixed |
+| [H34](h34-heavy-region-freezes-viewers.md) | A failover freezes the players of a heavy region. | partly fixed |
+| [H35](h35-feeds-restart-without-end.md) | After one restart, feeds break over and over. | partly fixed |
 | [H36](h36-memory-of-logins-and-huge-worlds.md) | Logins to a full place, and huge worlds, use up the memory. | fixed |
 | [H37](h37-etcd-loses-seats.md) | On etcd, only a server's first restart keeps its votes. | fixed |
 | [H38](h38-newcomer-that-peers-cannot-reach.md) | A newcomer gets regions though peers can't reach it. | fixed |
@@ -180,6 +179,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [H47](h47-rulings-hold-up-reads.md) | Rulings that wait for a stopped region hold up a service's reads. | fixed |
 | [H48](h48-upgrade-gate-was-off.md) | A server that is upgraded too soon can't go back. | fixed |
 | [H49](h49-seat-is-void-after-etcds-election.md) | A seat is void after etcd's election. | open |
+| | [Smaller faults of operation](operations-leads.md). | partly fixed |
 | **Deadlines, and other promises** | | |
 | [D1](d1-attachments-wait-a-step-at-each-hop.md) | Attachments missed the 250 ms on an idle cluster. | partly fixed |
 | [D2](d2-mutual-attachments.md) | Roots that attach to each other passed on the way. | partly fixed |
@@ -203,7 +203,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [D20](d20-moves-wait-behind-a-refused-deletion.md) | A vehicle's moves wait behind a deletion that is refused for its cargo. | fixed |
 | [D21](d21-parent-stands-still-for-a-lost-child.md) | A parent that is out of sight stands still in sets, for a child in a stopped region. | open |
 | [D22](d22-one-hitch-throttles-for-good.md) | One hitch leaves a player throttled for good. | fixed |
-| [D25](d25-the-nearest-come-late.md) | The nearest objects come late after a teleport, and at a spawn point. | fixed |
+| [D25](d25-the-nearest-come-late.md) | The nearest objects come late after a teleport, and at a spawn point. | partly fixed |
 | [D26](d26-export-never-ends.md) | An export never ends while a server stalls. | fixed |
 | [D28](d28-firefox-waits-for-a-hung-server.md) | A login in Firefox waits for one hung server. | fixed |
 | [D29](d29-chromium-behind-haproxy.md) | Chromium behind HAProxy pauses when a server hangs. | open |

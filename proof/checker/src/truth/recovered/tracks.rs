@@ -93,7 +93,13 @@ fn undone_deletions(id: ObjectId, reports: &Reports, skips: &Skips) -> Vec<(u64,
     for &restored in reports.rollbacks_of(id).into_iter().flat_map(|it| &it.restored) {
         let Some((&reported, _)) = commits.range(restored..=restored + 1).next() else { continue };
         let deletions = commits.range(..restored).filter(|(_, it)| it.body.is_none());
-        let later = deletions.filter(|&(&version, _)| version as u32 > restored as u32);
+        // A recovery in between may have lost the object, and begun that half again.
+        let original = commits
+            .range(..restored)
+            .rfind(|&(&version, it)| version as u32 == restored as u32 && it.body.is_some());
+        let later = deletions.filter(|&(version, _)| {
+            *version as u32 > restored as u32 || original.is_some_and(|(it, _)| version > it)
+        });
         undone.extend(later.map(|(&version, _)| (skips.close(version), skips.close(reported))));
     }
     undone
