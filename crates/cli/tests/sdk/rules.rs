@@ -274,3 +274,21 @@ async fn nor_does_a_step_of_a_game_that_is_slow_to_read_its_news() {
     // A game that has found its new place in the set goes on from there.
     ada.move_to(ADA, Place { z: 1, ..FAR }).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_game_that_goes_by_world_poses_walks_on_after_it_was_put_one_step_back() {
+    let game = Game::start(1);
+    let (service, ada) = (game.service().await, game.log_in(ADA, Extras::NONE).await.unwrap());
+    let _unread = ada.listen();
+    let next = Place { x: HERE.x + 300, ..HERE };
+    ada.move_to(ADA, next).await.unwrap();
+    service.move_to(ADA, HERE).await.unwrap();
+    for _ in 0..200 {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        let is_back = ada.world_pose(ADA).is_some_and(|it| it.place == HERE);
+        if is_back && ada.move_to(ADA, next).await.is_ok() {
+            return;
+        }
+    }
+    panic!("every step was refused");
+}

@@ -424,8 +424,8 @@ impl Client {
 
     /// An object's size, and its place and rotation in the world, if it is in the set.
     pub fn world_pose(&self, id: ObjectId) -> Option<Pose> {
-        let session = &self.shared.lock().session;
-        session.set().world_pose(id, &session.world()?.land)
+        let land = self.shared.lock().session.world()?.land;
+        self.with_set(|set| set.world_pose(id, &land))
     }
 
     /// Reads an object, then its parent, and so on up to its root. Each is from its own moment.
