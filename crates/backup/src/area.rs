@@ -20,6 +20,8 @@ pub(crate) struct Groups {
     pub hanging_over: Vec<ObjectId>,
     /// The parents of avatars.
     pub seats: Vec<ObjectId>,
+    /// Whether anything is in it by its stand-in.
+    pub has_stand_ins: bool,
 }
 
 impl Export {
@@ -29,8 +31,12 @@ impl Export {
         if let Some(covered) = self.area.filter(|&it| !encloses(it, area)) {
             return Err(ImportError::BeyondFile(covered));
         }
-        let Groups { roots, parents, .. } = self.groups_in(area, Item::as_imported).await?;
-        let ids = with_descendants(roots, &parents);
+        let Groups { roots, parents, has_stand_ins, .. } =
+            self.groups_in(area, Item::as_imported).await?;
+        let mut ids = with_descendants(roots, &parents);
+        if has_stand_ins {
+            self.add_distant_parts(&mut ids).await?;
+        }
         let mut part = self.select(|item| ids.contains(&item.object.id)).await?;
         for rule in self.rules.iter() {
             if matches!(rule, SavedRule::Ruling(Ruling::Parcel(it)) if encloses(area, it.area)) {
@@ -38,6 +44,24 @@ impl Export {
             }
         }
         Ok(Self { area: Some(area), ..part })
+    }
+
+    /// The parts of what would be put back are recorded where they were, which may be anywhere.
+    async fn add_distant_parts(&self, ids: &mut HashSet<ObjectId>) -> Result<(), TempFileError> {
+        loop {
+            let before = ids.len();
+            self.visit(|Item { object, is_avatar, put_back, .. }| {
+                let parent = object.data.parent().filter(|_| !is_avatar && put_back.is_none());
+                if parent.is_some_and(|it| ids.contains(&it)) {
+                    ids.insert(object.id);
+                }
+                Ok(())
+            })
+            .await?;
+            if ids.len() == before {
+                return Ok(());
+            }
+        }
     }
 
     /// `stand_in` gives another state to judge an item by, if it has one.
@@ -48,10 +72,11 @@ impl Export {
     ) -> Result<Groups, TempFileError> {
         let near = area.widened(2 * MAX_GROUP_RADIUS_MM);
         let mut groups = Groups::default();
-        let Groups { roots, parents, hanging_over, seats } = &mut groups;
+        let Groups { roots, parents, hanging_over, seats, has_stand_ins } = &mut groups;
         self.visit(|item| {
             let stand_in = stand_in(item);
             let Item { object, is_avatar, world, .. } = stand_in.as_ref().unwrap_or(item);
+            *has_stand_ins |= stand_in.is_some() && area.contains(world.place);
             match object.data.parent() {
                 _ if !near.contains(world.place) => {}
                 seat if *is_avatar => seats.extend(seat),
@@ -112,4 +137,33 @@ pub(crate) fn with_descendants(
 
 fn encloses(outer: Area, inner: Area) -> bool {
     [inner.min, inner.max].into_iter().all(|[x, y]| outer.contains(Place::new(x, y, 0)))
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_world::Land;
+
+    use super::*;
+
+    #[test]
+    fn a_group_that_would_be_put_back_from_afar_belongs_to_that_area_whole() {
+        let file = r#"{"format":3}
+            {"id":1,"place":[2000000,0,0],"size_mm":9,"attached":{"parent":2,"offset":[0,0,0]}}
+            {"id":2,"place":[2000000,0,0],"size_mm":9,"attached":{"parent":3,"offset":[0,0,0]}}
+            {"id":3,"place":[2000000,0,0],"size_mm":9,"put_back":{"place":[5,5,0]}}"#;
+        let land = Land { columns: 1, rows: 1, region_side_mm: 2_048_000 };
+        let export = Export::read(file.as_bytes(), &land).unwrap();
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        for (x, expected) in [(0, vec![1, 2, 3]), (2_000_000, vec![])] {
+            let mut ids = Vec::new();
+            runtime.block_on(async {
+                let part = export.within(Area { min: [x, 0], max: [x + 9, 9] }).await.unwrap();
+                let mut items = part.items.reader().unwrap();
+                while let Some(item) = items.next().unwrap() {
+                    ids.push(item.object.id.0);
+                }
+            });
+            assert_eq!(ids, expected);
+        }
+    }
 }
