@@ -55,6 +55,9 @@ pub(crate) struct Avatar {
     known_since: Moment,
     /// When its region last showed that no other session has taken it.
     confirmed_at: Option<Moment>,
+    /// The session has been away, and no touch has shown since that it was not superseded meanwhile.
+    /// The answer to a change can't show that, since it may be an old one.
+    is_resumed: bool,
     login: Login,
     /// How long the client has to log in.
     login_time: Duration,
@@ -113,6 +116,7 @@ impl Avatar {
             is_touch_awaited: false,
             known_since: now,
             confirmed_at: None,
+            is_resumed: false,
             login_time: timing::LOGIN_TIME,
         }
     }
@@ -179,6 +183,25 @@ impl Avatar {
         self.confirmed_at.is_none_or(|then| now - then > LEASE)
     }
 
+    /// The session has been without a connection.
+    pub fn note_resumption(&mut self) {
+        self.is_resumed = true;
+    }
+
+    /// Whether another session has taken it while this one was away, or its region still has time to say so.
+    pub fn is_resumption_in_doubt(&self, now: Moment) -> bool {
+        self.is_resumed && (now - self.known_since <= LEASE || self.is_taken_over())
+    }
+
+    /// Whether only a touch can settle that, and none is on its way.
+    pub fn needs_touch_to_resume(&self, now: Moment) -> bool {
+        self.is_resumption_in_doubt(now) && !self.is_touch_awaited && !self.is_ousted()
+    }
+
+    fn is_taken_over(&self) -> bool {
+        matches!(self.login, Login::Lost { why: Refusal::Superseded, .. } | Login::Ousted { .. })
+    }
+
     /// Whether its region has spoken on this connection, and has long been silent.
     pub fn is_out_of_reach(&self, now: Moment) -> bool {
         self.confirmed_at.is_some_and(|then| now - then > LONGEST_SILENCE)
@@ -186,11 +209,7 @@ impl Avatar {
 
     /// Whether it is absent, and no login is on its way. One that another session has taken over is still there.
     pub fn is_gone(&self) -> bool {
-        let is_taken_over = matches!(
-            self.login,
-            Login::Lost { why: Refusal::Superseded, .. } | Login::Ousted { .. }
-        );
-        self.is_absent() && !is_taken_over && self.unanswered == 0
+        self.is_absent() && !self.is_taken_over() && self.unanswered == 0
     }
 
     /// The client has submitted a legal change to it.
@@ -277,6 +296,7 @@ impl Avatar {
     /// A region has answered a touch. `None` means that it knows nothing of this session.
     pub fn note_touch(&mut self, now: Moment, answer: Option<Result<Place, Refusal>>) {
         self.is_touch_awaited = false;
+        self.is_resumed &= answer == Some(Err(Refusal::Superseded));
         match (answer, &mut self.login) {
             (None, Login::Awaited { absent_since, .. })
             | (Some(Err(_)), Login::Awaited { absent_since, was_refused: true }) => {

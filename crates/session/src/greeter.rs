@@ -88,7 +88,10 @@ pub(crate) fn welcome(
     let mut viewing = avatar.map(|avatar| {
         shared.attendance.arrive(writer);
         let round_trip = RoundTrip::new(cx.now, cx.now - greeted_at);
-        let avatar = Avatar::new(cx.now, avatar, near);
+        let mut avatar = Avatar::new(cx.now, avatar, near);
+        if ticket.bearer.is_some() && transfer.is_none() {
+            avatar.note_resumption();
+        }
         let mut pacer = Pacer::new(reporting(features), cx.now - greeted_at);
         pacer.greet(notice);
         let mut viewing = Viewing::new(cx.now, (id, writer), avatar, round_trip, pacer);

@@ -71,9 +71,13 @@ impl HeldChanges {
         self.queue.iter().any(|(held, _)| depends_on(change).any(|id| id == held.change.id))
     }
 
-    /// Whether the oldest change waits for word of the avatar.
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    /// Whether the oldest change waits for nothing but word of the avatar.
     pub fn has_doubted(&self) -> bool {
-        matches!(self.queue.first(), Some((_, Check::Doubted { .. })))
+        matches!(self.queue.first(), Some((_, Check::Doubted { .. } | Check::Done { .. })))
     }
 
     pub fn layers(&self) -> &Layers {
@@ -147,6 +151,16 @@ impl HeldChanges {
         }
     }
 
+    /// Gives up the changes that have waited too long to hear whose the avatar is.
+    pub fn refuse_long_doubted(&mut self, now: Moment) {
+        for (_, check) in &mut self.queue {
+            if matches!(*check, Check::Doubted { since } if now - since > timing::REGION_STOPPED_AFTER)
+            {
+                *check = Check::Done { veto: Some(Refusal::Unavailable) };
+            }
+        }
+    }
+
     /// Removes the changes that can go on, each with why its region must refuse it, if it must. A
     /// player that `is_blind` has no avatar, and so sees nothing until a login that is waiting here.
     pub fn release(
@@ -173,8 +187,7 @@ impl HeldChanges {
             let verdict = match check {
                 Check::Done { veto } => Some(veto),
                 Check::Doubted { .. } if !is_doubted => Some(None),
-                Check::Doubted { since } => (now - since > timing::REGION_STOPPED_AFTER)
-                    .then_some(Some(Refusal::Unavailable)),
+                Check::Doubted { .. } => None,
                 Check::Waiting { needed, .. } if is_blind => Some(needed.refusal),
                 Check::Waiting { since, .. } => {
                     (now - since > PATIENCE).then_some(Some(Refusal::Unavailable))

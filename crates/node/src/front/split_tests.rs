@@ -3,7 +3,7 @@
 use meridian_protocol::wire::close::Reason;
 use meridian_world::{Data, Edit, Land, ObjectId, Refusal, ServerId};
 
-use super::script::grant_of;
+use super::script::{SERVICE, grant_of};
 use crate::town::{ADA, Town, pose};
 
 const LAND: Land = Land { columns: 2, rows: 2, region_side_mm: 100_000 };
@@ -86,5 +86,29 @@ fn nor_when_its_server_is_back_from_a_split_or_a_pause_and_the_region_has_yet_to
         assert_eq!(town.answers(ada), [], "paused: {is_paused}");
         town.run(100);
         assert!(matches!(town.answers(ada)[..], [Ok(_)]), "paused: {is_paused}");
+    }
+}
+
+#[test]
+fn nor_when_it_connects_again_until_the_region_says_that_the_avatar_is_still_its_own() {
+    for is_superseded in [false, true] {
+        let town = &mut Town::quiet();
+        let (laptop, chest) = far_from_her_avatar(town, &[]);
+        let stands = town.guests[laptop].session.set().get(ADA).unwrap().pose;
+        town.hang_up(laptop);
+        town.guests[laptop].is_asleep = true;
+        if is_superseded {
+            let phone = town.invite(grant_of(ADA));
+            town.submit(phone, ADA, Edit::Login(stands, Data::default()));
+        }
+        town.run(50);
+        town.submit(laptop, chest, Edit::Delete);
+        town.guests[laptop].is_asleep = false;
+        town.step_apart(40);
+        town.run(100);
+        assert_eq!(matches!(town.answers(laptop)[..], [Ok(_)]), !is_superseded);
+        town.submit(SERVICE, chest, Edit::Delete);
+        town.run(50);
+        assert_eq!(matches!(town.answers(SERVICE)[..], [.., Ok(_)]), is_superseded);
     }
 }
