@@ -57,6 +57,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [L49](l49-export-drops-a-saved-update.md) | An export drops a saved update. | fixed |
 | [L50](l50-repeated-import-rolls-a-player-back.md) | A repeated import rolls a player back. | fixed |
 | [L51](l51-imported-values-outlast-their-rule.md) | Imported values outlast their rule. | fixed |
+| [L52](l52-area-drops-the-parts-of-a-put-back-car.md) | An area takes a car that is put back, but not its parts. | fixed |
 | **Wrong answers** | | |
 | [W1](w1-flipped-ledger-spreads.md) | One flipped bit in a ledger changes the world's threshold on every server. | fixed |
 | [W2](w2-two-servers-one-id.md) | An old or stale directory gives two servers one id. | fixed |
@@ -207,6 +208,9 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [D26](d26-export-never-ends.md) | An export never ends while a server stalls. | fixed |
 | [D28](d28-firefox-waits-for-a-hung-server.md) | A login in Firefox waits for one hung server. | fixed |
 | [D29](d29-chromium-behind-haproxy.md) | Chromium behind HAProxy pauses when a server hangs. | open |
+| [D23](d23-hiccups-and-crowds-miss-deadlines.md) | Hiccups and crowds miss deadlines. | open |
+| [D24](d24-drains-and-exports-make-players-late.md) | Drains and exports make players late. | open |
+| [D27](d27-other-missed-deadlines.md) | Other missed deadlines. | open |
 | **Holes in the tests** | | |
 | [T1](t1-failing-seeds-were-swapped.md) | Failing seeds were swapped, and not fixed. | partly fixed |
 | [T2](t2-checker-overlooks-a-lost-object.md) | The checker passed the loss of an object that it could not trace. | fixed |

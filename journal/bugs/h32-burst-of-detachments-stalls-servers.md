@@ -1,6 +1,6 @@
 # H32. A burst of detachments stalls servers
 
-**State:** fixed.
+**State:** fixed, but for bursts of small updates of large objects.
 
 **Found by** a model tester of load, on real processes.
 

@@ -1,6 +1,6 @@
 # H43. With an old directory, a true server halts for its name or id
 
-**State:** fixed.
+**State:** fixed, unless the servers that had left were frozen.
 
 **Found by** a model tester of the operator's tools, on real processes.
 
@@ -13,3 +13,5 @@
 **Test.** The last three in `crates/directory/src/member/tests/names.rs`. The first of those used to expect the halt.
 
 **Cost.** While regions are stopped after a power cut and a server is silent, a new name waits for that server or for a forced recovery. A replacement under an old name doesn't wait. If no other server remembers a folder's id, that folder still halts, and says how to keep its side.
+
+**What a tester broke.** Servers that were frozen, and not off, still count as having seen the world run. Their majority gives a newcomer the id of a server that is off, which halts when it returns.

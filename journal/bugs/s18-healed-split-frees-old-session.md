@@ -1,6 +1,6 @@
 # S18. A healed split makes a superseded session's changes
 
-**State:** fixed, but for a session that reconnects, which a tester has shown with no fault in any server.
+**State:** fixed.
 
 **Found by** a model tester of earlier fixes, on real processes.
 
@@ -14,4 +14,8 @@
 
 **Cost.** After a split or a pause, a player's changes to other objects wait for one answer from its avatar's region. If that region has stopped, they are refused as `UNAVAILABLE`, and the connection is closed 9 s after the region last spoke.
 
-**What is left.** A superseded session that connects to another server can send changes there until that server's first word from the region.
+**What a tester broke.** With no fault in any server, a superseded session that connected again had its changes made before the region's first word. A resumed session's changes to other objects now wait for the answer to a touch. The answer to a change would not do, since it may be remembered from before the takeover. The test is `nor_when_it_connects_again_until_the_region_says_that_the_avatar_is_still_its_own`.
+
+That costs the first such changes after a reconnect one round trip to the region, and up to 100 ms until the session's next review. After 2 s of silence a server on the large side goes on, which is what is left of S15.
+
+**What failed.** We first refused the waiting changes as `SUPERSEDED`. In our test the close overtook the refusals, and the checker knows that refusal only for avatars. They now get no answer, like all else that an ousted session sends. Seed 110022358 then showed a waiting change refused as `UNAVAILABLE` before any region had stopped, so that refusal now needs a stopped region.

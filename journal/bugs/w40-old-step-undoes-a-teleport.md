@@ -19,3 +19,5 @@ Telling of every move one poll later failed a test in C: a game that found its n
 **Cost.** C and C# hear of a move before the events that led up to it, or at a login one poll later. Rust can't tell which of several listeners is the game's, so the first to read the news counts.
 
 **What a tester broke.** A Rust game that went by its set, and had a listener that it never read, was stuck for good once a service had put it one step back. Its step now counts once that listener has been set aside.
+
+That repair passed its unit test and failed the tester's script, whose game used `world_pose`, which didn't count as a look at the set. It does now: `a_game_that_goes_by_world_poses_walks_on_after_it_was_put_one_step_back`.

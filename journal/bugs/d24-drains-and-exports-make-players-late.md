@@ -1,0 +1,13 @@
+# D24. Drains and exports make players late
+
+**State:** open.
+
+**Found by** model testers, with benchmarks and recorded runs on real processes.
+
+**How it showed.** Draining two servers of five [missed 26,190 deadlines](../check-of-0.2.md) of players 80 ms away. An export pauses every owner, [for up to 2 s](../breaking-logs-upgrades-and-exports.md) if one server is uneven.
+
+**Cause.** Not traced for drains.
+
+**Fix.** None has been tried.
+
+**Test.** None yet.
