@@ -1,6 +1,6 @@
 # H32. A burst of detachments stalls servers
 
-**State:** fixed, but for bursts of small updates of large objects.
+**State:** fixed, but for bursts of small updates of large objects and groups.
 
 **Found by** a model tester of load, on real processes.
 
@@ -19,3 +19,5 @@
 **What is left.** The longest wait is now under 1 s. But regions still changed owner 8 times during the burst, with four servers on three cores of a crowded machine, and 9 times during 30,000 creations under parents. We did not find out whether those were elections, or hand-overs from a busy host.
 
 **What a tester broke.** At first every change but a plain move took a walk. Then 16,000 objects that moved with 8 bytes of data fell up to 8 s behind. Events, and updates that alter no group, take none now. So nothing bounds a burst of one-byte updates of large objects, which once paused a region for 6 s.
+
+A second tester moved 16,000 children by their offsets, ten times a second. They fell 5 to 10 s behind, where 0.2.0 kept up. So offsets, and updates under a term of control, take no walk either, and a burst of them in large groups is as unbounded as it was in 0.2.0. A gateway can't tell the two loads apart: the cost has to come from the region, which knows the groups.

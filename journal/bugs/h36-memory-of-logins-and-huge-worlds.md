@@ -1,6 +1,6 @@
 # H36. Logins to a full place, and huge worlds, use up the memory
 
-**State:** fixed, by refusing what doesn't fit.
+**State:** fixed, by refusing what doesn't fit, but for teleports.
 
 **Found by** a model tester of load, on real processes.
 
@@ -19,3 +19,5 @@ A new world has at most 4,096 regions. So many start in 23 s and 210 MB on one s
 **Not tried.** Writing a set only as fast as its client reads would admit far more of them.
 
 **What a tester broke.** At 1 GiB every new view waited, so others' backlogs froze a walker at a border for over 10 s. Only logins and teleports wait now.
+
+**What a tester broke.** 140 slow readers who were moved to a square of 40 MB grew their server by 3.7 GB. The bound is asked only when a view opens, and passes over a set that a client brings. So it misses teleports within one server, and resumed sessions.

@@ -1,6 +1,6 @@
 # S18. A healed split makes a superseded session's changes
 
-**State:** fixed.
+**State:** fixed, but for two cases after a reconnect.
 
 **Found by** a model tester of earlier fixes, on real processes.
 
@@ -16,6 +16,10 @@
 
 **What a tester broke.** With no fault in any server, a superseded session that connected again had its changes made before the region's first word. A resumed session's changes to other objects now wait for the answer to a touch. The answer to a change would not do, since it may be remembered from before the takeover. The test is `nor_when_it_connects_again_until_the_region_says_that_the_avatar_is_still_its_own`.
 
-That costs the first such changes after a reconnect one round trip to the region, and up to 100 ms until the session's next review. After 2 s of silence a server on the large side goes on, which is what is left of S15.
+That costs the first such changes after a reconnect one round trip to the region, and up to 100 ms until the session's next review.
 
 **What failed.** We first refused the waiting changes as `SUPERSEDED`. In our test the close overtook the refusals, and the checker knows that refusal only for avatars. They now get no answer, like all else that an ousted session sends. Seed 110022358 then showed a waiting change refused as `UNAVAILABLE` before any region had stopped, so that refusal now needs a stopped region.
+
+A second tester found that a logout overtook the waiting changes, which were then never made. It now waits behind them: `its_logout_does_not_overtake_a_change_that_waits_for_the_region`.
+
+**What is left.** The old session's changes are still made if the second session has logged out since, because the region then answers as it does after the old session's own logout. They are also made after 2 s of silence, since a stopped region must not hold up the others. Both need the avatar's region to remember whom it has superseded, or the other regions to know.

@@ -5,7 +5,7 @@
 
 use std::ops::AddAssign;
 
-use meridian_world::{CutRequest, Edit, Ruling, limits};
+use meridian_world::{ControlChange, CutRequest, Edit, Ruling, limits};
 
 use crate::{Command, Entry, Operation, batch_reader::BatchReader, format::Stored};
 
@@ -48,9 +48,9 @@ impl Operation {
                     Edit::Create(..) | Edit::Emit(_) => 0,
                     // Games send these as often as moves.
                     edit @ Edit::Update(_)
-                        if edit.attachment() == Default::default()
+                        if edit.attachment().parent.is_none()
                             && edit.layer().is_none()
-                            && edit.control().is_none() =>
+                            && matches!(edit.control(), None | Some(ControlChange::Use(_))) =>
                     {
                         0
                     }
@@ -106,7 +106,9 @@ impl Entry {
 
 #[cfg(test)]
 mod tests {
-    use meridian_world::{Change, ObjectId, Patch};
+    use meridian_world::{
+        Attachment, Change, ExtrasPatch, ObjectId, Offset, Patch, Tenure, Version,
+    };
 
     use super::*;
     use crate::Submission;
@@ -114,10 +116,15 @@ mod tests {
     #[test]
     fn an_update_takes_a_walk_only_if_it_may_alter_a_group() {
         let data = Patch { data: Some([1; 8][..].into()), ..Patch::default() };
-        let walks = [data, Patch::of_properties([(1, b"x")]), Patch::detach()].map(|patch| {
-            let change = Change { id: ObjectId(1), edit: Edit::Update(patch), expected: None };
-            Operation::Change(Submission::new(change, 1)).cost().walks
-        });
-        assert_eq!(walks, [0, 0, 1]);
+        let attachment = Attachment { parent: None, offset: Some(Offset::new(1, 0, 0)) };
+        let control = Some(ControlChange::Use(Tenure { avatar: ObjectId(2), term: Version(1) }));
+        let shift = ExtrasPatch { attachment, ..ExtrasPatch::default() }.into();
+        let kick = ExtrasPatch { control, ..ExtrasPatch::default() }.into();
+        let walks =
+            [data, Patch::of_properties([(1, b"x")]), shift, kick, Patch::detach()].map(|patch| {
+                let change = Change { id: ObjectId(1), edit: Edit::Update(patch), expected: None };
+                Operation::Change(Submission::new(change, 1)).cost().walks
+            });
+        assert_eq!(walks, [0, 0, 0, 0, 1]);
     }
 }

@@ -71,6 +71,16 @@ impl HeldChanges {
         self.queue.iter().any(|(held, _)| depends_on(change).any(|id| id == held.change.id))
     }
 
+    /// Whether `change` must wait for word of a `doubted_avatar`. A logout would end the session, so it goes last.
+    pub fn must_await(&self, doubted_avatar: Option<ObjectId>, change: &Change) -> bool {
+        doubted_avatar
+            .is_some_and(|it| it != change.id || change.edit.is_deletion() && !self.is_empty())
+    }
+
+    pub fn len(&self) -> usize {
+        self.queue.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.queue.is_empty()
     }
@@ -174,7 +184,7 @@ impl HeldChanges {
         }
         let (mut released, mut blocked) = (Vec::new(), HashSet::default());
         for (accepted, mut check) in std::mem::take(&mut self.queue) {
-            let is_doubted = doubted_avatar.is_some_and(|it| it != accepted.change.id);
+            let is_doubted = self.must_await(doubted_avatar, &accepted.change);
             if let Check::Waiting { needed, .. } = check
                 && is_blind
                 && is_doubted

@@ -112,3 +112,15 @@ fn nor_when_it_connects_again_until_the_region_says_that_the_avatar_is_still_its
         assert_eq!(matches!(town.answers(SERVICE)[..], [.., Ok(_)]), is_superseded);
     }
 }
+
+#[test]
+fn its_logout_does_not_overtake_a_change_that_waits_for_the_region() {
+    let town = &mut Town::quiet();
+    let (ada, chest) = far_from_her_avatar(town, &[]);
+    town.hang_up(ada);
+    town.submit(ada, chest, Edit::Delete);
+    town.submit(ada, ADA, Edit::Delete);
+    town.step_apart(40);
+    town.run(100);
+    assert!(matches!(town.answers(ada)[..], [Ok(_), Ok(_)]));
+}
