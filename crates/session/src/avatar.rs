@@ -198,7 +198,8 @@ impl Avatar {
         self.is_resumption_in_doubt(now) && !self.is_touch_awaited && !self.is_ousted()
     }
 
-    fn is_taken_over(&self) -> bool {
+    /// Whether its region has said that another session has it.
+    pub fn is_taken_over(&self) -> bool {
         matches!(self.login, Login::Lost { why: Refusal::Superseded, .. } | Login::Ousted { .. })
     }
 

@@ -1,7 +1,7 @@
 //! A session that can't hear its avatar's region may have been superseded.
 
 use meridian_protocol::wire::close::Reason;
-use meridian_world::{Data, Edit, Land, ObjectId, Refusal, ServerId};
+use meridian_world::{Data, Edit, Land, ObjectId, Pose, Refusal, ServerId};
 
 use super::script::{SERVICE, grant_of};
 use crate::town::{ADA, Town, pose};
@@ -89,28 +89,36 @@ fn nor_when_its_server_is_back_from_a_split_or_a_pause_and_the_region_has_yet_to
     }
 }
 
+/// Ada's laptop is away while her phone makes `edits` to her avatar. It returns, and deletes her chest.
+fn is_chest_deleted_on_return(edits: fn(Pose) -> Vec<Edit>) -> bool {
+    let town = &mut Town::quiet();
+    let (laptop, chest) = far_from_her_avatar(town, &[]);
+    let stands = town.guests[laptop].session.set().get(ADA).unwrap().pose;
+    town.hang_up(laptop);
+    town.guests[laptop].is_asleep = true;
+    let phone = town.invite(grant_of(ADA));
+    edits(stands).into_iter().for_each(|edit| town.submit(phone, ADA, edit));
+    town.run(50);
+    town.submit(laptop, chest, Edit::Delete);
+    town.guests[laptop].is_asleep = false;
+    town.step_apart(40);
+    town.run(100);
+    town.submit(SERVICE, chest, Edit::Delete);
+    town.run(50);
+    town.answers(SERVICE).pop().unwrap() == Err(Refusal::UnknownId)
+}
+
 #[test]
 fn nor_when_it_connects_again_until_the_region_says_that_the_avatar_is_still_its_own() {
-    for is_superseded in [false, true] {
-        let town = &mut Town::quiet();
-        let (laptop, chest) = far_from_her_avatar(town, &[]);
-        let stands = town.guests[laptop].session.set().get(ADA).unwrap().pose;
-        town.hang_up(laptop);
-        town.guests[laptop].is_asleep = true;
-        if is_superseded {
-            let phone = town.invite(grant_of(ADA));
-            town.submit(phone, ADA, Edit::Login(stands, Data::default()));
-        }
-        town.run(50);
-        town.submit(laptop, chest, Edit::Delete);
-        town.guests[laptop].is_asleep = false;
-        town.step_apart(40);
-        town.run(100);
-        assert_eq!(matches!(town.answers(laptop)[..], [Ok(_)]), !is_superseded);
-        town.submit(SERVICE, chest, Edit::Delete);
-        town.run(50);
-        assert_eq!(matches!(town.answers(SERVICE)[..], [.., Ok(_)]), is_superseded);
-    }
+    assert!(is_chest_deleted_on_return(|_| vec![]));
+    assert!(!is_chest_deleted_on_return(|pose| vec![Edit::Login(pose, Data::default())]));
+}
+
+#[test]
+#[should_panic(expected = "known issue S18")]
+fn nor_when_it_connects_again_after_the_other_session_has_logged_out() {
+    let visit = |pose| vec![Edit::Login(pose, Data::default()), Edit::Delete];
+    assert!(!is_chest_deleted_on_return(visit), "known issue S18");
 }
 
 #[test]
@@ -122,5 +130,7 @@ fn its_logout_does_not_overtake_a_change_that_waits_for_the_region() {
     town.submit(ada, ADA, Edit::Delete);
     town.step_apart(40);
     town.run(100);
-    assert!(matches!(town.answers(ada)[..], [Ok(_), Ok(_)]));
+    // A town's guests don't read what comes with a close.
+    let outcomes = Vec::from_iter(town.farewells[0].notices().flat_map(|it| it.outcomes));
+    assert_eq!(outcomes, [2, 2]);
 }
