@@ -1,0 +1,16 @@
+# What the fixes since 0.2.0 cost
+
+We ran `scripts/brief city --servers 16 --tls --wobble 20` on 6ca4472b and ae830dbc in turn, on 32 cores of a shared host. Each run had a new seed, and each commit its own bots and checker.
+
+| commit | seed | valid | late / leaked / stale | server cores | bytes an update | memory, MB | wait for the host's CPUs, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 6ca4472b | 732787504 | no | 550 / 575 / 109,927 | 11.88 | 4.7 | 2,414 | 223 |
+| ae830dbc | 1177043407 | yes | 0 / 0 / 0 | 10.01 | 4.6 | 2,382 | 16 |
+| 6ca4472b | 2626142823 | yes | 0 / 1 / 0 | 9.97 | 4.6 | 2,323 | 28 |
+| ae830dbc | 3891044436 | yes | 0 / 0 / 130 | 11.32 | 4.6 | 2,378 | 197 |
+| 6ca4472b | 2190883243 | yes | 0 / 0 / 0 | 9.28 | 4.6 | 2,345 | 13 |
+| ae830dbc | 3932590571 | no | 2,133 / 2,301 / 425,501 | 11.17 | 4.7 | 2,649 | 121 |
+
+In the valid runs, bytes are the same and memory is 2% higher. The host was too busy to settle CPU: the quiet run of ae830dbc took 0.4% and 8% more than the two of 6ca4472b.
+
+The runs with many misses are those that waited for the host, which doesn't prove that it caused them. The last run displaced 2,598 views, and the others 4 to 10. We did not trace that, or the one leak.
