@@ -1126,8 +1126,8 @@ The last column is the verdict of a model tester that had not written the change
 | `client/tests/moving.rs` | One test demanded W43's fault. It now demands a Renew on both connections. | |
 | `node`: the test of a step's intake | It sends moves, since deletions now go 2,048 at a time and can't use the intake up twice. | |
 | `known-failures.txt` | `263007097` must now pass, though only its course has changed. **`400030935 --tumble` now also misses `late` and `leaked`**, which is not traced. | |
-| `2000022004750 --links internet` | It must now pass, though only its course has changed. | |
-| `gateway`: the test of small batches | **Its case of one-byte updates is now expected to fail**, as H32. That bound made steady updates late, and was undone. | |
+| `2000022004750 --links internet` | It must now pass, though only its course has changed. | Asks more |
+| `gateway`: the test of small batches | **Its case of one-byte updates is now expected to fail**, as H32. That bound made steady updates late, and was undone. | Asks less |
 | The checker: partings | Its new check passes over a later version of an ancestor whose pose is the same. | |
 | The checker: lives | Its new check passes over a deletion or a loss that a forced recovery has undone. | |
 | Backups | The test of renewed marks moved to `region`. Old fixtures are compared without the new fields. The unknown format is 4. | |

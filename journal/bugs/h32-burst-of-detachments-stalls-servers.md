@@ -20,4 +20,6 @@
 
 **What a tester broke.** At first every change but a plain move took a walk. Then 16,000 objects that moved with 8 bytes of data fell up to 8 s behind. Events, and updates that alter no group, take none now. So nothing bounds a burst of one-byte updates of large objects, which once paused a region for 6 s.
 
-A second tester moved 16,000 children by their offsets, ten times a second. They fell 5 to 10 s behind, where 0.2.0 kept up. So offsets, and updates under a term of control, take no walk either, and a burst of them in large groups is as unbounded as it was in 0.2.0. A gateway can't tell the two loads apart: the cost has to come from the region, which knows the groups.
+A second tester moved 16,000 children by their offsets, ten times a second. They fell 5 to 10 s behind, where 0.2.0 kept up. So offsets take no walk either, and a burst of them in large groups is as unbounded as it was in 0.2.0. A gateway can't tell the two loads apart: the cost has to come from the region, which knows the groups.
+
+Updates under a term of control still take a walk, and may fall behind in the same way. Nobody has shown that. When we freed them too, `263007671 --hostile --links internet` had a rider's state 0.9 ms late, so we undid it. We did not trace that miss, and its cause may well remain.

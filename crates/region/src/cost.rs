@@ -5,7 +5,7 @@
 
 use std::ops::AddAssign;
 
-use meridian_world::{ControlChange, CutRequest, Edit, Ruling, limits};
+use meridian_world::{CutRequest, Edit, Ruling, limits};
 
 use crate::{Command, Entry, Operation, batch_reader::BatchReader, format::Stored};
 
@@ -50,7 +50,7 @@ impl Operation {
                     edit @ Edit::Update(_)
                         if edit.attachment().parent.is_none()
                             && edit.layer().is_none()
-                            && matches!(edit.control(), None | Some(ControlChange::Use(_))) =>
+                            && edit.control().is_none() =>
                     {
                         0
                     }
@@ -106,9 +106,7 @@ impl Entry {
 
 #[cfg(test)]
 mod tests {
-    use meridian_world::{
-        Attachment, Change, ExtrasPatch, ObjectId, Offset, Patch, Tenure, Version,
-    };
+    use meridian_world::{Attachment, Change, ExtrasPatch, ObjectId, Offset, Patch};
 
     use super::*;
     use crate::Submission;
@@ -117,14 +115,12 @@ mod tests {
     fn an_update_takes_a_walk_only_if_it_may_alter_a_group() {
         let data = Patch { data: Some([1; 8][..].into()), ..Patch::default() };
         let attachment = Attachment { parent: None, offset: Some(Offset::new(1, 0, 0)) };
-        let control = Some(ControlChange::Use(Tenure { avatar: ObjectId(2), term: Version(1) }));
         let shift = ExtrasPatch { attachment, ..ExtrasPatch::default() }.into();
-        let kick = ExtrasPatch { control, ..ExtrasPatch::default() }.into();
         let walks =
-            [data, Patch::of_properties([(1, b"x")]), shift, kick, Patch::detach()].map(|patch| {
+            [data, Patch::of_properties([(1, b"x")]), shift, Patch::detach()].map(|patch| {
                 let change = Change { id: ObjectId(1), edit: Edit::Update(patch), expected: None };
                 Operation::Change(Submission::new(change, 1)).cost().walks
             });
-        assert_eq!(walks, [0, 0, 0, 0, 1]);
+        assert_eq!(walks, [0, 0, 0, 1]);
     }
 }
