@@ -171,7 +171,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | --- | --- |
 | [Stored things](stored-things.md) | Every kind of stored thing against every path that it takes, with the test of each pair. |
 | [Past runs](past-runs.md) | Benchmarks of earlier versions. [What the fixes of 0.1.0 cost](cost-of-the-fixes.md) has its own page. |
-| [What the fixes since 0.2.0 cost](cost-of-the-fixes-since-0.2.md) | The city against 0.2.0, on a busy host. |
+| [What the fixes since 0.2.0 cost](cost-of-the-fixes-since-0.2.md) | The city against 0.2.0, on a busy host and a quiet one. |
 | [What the fixes of 0.2.0 cost](cost-of-0.2-fixes.md) | The city and the fleet against 0.1.0, on a busy host and a quiet one, and exports under load. |
 | [Release 0.2.0, measured](release-0.2-measured.md) | Every closing run against 0.1.0, and what got worse. |
 | [Before 0.1.0](before-the-first-release.md) | What changed between the versions that came before the first release, and their formats. |

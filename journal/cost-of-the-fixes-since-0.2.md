@@ -14,3 +14,14 @@ We ran `scripts/brief city --servers 16 --tls --wobble 20` on 6ca4472b and ae830
 In the valid runs, bytes are the same and memory is 2% higher. The host was too busy to settle CPU: the quiet run of ae830dbc took 0.4% and 8% more than the two of 6ca4472b.
 
 The runs with many misses are those that waited for the host, which doesn't prove that it caused them. The last run displaced 2,598 views, and the others 4 to 10. We did not trace that, or the one leak.
+
+## On a quiet host
+
+We repeated that last seed, 3932590571, on 6ca4472b and 5b0cb1e8 in turn. All six runs were valid and clean.
+
+| commit | server cores | memory, MB | displaced views |
+| --- | --- | --- | --- |
+| 6ca4472b | 10.53, 9.42, 9.67 | 2,384, 2,334, 2,339 | 415, 2, 3 |
+| 5b0cb1e8 | 9.58, 10.74, 9.94 | 2,370, 2,419, 2,366 | 2, 557, 3 |
+
+The medians are 3% more CPU and 1% more memory, both within the older commit's range. Each commit had one run that displaced hundreds of views, so that is not new.
