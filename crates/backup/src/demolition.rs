@@ -6,9 +6,12 @@
 use std::{collections::BTreeMap, iter::successors};
 
 use meridian_client::Client;
-use meridian_world::{Area, Change, Edit, HashMap, HashSet, Likeness, ObjectId, Proviso};
+use meridian_world::{Area, Edit, HashMap, HashSet, Likeness, ObjectId, Proviso};
 
-use crate::{ImportError, pipeline::Pipeline};
+use crate::{
+    ImportError,
+    pipeline::{Pipeline, Write},
+};
 
 pub(crate) struct Demolition {
     area: Area,
@@ -78,7 +81,7 @@ impl Demolition {
                     }
                     Method::Alone(likeness) => (Edit::Delete, Proviso::Alike(*likeness.clone())),
                 };
-                pipeline.push(Change { id, edit, expected: None }, Some(proviso), None).await?;
+                pipeline.push(Write { id, edit, proviso: Some(proviso) }, None).await?;
             }
             let outcome = pipeline.finish().await?;
             spared.extend(outcome.overtaken);

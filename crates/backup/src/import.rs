@@ -2,22 +2,20 @@
 
 use std::collections::BTreeSet;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
 use meridian_client::{Client, Error};
 use meridian_world::{
-    Access, Area, Change, Edit, ExtrasPatch, Garment, Land, Lasting, MAX_GARMENTS, MAX_PROPERTIES,
-    Object, ObjectId, Patch, Proviso, Ruling, SavedAvatar, SavedRule,
+    Access, Area, Edit, ExtrasPatch, Land, Object, ObjectId, Provenance, Proviso,
 };
 
 use crate::{
-    Export, ExportError, Item, Revoked, Rules, TempFileError,
+    Export, ExportError, Item, Revoked, TempFileError,
     depths::Depths,
-    pipeline::{Outcome, Pipeline, patiently},
+    missing_rules::{Exceptions, MissingRules},
+    pipeline::{Outcome, Pipeline, Write},
     sorter::{Sorted, Sorter},
 };
 
 const REGIONS_AT_ONCE: u32 = 32;
-const RULINGS_AT_ONCE: usize = 256;
 
 /// What an import did with a backup's items.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -30,8 +28,10 @@ pub struct Imported {
     pub present: usize,
     /// Avatars, which it left out.
     pub avatars: usize,
-    /// The avatars that were logged in, and so were not given the values that awaited their next login.
+    /// The avatars that were not given the values that awaited their next login, since they had had them or were logged in.
     pub undelivered: Vec<ObjectId>,
+    /// Those that were logged in, and lost some of their own properties or garments to make room.
+    pub trimmed: Vec<ObjectId>,
 }
 
 /// Why an import didn't finish.
@@ -44,14 +44,8 @@ pub enum ImportError {
     Conflict(ObjectId),
     #[error("the id {0} would be both an avatar's and another object's; nothing was loaded")]
     KindConflict(ObjectId),
-    #[error("other objects took these ids meanwhile: {}; all else was loaded", list_ids(.0))]
-    Overtaken(Vec<ObjectId>),
-    #[error(
-        "these avatars lack their rules, since their own properties or garments leave no room: {}; all else \
-         was loaded, so clear some and run the same command again",
-        list_ids(.0)
-    )]
-    Crowded(Vec<ObjectId>),
+    #[error("{}all else was loaded", left_out(.taken, .crowded))]
+    Incomplete { taken: Vec<ObjectId>, crowded: Vec<ObjectId>, imported: Box<Imported> },
     #[error("stopped at object {0} ({1}); the same command goes on from here")]
     Interrupted(ObjectId, Error),
     #[error("stopped at a parcel or a ban ({0}); the same command goes on from here")]
@@ -92,13 +86,26 @@ impl<'a> Import<'a> {
         client: &Client,
         on_progress: impl Fn(u64),
     ) -> Result<Imported, ImportError> {
-        let Loaded { imported, taken } = load(client, self.export, self.world, on_progress).await?;
-        if taken.is_empty() {
+        let Loaded { imported, taken, crowded } =
+            load(client, self.export, self.world, on_progress).await?;
+        if taken.is_empty() && crowded.is_empty() {
             Ok(imported)
         } else {
-            Err(ImportError::Overtaken(Vec::from_iter(taken)))
+            Err(ImportError::Incomplete {
+                taken: Vec::from_iter(taken),
+                crowded,
+                imported: Box::new(imported),
+            })
         }
     }
+}
+
+fn left_out(taken: &[ObjectId], crowded: &[ObjectId]) -> String {
+    let no_room = "these avatars lack their rules until you clear some of the values that \
+                   services have saved for them, and run the same command again";
+    let lists = [("other objects took these ids meanwhile", taken), (no_room, crowded)];
+    let lists = lists.iter().filter(|(_, ids)| !ids.is_empty());
+    Vec::from_iter(lists.map(|(what, ids)| format!("{what}: {}; ", list_ids(ids)))).concat()
 }
 
 pub(crate) async fn read_world(client: &Client) -> Result<Export, ImportError> {
@@ -114,6 +121,8 @@ pub(crate) struct Loaded {
     pub imported: Imported,
     /// The ids that somebody else created after the world was read.
     pub taken: BTreeSet<ObjectId>,
+    /// The avatars that had no room for the export's values.
+    pub crowded: Vec<ObjectId>,
 }
 
 /// The same, given the `world`, or as much of it as has the export's ids and rules.
@@ -124,29 +133,29 @@ pub(crate) async fn load(
     on_progress: impl Fn(u64),
 ) -> Result<Loaded, ImportError> {
     let logged_in = check_avatars(export, &world).await?;
-    let rules = missing_rules(&export.rules, &world.rules, &logged_in);
+    let rules = MissingRules::new(&export.rules, &world.rules, &logged_in);
     let Plan { creations, per_depth, mut imported } =
         Plan::new(export, &world, &client.world().land).await?;
     // These come first, so that no old token shows anything of a hidden object.
     revoke(client, &export.revoked, &world.revoked).await?;
-    let crowded = set_rules(client, &rules.missing, &world).await?;
-    imported.undelivered = rules.undelivered;
+    let Exceptions { undelivered, trimmed, crowded, taken } = rules.set(client, &world).await?;
+    (imported.undelivered, imported.trimmed) = (undelivered, trimmed);
     drop(world);
 
-    let (mut creations, mut taken) = (creations.reader()?, BTreeSet::new());
+    let (mut creations, mut taken) = (creations.reader()?, BTreeSet::from_iter(taken));
     for (depth, count) in per_depth.into_iter().enumerate() {
         let mut pipeline = Pipeline::new(client);
         for item in std::iter::from_fn(|| creations.next().transpose()).take(count) {
             let item = item?;
-            let put_down = creation(item.detached());
+            let fallen =
+                Provenance { fell_from: item.falls_from.clone(), is_hung_by_player: false };
+            let put_down = creation(item.detached(), fallen);
             let is_orphan = item.object.data.parent().is_some_and(|it| taken.contains(&it));
             if depth == 0 || is_orphan || item.put_back.is_some() {
                 imported.detached += usize::from(item.object.data.parent().is_some());
-                pipeline.push(put_down, Some(Proviso::Missing), None).await?;
+                pipeline.push(put_down, None).await?;
             } else {
-                pipeline
-                    .push(creation(item.object), Some(Proviso::Missing), Some(put_down))
-                    .await?;
+                pipeline.push(creation(item.object, item.provenance), Some(put_down)).await?;
             }
             imported.created += 1;
             on_progress((imported.created + imported.present + imported.avatars) as u64);
@@ -157,10 +166,7 @@ pub(crate) async fn load(
         imported.created -= present + overtaken.len();
         taken.extend(overtaken);
     }
-    if !crowded.is_empty() {
-        return Err(ImportError::Crowded(crowded));
-    }
-    Ok(Loaded { imported, taken })
+    Ok(Loaded { imported, taken, crowded })
 }
 
 /// Ids as a report names them.
@@ -231,8 +237,8 @@ async fn check_avatars(export: &Export, world: &Export) -> Result<BTreeSet<Objec
     Ok(logged_in)
 }
 
-fn creation(Object { id, pose, data, .. }: Object) -> Change {
-    Change { id, edit: Edit::Create(pose, data), expected: None }
+fn creation(Object { id, pose, data, .. }: Object, provenance: Provenance) -> Write {
+    Write { id, edit: Edit::Create(pose, data), proviso: Some(Proviso::Missing(provenance)) }
 }
 
 async fn revoke(client: &Client, wanted: &Revoked, held: &Revoked) -> Result<(), ImportError> {
@@ -242,82 +248,9 @@ async fn revoke(client: &Client, wanted: &Revoked, held: &Revoked) -> Result<(),
         for layer in layers.iter().filter(is_new) {
             let patch = ExtrasPatch { access: Some(Access::Revoke(layer)), ..Default::default() };
             pipeline
-                .push(Change { id, edit: Edit::Update(patch.into()), expected: None }, None, None)
+                .push(Write { id, edit: Edit::Update(patch.into()), proviso: None }, None)
                 .await?;
         }
     }
     pipeline.finish().await.map(drop)
-}
-
-#[derive(Default)]
-struct MissingRules {
-    missing: Vec<SavedRule>,
-    undelivered: Vec<ObjectId>,
-}
-
-/// Those of the `wanted` rules whose area, account or avatar has none among the `held` ones.
-fn missing_rules(wanted: &Rules, held: &Rules, logged_in: &BTreeSet<ObjectId>) -> MissingRules {
-    let MissingRules { mut missing, mut undelivered } = MissingRules::default();
-    for rule in wanted.iter() {
-        match (rule, held.rival_of(rule)) {
-            // One region lists a ruling, and an interrupted import may have left the others without it.
-            (SavedRule::Ruling(_), Some(rival)) => {
-                missing.extend((rival == rule).then(|| rule.clone()))
-            }
-            (_, Some(rival @ SavedRule::Avatar(_, it)))
-                if rival == rule || it.clone().protected().is_some() => {}
-            // Its login may have had those values, and its player may have changed them since.
-            (&SavedRule::Avatar(id, ref saved), _) if logged_in.contains(&id) => {
-                let unprotected = Lasting::default().pending_in(saved.clone());
-                undelivered.extend((unprotected != SavedAvatar::default()).then_some(id));
-                let protected = saved
-                    .clone()
-                    .protected()
-                    .map(|it| SavedAvatar { lasting: saved.lasting, ..it });
-                missing.extend(protected.map(|it| SavedRule::Avatar(id, it)));
-            }
-            _ => missing.push(rule.clone()),
-        }
-    }
-    MissingRules { missing, undelivered }
-}
-
-/// Sets each of the `rules`, unless its subject has had one since the `world` was read. Returns the avatars that had no room.
-async fn set_rules(
-    client: &Client,
-    rules: &[SavedRule],
-    world: &Export,
-) -> Result<Vec<ObjectId>, ImportError> {
-    let (mut pipeline, mut rulings) = (Pipeline::new(client), Vec::new());
-    for rule in rules {
-        match rule {
-            SavedRule::Ruling(ruling) => rulings.push(ruling),
-            &SavedRule::Avatar(id, ref saved) => {
-                let update = |patch| Change { id, edit: Edit::Update(patch), expected: None };
-                let patch = naming_all_that_is_reserved(saved).to_patch();
-                let in_place = update(Patch { place: None, ..patch.clone() });
-                pipeline
-                    .push(update(patch), Some(Proviso::Unruled(saved.lasting)), Some(in_place))
-                    .await?;
-            }
-        }
-    }
-    let crowded = pipeline.finish().await?.crowded;
-    let land = client.world().land;
-    let make = async |ruling: &Ruling| {
-        let read_at = world.ruled_until.get(&ruling.arbiter(&land)).copied();
-        patiently(|| client.rule_unless(ruling.clone(), read_at)).await
-    };
-    let answers = stream::iter(rulings).map(make).buffered(RULINGS_AT_ONCE);
-    answers.try_collect().await.map(|()| crowded).map_err(ImportError::Ruling)
-}
-
-/// A player who is logged in already may have filled the reserved fields that are empty in `saved`.
-fn naming_all_that_is_reserved(saved: &SavedAvatar) -> SavedAvatar {
-    let numbers = (0..MAX_PROPERTIES).filter(|&number| saved.reserved.has_property(number));
-    let properties = numbers.map(|number| (number, &[][..])).chain(saved.properties.iter());
-    let bare =
-        (0..MAX_GARMENTS).filter(|_| saved.reserved.outfit).map(|it| (it, Garment::default()));
-    let outfit = bare.chain(saved.outfit.iter().map(|(slot, it)| (slot, it.clone())));
-    SavedAvatar { properties: properties.collect(), outfit: outfit.collect(), ..saved.clone() }
 }

@@ -3,8 +3,8 @@
 use std::iter::successors;
 
 use meridian_world::{
-    Control, Data, Extras, HashMap, HashSet, Holdings, Land, Layer, Likeness, Object, ObjectId,
-    Pose, PutBack, Version, ViewSettings, world_pose,
+    Account, Control, Data, Extras, HashMap, HashSet, Holdings, Land, Layer, Likeness, Object,
+    ObjectId, Pose, Provenance, PutBack, Version, ViewSettings, world_pose,
 };
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,10 @@ pub struct Item {
     pub life: Version,
     /// Present if a player had it on another's parcel. An import brings no players, so it puts it there instead.
     pub put_back: Option<PutBack>,
+    /// What it has while it keeps its parent, if it has one.
+    pub provenance: Provenance,
+    /// The owner of the hidden thing that it would have fallen off, if it were detached.
+    pub falls_from: Option<Account>,
 }
 
 impl Item {
@@ -45,12 +49,13 @@ impl Item {
         find: impl Fn(ObjectId) -> Option<&'a Object>,
     ) -> impl Iterator<Item = Option<Self>> {
         let put_back = HashMap::from_iter(holdings.put_back.iter().copied());
+        let pasts = HashMap::from_iter(holdings.provenances.iter().map(|(id, it)| (*id, it)));
         holdings.objects.iter().enumerate().map(move |(nth, object)| {
             let life = holdings.lives.get(nth).copied().unwrap_or_default();
             Some(Self {
                 life,
                 put_back: put_back.get(&object.id).copied(),
-                ..Self::of(object, land, &find)?
+                ..Self::of(object, land, &pasts, &find)?
             })
         })
     }
@@ -59,6 +64,7 @@ impl Item {
     fn of<'a>(
         object: &'a Object,
         land: &Land,
+        pasts: &HashMap<ObjectId, &Provenance>,
         find: impl Fn(ObjectId) -> Option<&'a Object>,
     ) -> Option<Self> {
         let mut world = world_pose(object, land, &find)?;
@@ -68,13 +74,18 @@ impl Item {
         let layer = shared.last().filter(|_| !is_avatar).unwrap_or(layer);
         // An import puts down what an avatar holds. That rounds its angles and brings it onto the land, which
         // moves whatever hangs from it.
-        let top = upward().take_while(|it| !it.data.extras().is_avatar).skip(1).last();
+        let things = || upward().take_while(|it| !it.data.extras().is_avatar);
+        let top = things().skip(1).last();
         if let Some(held) = top.filter(|top| top.data.parent().is_some()) {
             let pose = world_pose(held, land, &find)?;
             let put_down = Object { pose, data: Data::default(), ..*held };
             let find = |id| if id == held.id { Some(&put_down) } else { find(id) };
             world = world_pose(object, land, find)?;
         }
+        let fallen = things().filter_map(|it| pasts.get(&it.id)?.fell_from.as_ref()).last();
+        let owner = things().skip(1).filter_map(|it| it.data.extras().rules.owner.as_ref()).last();
+        let falls_from = fallen.or(owner).filter(|_| layer.is_private()).cloned();
+        let provenance = top.and(pasts.get(&object.id)).copied().cloned().unwrap_or_default();
         let mut object = object.clone();
         object.data.edit_extras(|extras| {
             extras.control = Control::new(None, extras.control.is_claimable, Version(0));
@@ -82,7 +93,16 @@ impl Item {
             extras.acknowledges_moves = false;
             extras.rules.edit(|rules| rules.unacknowledged_move = None);
         });
-        Some(Self { object, is_avatar, world, layer, life: Version(0), put_back: None })
+        Some(Self {
+            object,
+            is_avatar,
+            world,
+            layer,
+            life: Version(0),
+            put_back: None,
+            provenance,
+            falls_from,
+        })
     }
 
     /// Whether the world's item `now` is still this one of a backup's, wherever it has been taken.
@@ -108,7 +128,7 @@ impl Item {
     /// The same as an import leaves it, if that puts it back.
     pub(crate) fn as_imported(&self) -> Option<Self> {
         let object = self.put_back.map(|_| self.detached())?;
-        Some(Self { world: object.pose, object, ..*self })
+        Some(Self { world: object.pose, object, ..self.clone() })
     }
 
     /// The same object with no parent, where it was in the world or would be put back.

@@ -13,6 +13,7 @@ mod fuzz;
 mod import;
 mod item;
 mod line;
+mod missing_rules;
 mod pipeline;
 mod replacement;
 mod rules;

@@ -7,8 +7,8 @@ use std::{collections::BTreeMap, fmt, marker::PhantomData};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use meridian_world::{
     Account, Area, Blob, Change, Control, Data, Edit, Land, Layer, Layers, MAX_REVOCATIONS, Object,
-    ObjectId, ObjectRules, Offset, Place, Pose, Properties, PutBack, Rotation, SavedRule, Version,
-    World,
+    ObjectId, ObjectRules, Offset, Place, Pose, Properties, Provenance, PutBack, Rotation,
+    SavedRule, Version, World,
 };
 use serde::{
     Deserialize, Deserializer, Serialize,
@@ -20,7 +20,7 @@ use self::rules::{MovementFields, OutfitFields, ReservedFields};
 use crate::Item;
 
 /// The format that this release writes, and the newest that it reads. Format 1 has no outfits and no rules,
-/// and format 2 has no `created`, `lasting` or `put_back`.
+/// and format 2 has no `created`, `lasting`, `put_back`, `fell_from` or `by_player`.
 pub const FORMAT: u32 = 3;
 
 /// What a line says, once it has been checked.
@@ -169,6 +169,8 @@ pub(crate) struct ObjectLine {
     attached: Option<Attached>,
     #[serde(skip_serializing_if = "Option::is_none")]
     put_back: Option<PutBackFields>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    fell_from: Option<Account>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -189,6 +191,10 @@ struct Attached {
     /// Its own, which doesn't count while it is attached.
     #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
     layer: Whole<u32>,
+    #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    by_player: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    fell_from: Option<Account>,
 }
 
 type Angles = [Whole<u16>; 3];
@@ -202,7 +208,8 @@ fn rotation([Whole(yaw), Whole(pitch), Whole(roll)]: Angles) -> Rotation {
 }
 
 impl From<&Item> for ObjectLine {
-    fn from(Item { object, is_avatar, world, layer, life, put_back }: &Item) -> Self {
+    fn from(item: &Item) -> Self {
+        let Item { object, is_avatar, world, layer, life, put_back, provenance, falls_from } = item;
         let extras = object.data.extras();
         let attached = extras.parent.map(|parent| {
             let Offset { x, y, z } = object.pose.place.into();
@@ -211,6 +218,8 @@ impl From<&Item> for ObjectLine {
                 offset: [x, y, z].map(Whole),
                 rotation: angles(object.pose.rotation),
                 layer: Whole(extras.layer.0),
+                by_player: provenance.is_hung_by_player,
+                fell_from: provenance.fell_from.clone(),
             }
         });
         Self {
@@ -231,6 +240,7 @@ impl From<&Item> for ObjectLine {
             reserved: extras.rules.reserved.into(),
             movement: extras.rules.movement.into(),
             attached,
+            fell_from: falls_from.clone(),
             put_back: put_back.map(|PutBack { place: Place { x, y, z }, rotation }| {
                 PutBackFields { place: [x, y, z].map(Whole), rotation: angles(rotation) }
             }),
@@ -268,7 +278,10 @@ impl ObjectLine {
         if let Some(PutBack { place, .. }) = put_back {
             validate(&Object { pose: Pose { place, ..pose }, ..object.clone() })?;
         }
+        let (mut provenance, falls_from) = (Provenance::default(), self.fell_from);
         if let Some(attached) = self.attached {
+            provenance =
+                Provenance { fell_from: attached.fell_from, is_hung_by_player: attached.by_player };
             let [Whole(x), Whole(y), Whole(z)] = attached.offset;
             object.pose.place = Offset { x, y, z }.into();
             object.pose.rotation = rotation(attached.rotation);
@@ -279,8 +292,19 @@ impl ObjectLine {
             validate(&object)?;
         }
         object.data.edit_extras(|extras| extras.is_avatar = self.avatar);
+        let mut accounts = falls_from.iter().chain(&provenance.fell_from);
+        accounts.try_for_each(Account::validate).map_err(|refusal| refusal.to_string())?;
         let life = Version(self.created.0);
-        Ok(Item { object, is_avatar: self.avatar, world: pose, layer, life, put_back })
+        Ok(Item {
+            object,
+            is_avatar: self.avatar,
+            world: pose,
+            layer,
+            life,
+            put_back,
+            provenance,
+            falls_from,
+        })
     }
 }
 

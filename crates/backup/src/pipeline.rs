@@ -7,7 +7,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use futures_util::{FutureExt, future::BoxFuture};
 use meridian_client::{Client, Error};
-use meridian_world::{Change, ObjectId, Proviso, Refusal, Version};
+use meridian_world::{Change, Edit, ObjectId, Proviso, Refusal, Version};
 use tokio::time::Instant;
 
 use crate::ImportError;
@@ -41,10 +41,16 @@ pub(crate) struct Outcome {
     pub crowded: Vec<ObjectId>,
 }
 
+/// One change of an import's.
+pub(crate) struct Write {
+    pub id: ObjectId,
+    pub edit: Edit,
+    pub proviso: Option<Proviso>,
+}
+
 struct Step {
-    change: Change,
-    proviso: Option<Proviso>,
-    fallback: Option<Box<Change>>,
+    change: Write,
+    fallback: Option<Box<Write>>,
 }
 
 struct Sent {
@@ -65,17 +71,16 @@ impl<'a> Pipeline<'a> {
     }
 
     /// Sends a change, once there is room. If it would make a group too large, names a parent that has gone, or gives
-    /// a rider a place in the world, `fallback` is made instead, with the same proviso.
+    /// a rider a place in the world, `fallback` is made instead.
     pub async fn push(
         &mut self,
-        change: Change,
-        proviso: Option<Proviso>,
-        fallback: Option<Change>,
+        change: Write,
+        fallback: Option<Write>,
     ) -> Result<(), ImportError> {
         while self.unanswered.len() >= MAX_CHANGES || self.carried_bytes >= MAX_CARRIED_BYTES {
             self.await_oldest().await?;
         }
-        self.send(Step { change, proviso, fallback: fallback.map(Box::new) }, None);
+        self.send(Step { change, fallback: fallback.map(Box::new) }, None);
         Ok(())
     }
 
@@ -89,9 +94,10 @@ impl<'a> Pipeline<'a> {
 
     fn send(&mut self, step: Step, refusals: Option<Refusals>) {
         self.carried_bytes += step.change.edit.carried_bytes();
-        let answer = match step.proviso.clone() {
-            Some(proviso) => self.client.write_with(step.change.clone(), proviso).boxed(),
-            None => self.client.write(step.change.clone()).boxed(),
+        let change = Change { id: step.change.id, edit: step.change.edit.clone(), expected: None };
+        let answer = match step.change.proviso.clone() {
+            Some(proviso) => self.client.write_with(change, proviso).boxed(),
+            None => self.client.write(change).boxed(),
         };
         self.unanswered.push_back(Sent { step, answer, refusals });
     }
@@ -100,17 +106,21 @@ impl<'a> Pipeline<'a> {
         let Some(Sent { step, answer, refusals }) = self.unanswered.pop_front() else {
             return Ok(());
         };
-        let Step { change, proviso, fallback } = step;
+        let Step { change, fallback } = step;
+        let proviso = &change.proviso;
         self.carried_bytes -= change.edit.carried_bytes();
         let is_patient = || refusals.as_ref().is_none_or(|it| it.first.elapsed() < PATIENCE);
         match (answer.await, fallback) {
             (Ok(_), _) => {}
             (Err(Error::Refused(Refusal::UnknownId)), _) if change.edit.is_deletion() => {}
             (Err(Error::Refused(Refusal::WrongVersion)), _)
-                if proviso == Some(Proviso::Missing) =>
+                if matches!(proviso, Some(Proviso::Missing(_))) =>
             {
                 self.outcome.present += 1
             }
+            // The avatar has been given rules meanwhile, and those stay.
+            (Err(Error::Refused(Refusal::WrongVersion)), _)
+                if matches!(proviso, Some(Proviso::Unruled(_))) => {}
             (
                 Err(Error::Refused(
                     why @ (Refusal::WrongVersion | Refusal::DuplicateId | Refusal::WrongKind),
@@ -128,7 +138,7 @@ impl<'a> Pipeline<'a> {
                 Some(fallback),
             ) => {
                 self.outcome.fallbacks += 1;
-                self.send(Step { change: *fallback, proviso, fallback: None }, None);
+                self.send(Step { change: *fallback, fallback: None }, None);
             }
             (Err(Error::Refused(Refusal::Unavailable)), fallback) if is_patient() => {
                 if let Some(Refusals { last, .. }) = refusals
@@ -138,7 +148,7 @@ impl<'a> Pipeline<'a> {
                 }
                 let last = Instant::now();
                 let first = refusals.map_or(last, |it| it.first);
-                self.send(Step { change, proviso, fallback }, Some(Refusals { first, last }));
+                self.send(Step { change, fallback }, Some(Refusals { first, last }));
             }
             (Err(Error::Refused(Refusal::PropertiesTooLong | Refusal::BadOutfit)), _)
                 if matches!(proviso, Some(Proviso::Unruled(_))) =>

@@ -49,13 +49,15 @@ impl Rules {
         }
     }
 
+    /// Whether it has anything for an avatar with this id, which no other object may then have.
     pub(crate) fn has_avatar(&self, id: ObjectId) -> bool {
-        self.0.contains_key(&Subject::Avatar(id))
+        matches!(self.0.get(&Subject::Avatar(id)), Some(SavedRule::Avatar(_, it)) if it.gives_anything())
     }
 
-    /// The avatars that it has, in rising order.
+    /// Those avatars, in rising order.
     pub(crate) fn avatars(&self) -> impl Iterator<Item = ObjectId> {
-        self.0.keys().filter_map(|it| if let Subject::Avatar(id) = it { Some(*id) } else { None })
+        let id = |it: &Subject| if let Subject::Avatar(id) = it { Some(*id) } else { None };
+        self.0.keys().filter_map(id).filter(|&id| self.has_avatar(id))
     }
 
     /// The rule for the same area, account or avatar as `rule`.

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::Context;
-use meridian_backup::{Export, Imported, Replaced, Replacement, list_ids};
+use meridian_backup::{Export, ImportError, Imported, Replaced, Replacement, list_ids};
 use meridian_world::Area;
 
 use crate::{
@@ -62,6 +62,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 .map(|imported| Replaced { imported, ..Replaced::default() }),
         };
         bar.finish_and_clear();
+        if let Err(ImportError::Incomplete { imported, .. }) = &outcome {
+            report(imported);
+        }
         Ok(outcome?)
     })?;
     if args.replace {
@@ -75,18 +78,23 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             println!("{what}, and are left alone: {}", list_ids(&ids));
         }
     }
-    let Imported { created, detached, present, avatars, undelivered } = imported;
+    report(&imported);
+    Ok(())
+}
+
+fn report(Imported { created, detached, present, avatars, undelivered, trimmed }: &Imported) {
     println!(
         "Created {created} objects. {present} were there already; {avatars} avatars are left out."
     );
-    if !undelivered.is_empty() {
-        let ids = list_ids(&undelivered);
-        println!(
-            "These avatars are logged in, so the values that awaited them are left out: {ids}"
-        );
+    for (ids, what) in [
+        (undelivered, "have logged in, so the values that awaited them are left out"),
+        (trimmed, "have lost properties or garments of their own, to make room"),
+    ] {
+        if !ids.is_empty() {
+            println!("These avatars {what}: {}", list_ids(ids));
+        }
     }
-    if detached > 0 {
+    if *detached > 0 {
         println!("{detached} could not have their parents, and are where they were in the world.");
     }
-    Ok(())
 }

@@ -12,6 +12,7 @@ use crate::{
     expiry::{Passers, Uptime},
     forest::Forest,
     format::Rules,
+    gait::Gait,
     handoff::{Handoff, Visit},
     horizon::Horizon,
     passage,
@@ -168,6 +169,7 @@ impl<E: Effects> Commit<'_, E> {
     #[inline]
     pub fn judge<'a>(&mut self, attempt: Attempt<'a>) -> Result<Permit<'a>, Refusal> {
         self.note_presence(attempt);
+        self.recall_last_place(attempt);
         if let Some((player, pace)) = attempt.player().and_then(|it| Some((it, it.pace?))) {
             for payer in
                 player.avatar.filter(|&it| it != attempt.id()).into_iter().chain([attempt.id()])
@@ -182,6 +184,17 @@ impl<E: Effects> Commit<'_, E> {
             proviso::check(attempt, proviso, forest)?;
         }
         Permit::grant(attempt, forest, site)
+    }
+
+    /// An update of a logged-out avatar may pin it to where it last was.
+    #[inline]
+    fn recall_last_place(&mut self, attempt: Attempt) {
+        if attempt.edit().extras_patch().is_some_and(|it| it.rules.is_for_avatar)
+            && let Some(&place) = self.horizon.last_places.get(&attempt.id())
+            && let Record { body: None, gait: gait @ None, .. } = &mut self.forest[attempt.id()]
+        {
+            *gait = Some(Box::new(Gait::logged_out_at(place)));
+        }
     }
 
     /// Makes a change or refuses it, and keeps its receipt. The caller must publish it.

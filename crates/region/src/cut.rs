@@ -9,8 +9,8 @@
 use std::{num::NonZeroU32, ops::Range, time::Duration};
 
 use meridian_world::{
-    CutId, CutPage, HashMap, Holdings, Layers, Object, ObjectId, PutBack, RegionId, SavedRule,
-    Stamp, UnconfirmedHandoff, Version,
+    CutId, CutPage, HashMap, Holdings, Layers, Object, ObjectId, Provenance, PutBack, RegionId,
+    SavedRule, Stamp, UnconfirmedHandoff, Version,
 };
 
 use crate::{
@@ -48,6 +48,7 @@ struct Saved {
     id: ObjectId,
     object: Option<Object>,
     life: Version,
+    provenance: Provenance,
     revoked: Option<Layers>,
     rule: Option<Box<SavedRule>>,
     children: Box<[ObjectId]>,
@@ -143,15 +144,17 @@ impl Mark {
         };
         let is_root = |top: &Saved| top.object.as_ref().is_none_or(|it| it.data.parent().is_none());
         let (objects_before, revoked_before) = (to.objects.len(), to.revoked.len());
-        let rule_bytes = top.rule.as_deref().map_or(0, SavedRule::size_bytes);
+        let mut other_bytes = 0;
         let (mut next, mut stack) = (Some(top).filter(is_root), Vec::new());
         while let Some(member) = next {
             stack.extend(member.children.iter().map(child));
             to.put_back.extend(self.put_back.get(&member.id).map(|&it| (member.id, it)));
+            other_bytes += member.rule.as_deref().map_or(0, SavedRule::size_bytes);
+            other_bytes += member.provenance.fell_from.as_ref().map_or(0, |it| it.as_str().len());
             member.add_to(to);
             next = stack.pop();
         }
-        rule_bytes + size_bytes(&to.objects[objects_before..], &to.revoked[revoked_before..])
+        other_bytes + size_bytes(&to.objects[objects_before..], &to.revoked[revoked_before..])
     }
 }
 
@@ -176,8 +179,9 @@ impl Saved {
             id,
             object: record.object(id),
             life: record.life(),
+            provenance: record.provenance(id),
             revoked: record.saved.layers().cloned(),
-            rule: record.saved_rule(id).map(Box::new),
+            rule: record.backed_up_rule(id).map(Box::new),
             children: record.children().into(),
             absent_children: absent_children.collect(),
         }
@@ -185,6 +189,9 @@ impl Saved {
 
     fn add_to(self, holdings: &mut Holdings) {
         holdings.lives.extend(self.object.is_some().then_some(self.life));
+        if self.object.is_some() && self.provenance != Provenance::default() {
+            holdings.provenances.push((self.id, self.provenance));
+        }
         holdings.objects.extend(self.object);
         holdings.revoked.extend(self.revoked.map(|layers| (self.id, layers)));
         holdings.rules.extend(self.rule.map(|rule| *rule));

@@ -76,7 +76,9 @@ impl Doubtful {
             group: index as u32,
             progress: record.progress(),
             origin: *origin,
-            is_live: record.body.is_some() || rules.are_since_12() && !record.saved.is_empty(),
+            is_live: record.body.is_some()
+                || rules.are_since_12()
+                    && (record.saved.layers().is_some() || record.saved.inheritance().is_some()),
             history: rules.are_since_4().then(|| history(record, *origin)),
         })
     }

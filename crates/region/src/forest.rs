@@ -575,10 +575,12 @@ impl Forest {
             horizon.note_stamp();
         }
         horizon.advance(now);
-        self.0.retain(|record| {
+        self.0.retain(|id, record| {
             let is_spent = record.forget_before(horizon.stamp(), now, rules);
             if is_spent {
                 horizon.cover(record.progress());
+                let gait = record.gait.as_ref().filter(|it| it.has_had_a_player);
+                horizon.last_places.extend(gait.and_then(|it| Some((id, it.last_place?))));
             }
             !is_spent
         });

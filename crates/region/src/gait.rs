@@ -10,7 +10,7 @@ use meridian_world::{Movement, Place, Refusal, Rotation, Stamp, TimeOfDay};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    format::{Rules, since_11, since_late_4},
+    format::{Rules, since_11, since_12, since_late_4},
     format2,
 };
 
@@ -129,9 +129,17 @@ pub(crate) struct Gait {
     /// It was last charged under a game's rule, perhaps a vehicle's, and under no cap of the cluster's.
     #[serde(with = "since_11")]
     pub is_by_rule_alone: bool,
+    /// A player has logged out of this avatar.
+    #[serde(with = "since_12")]
+    pub has_had_a_player: bool,
 }
 
 impl Gait {
+    /// That of an avatar of which nothing is known but where its player logged out.
+    pub fn logged_out_at(place: Place) -> Self {
+        Self { last_place: Some(place), has_had_a_player: true, ..Self::uncapped() }
+    }
+
     /// That of an object which has never been charged.
     pub fn uncapped() -> Self {
         Self { is_by_rule_alone: true, ..Self::default() }

@@ -1,11 +1,14 @@
 //! How long a region remembers, counted so that no clock can shorten it.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
-use meridian_world::{Stamp, Version};
+use meridian_world::{ObjectId, Place, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::format::since_4;
+use crate::format::{since_4, since_12};
 
 /// A change gets a true answer if it reaches its region this soon after its timestamp was issued.
 pub const RETRY_LIMIT: Duration = Duration::from_secs(10 * 60);
@@ -29,6 +32,9 @@ pub(crate) struct Horizon {
     /// What `stamp` was one collection ago. Running regions differ by that much.
     #[serde(with = "since_4")]
     earlier_stamp: Stamp,
+    /// Where players logged out whose avatars' records have been collected. A service may yet halt them.
+    #[serde(with = "since_12")]
+    pub last_places: BTreeMap<ObjectId, Place>,
 }
 
 impl Horizon {

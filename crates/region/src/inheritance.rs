@@ -2,7 +2,7 @@
 
 use meridian_world::{
     Blob, Data, Edit, ExtrasPatch, Land, Lasting, Layer, Movement, ObjectRules, Outfit, Patch,
-    Place, Pose, Properties, Refusal, Reserved, SavedAvatar,
+    Place, Pose, Properties, Refusal, Reserved, SavedAvatar, Stamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -58,15 +58,19 @@ impl Inheritance {
             && SavedAvatar::takes(&Patch { rotation: None, ..patch.clone() })
     }
 
-    /// That of a logged-out avatar with this `record`, once a service has made such an update.
-    pub fn after(record: &Record, patch: &Patch, rules: Rules) -> Result<Self, Refusal> {
+    /// That of a logged-out avatar with this `record`, once a service has made such an update at `date`.
+    pub fn after(
+        record: &Record,
+        patch: &Patch,
+        date: Stamp,
+        rules: Rules,
+    ) -> Result<Self, Refusal> {
         let before = Self::of(record, None, rules);
         let mut whole = before.whole().after(patch);
         whole.properties.validate().and(whole.outfit.validate())?;
         let mut pending = SavedAvatar::default();
         if rules.are_since_12() {
-            let (reserved, movement) = (Reserved::NONE, Movement::NONE);
-            pending = SavedAvatar { reserved, movement, ..before.pending.after(patch) };
+            pending = before.pending_after(patch, date);
             whole.place = whole.place.or_else(|| record.gait.as_ref()?.last_place);
         }
         // A protected field needs no note of what has been cleared from it.
@@ -78,14 +82,27 @@ impl Inheritance {
     }
 
     /// The same once an avatar that a service is logged in as has been updated. An older value must not undo that.
-    pub fn following(self, patch: &Patch) -> Result<Self, Refusal> {
+    pub fn following(self, patch: &Patch, date: Stamp) -> Result<Self, Refusal> {
+        let pending = self.pending_after(patch, date);
+        pending.properties.validate().and(pending.outfit.validate())?;
+        Ok(Self { pending, ..self })
+    }
+
+    fn pending_after(&self, patch: &Patch, date: Stamp) -> SavedAvatar {
         let (reserved, movement) = (Reserved::NONE, Movement::NONE);
         let mut pending = SavedAvatar { reserved, movement, ..self.pending.clone().after(patch) };
         if !patch.extras.as_ref().is_some_and(|it| it.rules.is_for_avatar) {
             pending = pending.in_place_of(&self.pending);
         }
-        pending.properties.validate().and(pending.outfit.validate())?;
-        Ok(Self { pending, ..self })
+        if pending != self.pending {
+            pending.lasting.saved_at = date;
+        }
+        pending
+    }
+
+    /// The date of the newest value that awaits the player, or 0 if none does.
+    pub fn saved_at(&self) -> Stamp {
+        self.pending.lasting.saved_at
     }
 
     /// All of it. Where a field is protected, that has the last word.
@@ -110,7 +127,9 @@ impl Inheritance {
 
     /// The same, in which the `earlier` one's pending values are laid over a backup's.
     pub fn with_pending(self, of_backup: SavedAvatar, earlier: &Self) -> Self {
-        Self { pending: of_backup.after(&earlier.pending.to_patch()), ..self }
+        let mut pending = of_backup.after(&earlier.pending.to_patch());
+        pending.lasting.saved_at = pending.lasting.saved_at.max(earlier.saved_at());
+        Self { pending, ..self }
     }
 
     /// Where its player's login puts the avatar, whatever place or parent that names. A service's login must name a place, so
@@ -127,13 +146,7 @@ impl Inheritance {
 
     /// Whether it does more than clear values.
     pub fn gives_anything(&self) -> bool {
-        let SavedAvatar { place, size_mm, data, properties, outfit, .. } = &self.pending;
-        self.protected != SavedAvatar::default()
-            || place.is_some()
-            || size_mm.is_some()
-            || data.as_ref().is_some_and(|it| !it.is_empty())
-            || properties.iter().any(|(_, value)| !value.is_empty())
-            || outfit.iter().any(|(_, garment)| !garment.is_nothing())
+        self.protected != SavedAvatar::default() || self.pending.gives_anything()
     }
 
     pub fn carried_bytes(&self) -> usize {

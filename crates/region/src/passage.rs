@@ -3,6 +3,9 @@
 //! Anyone may walk or drive through a parcel, with whatever it holds. But a logout or an expiry can't be refused, and
 //! would leave those things there. So an object that a player drives, or that anyone has put in a player's hand, has a
 //! [`Passage`]. If it is left on a parcel that is closed to that player, it is put back with all that hangs from it.
+//!
+//! A part has a share in that passage. But one that a service has slowed or sold since has a passage of its own. If the
+//! thing is put back, such a part comes off first.
 
 use meridian_world::{Account, Land, ObjectId, Place, Pose, Rotation, Transform};
 use serde::{Deserialize, Serialize};
@@ -10,9 +13,9 @@ use serde::{Deserialize, Serialize};
 use crate::{
     absence,
     forest::Forest,
-    format::{since_11, since_12},
+    format::since_11,
     permit::Site,
-    trespass::{Ground, trespasses},
+    trespass::{Ground, is_known_to_be_clear, trespasses},
 };
 
 /// Says that a player is taking an object along.
@@ -21,8 +24,6 @@ pub(crate) struct Passage {
     account: Option<Account>,
     avatar: Option<ObjectId>,
     origin: Spot,
-    #[serde(with = "since_12")]
-    sold_at: Option<Spot>,
 }
 
 /// Where in the world a player found an object, or last had it clear of others' parcels.
@@ -37,7 +38,7 @@ pub(crate) struct Spot {
 
 impl Passage {
     pub fn new(account: Option<&Account>, avatar: Option<ObjectId>, origin: Spot) -> Box<Self> {
-        Box::new(Self { account: account.cloned(), avatar, origin, sold_at: None })
+        Box::new(Self { account: account.cloned(), avatar, origin })
     }
 
     /// The same, but the object will go back facing this way.
@@ -46,37 +47,30 @@ impl Passage {
         self
     }
 
-    /// The same once `id` has been sold. If it is where only its `buyer` may leave it, it goes back no farther.
-    pub fn after_sale(
-        mut self: Box<Self>,
-        id: ObjectId,
-        buyer: &Account,
-        forest: &Forest,
-        site: Site,
-    ) -> Box<Self> {
-        self.sold_at = forest.transform(id).map(|at| Spot::of(&at, site.ground()));
-        let is_delivered = |at: &Transform| {
-            trespasses(id, at, self.account.as_ref(), forest, site)
-                && !trespasses(id, at, Some(buyer), forest, site)
-        };
-        if let Some(at) = forest.transform(id).filter(is_delivered) {
-            self.origin = Spot::of(&at, site.ground());
-        }
-        self
+    /// The same, but the object goes back to `origin`.
+    pub fn begun_at(&self, origin: Spot) -> Box<Self> {
+        Box::new(Self { origin, ..self.clone() })
     }
 
-    /// The same, but `id` goes back only to where it is now, if its player may leave it there.
-    pub fn begun_again(
-        mut self: Box<Self>,
-        id: ObjectId,
-        forest: &Forest,
-        site: Site,
-    ) -> Box<Self> {
-        let is_clear = |at: &Transform| !trespasses(id, at, self.account.as_ref(), forest, site);
-        if let Some(at) = forest.transform(id).filter(is_clear) {
-            self.origin = Spot::of(&at, site.ground());
-        }
-        self
+    /// Whether its player may leave `id` there.
+    pub fn may_end(&self, id: ObjectId, at: &Transform, forest: &Forest, site: Site) -> bool {
+        !trespasses(id, at, self.account.as_ref(), forest, site)
+    }
+
+    /// Whether `id` is where its `buyer` may leave it, and its player may not.
+    pub fn delivers(&self, id: ObjectId, buyer: &Account, forest: &Forest, site: Site) -> bool {
+        forest.transform(id).is_some_and(|at| {
+            !self.may_end(id, &at, forest, site) && !trespasses(id, &at, Some(buyer), forest, site)
+        })
+    }
+
+    /// Whether that has become so since `id` was sold, and it hasn't moved.
+    fn has_delivered(&self, id: ObjectId, forest: &Forest, site: Site) -> bool {
+        let sold_at = forest[id].links.as_ref().and_then(|it| it.sold_at.as_deref());
+        sold_at.zip(forest[id].rules().owner.as_ref()).is_some_and(|(&sold_at, owner)| {
+            forest.spot(id, site.ground()) == Some(sold_at)
+                && self.delivers(id, owner, forest, site)
+        })
     }
 
     /// Whether one that has come from another server is safe to work with on `land`.
@@ -101,34 +95,41 @@ impl Spot {
 /// that came off it.
 pub(crate) fn settle(root: ObjectId, forest: &mut Forest, site: Site) -> Option<Vec<ObjectId>> {
     forest[root].passage().filter(|it| !is_aboard(it.avatar, root, forest))?;
-    let Passage { account, origin, sold_at, .. } = *forest[root].links_mut().passage.take()?;
     let with_absent = site.rules.are_since_11().then_some(root);
     let mut parts = Vec::from_iter(forest.downward(root).skip(1).map(|it| it.id));
     absence::with_stand_ins(forest, with_absent.as_slice(), |forest| {
-        let at = forest
-            .transform(root)
-            .filter(|it| trespasses(root, it, account.as_ref(), forest, site))?;
-        if site.rules.are_since_12() {
-            // It was sold just here, where its buyer could leave it then, or can now.
-            let owner = forest[root]
-                .rules()
-                .owner
-                .as_ref()
-                .filter(|_| sold_at == Some(Spot::of(&at, site.ground())));
-            if Spot::of(&at, site.ground()) == origin
-                || owner.is_some() && !trespasses(root, &at, owner, forest, site)
-            {
-                return None;
-            }
-            forest.let_off_capped_riders(root, site.ground());
-        }
-        forest.let_off_before_shift(root, &origin.transform(), site.ground());
-        let record = &mut forest[root];
-        record.put_down(origin.place, origin.rotation, record.layer());
-        Some(())
+        let was_put_back = end(root, forest, site);
+        forest.end_passages_of_parts(root, site);
+        was_put_back
     })?;
     parts.retain(|&it| forest[it].parent().is_none());
     Some(parts)
+}
+
+/// `None` if the root stays where it is.
+fn end(root: ObjectId, forest: &mut Forest, site: Site) -> Option<()> {
+    let (passage, ground) = (forest[root].links_mut().passage.take()?, site.ground());
+    let at = forest.transform(root).filter(|it| !passage.may_end(root, it, forest, site))?;
+    if site.rules.are_since_12() {
+        if Spot::of(&at, ground) == passage.origin || passage.has_delivered(root, forest, site) {
+            return None;
+        }
+        // The highest first, so that a sold chest keeps its lid.
+        for part in forest.parts_of(root) {
+            if forest.root_of(part).id == root
+                && (forest[part].passage().is_some() || passage.has_delivered(part, forest, site))
+            {
+                forest.let_off(part, ground);
+                end(part, forest, site);
+                forest.end_passages_of_parts(part, site);
+            }
+        }
+        forest.let_off_capped_riders(root, ground);
+    }
+    forest.let_off_before_shift(root, &passage.origin.transform(), ground);
+    let record = &mut forest[root];
+    record.put_down(passage.origin.place, passage.origin.rotation, record.layer());
+    Some(())
 }
 
 /// Gives a passage to each thing in a player's hand that has none, as if it had been picked up now. It may have been
@@ -142,8 +143,8 @@ pub(crate) fn begin_missing(forest: &mut Forest, site: Site) {
     let lacking = held.filter(|&(_, id)| !forest[id].is_avatar() && forest[id].passage().is_none());
     for (hand, id) in Vec::from_iter(lacking) {
         let account = forest[hand].saved.account().or(forest[id].rules().owner.as_ref());
-        let origin = forest.last_clear_spot(id, site.ground());
-        forest.set_passage(id, origin.map(|it| Passage::new(account, Some(hand), it)));
+        let origin = forest.last_clear_spot(id, site);
+        forest[id].links_mut().passage = origin.map(|it| Passage::new(account, Some(hand), it));
     }
 }
 
@@ -158,21 +159,72 @@ impl Forest {
         Some(passage)
     }
 
+    /// Where the object is.
+    pub fn spot(&self, id: ObjectId, ground: Ground) -> Option<Spot> {
+        self.transform(id).map(|at| Spot::of(&at, ground))
+    }
+
     /// Where the object would go back to, or else where it is.
-    pub fn last_clear_spot(&self, id: ObjectId, ground: Ground) -> Option<Spot> {
-        self.passage_of(id, ground).map(|it| it.origin).or_else(|| {
-            let rotation = self.world_pose(id, ground.land)?.rotation;
-            Some(Spot { rotation, ..Spot::of(&self.transform(id)?, ground) })
+    pub fn last_clear_spot(&self, id: ObjectId, site: Site) -> Option<Spot> {
+        // A long drive can end beyond the parcels that its region knew, and then leaves the passage as it was.
+        let is_outdated = |it: &Passage| {
+            site.rules.are_since_12()
+                && self[id].parent().is_none()
+                && is_known_to_be_clear(id, it.account.as_ref(), self, site)
+        };
+        let passage = self.passage_of(id, site.ground()).filter(|it| !is_outdated(it));
+        passage.map(|it| it.origin).or_else(|| {
+            let rotation = self.world_pose(id, site.land)?.rotation;
+            Some(Spot { rotation, ..self.spot(id, site.ground())? })
         })
     }
 
-    /// Ends the object's own passage, and gives any new one to the thing that it is a part of.
-    pub fn set_passage(&mut self, id: ObjectId, passage: Option<Box<Passage>>) {
-        self[id].links.iter_mut().for_each(|links| links.passage = None);
-        if passage.is_some() {
-            let whole = self.whole_of(id);
+    /// Whether the object is just where its own passage would take it back to.
+    pub fn is_at_its_origin(&self, id: ObjectId, ground: Ground) -> bool {
+        self[id].passage().is_some_and(|it| self.spot(id, ground) == Some(it.origin))
+    }
+
+    /// Gives any new passage to the thing that `id` is a part of. The object's own ends, unless it is still a part
+    /// of `old_whole`.
+    pub fn set_passage(
+        &mut self,
+        id: ObjectId,
+        old_whole: ObjectId,
+        passage: Option<Box<Passage>>,
+        site: Site,
+    ) {
+        let (whole, is_new) = (self.whole_of(id), passage.is_some());
+        let was_under_way = self[old_whole].passage().is_some();
+        if whole == id || whole != old_whole || !site.rules.are_since_12() {
+            self[id].links.iter_mut().for_each(|links| links.passage = None);
+        }
+        if is_new {
             self[whole].links_mut().passage = passage;
         }
+        if is_new && self.is_at_its_origin(whole, site.ground()) {
+            self.end_passages_of_parts(whole, site);
+        } else if was_under_way && self[whole].passage().is_none() {
+            self.end_passages_of_parts(id, site);
+        }
+    }
+
+    fn end_passages_of_parts(&mut self, id: ObjectId, site: Site) {
+        for part in self.parts_of(id) {
+            if self[part].passage().is_some() && site.rules.are_since_12() {
+                self[part].links_mut().passage = None;
+            }
+        }
+    }
+
+    /// All that hangs from the object short of any avatar, each after its parent.
+    fn parts_of(&self, id: ObjectId) -> Vec<ObjectId> {
+        let things_on = |id| self[id].children().iter().filter(|&&it| !self[it].is_avatar());
+        let (mut parts, mut next) = (Vec::from_iter(things_on(id).copied()), 0);
+        while let Some(&part) = parts.get(next) {
+            parts.extend(things_on(part));
+            next += 1;
+        }
+        parts
     }
 
     /// The object or its highest ancestor, short of any avatar.

@@ -41,12 +41,12 @@ impl<'a> Permit<'a> {
     /// it names, unless the record doesn't [admit](plan::admits) it.
     #[inline]
     pub fn grant(attempt: Attempt<'a>, forest: &Forest, site: Site) -> Result<Self, Refusal> {
-        let Site { land, rules, .. } = site;
+        let rules = site.rules;
         let record = &forest[attempt.id()];
         plan::admits(record, attempt, rules)?;
         let rights = attempt.player().map(|player| Rights { player, attempt, forest, site });
         rights.iter().try_for_each(Rights::check_names)?;
-        let mut plan = Plan::of(attempt, record, forest, land, rules)?;
+        let mut plan = Plan::of(attempt, record, forest, site)?;
         let charges = match (rights, &mut plan) {
             (Some(rights), Plan::Put(state)) => rights.check_effects(state)?,
             (None, Plan::Put(state)) => {
@@ -167,7 +167,7 @@ impl<'a> Permit<'a> {
                 || names_owner;
             if is_taken_on || forest[id].body.is_none() {
                 forest[id].links.iter_mut().for_each(|links| links.fell_from = None);
-            } else if state.parent.is_none() && forest[id].parent().is_some() {
+            } else if forest[id].parent().is_some_and(|it| Some(it) != state.parent) {
                 rights::note_fall(id, forest, site.rules);
             }
         }
@@ -187,23 +187,44 @@ impl<'a> Permit<'a> {
                 forest.delete(id, &is_doomed, site.ground())
             }
             Plan::Put(mut state) => {
-                let passage = state.passage.take();
+                let passage = state.passage.take().map(|it| (forest.whole_of(id), it));
+                let (own_passage, record) = (state.own_passage.take(), &mut forest[id]);
                 let (version, old_parent, parent) = (state.version, record.parent(), state.parent);
                 if record.body.is_none() && site.rules.are_since_8() {
                     record.created = version;
                 }
                 put(record, state, attempt, now, site.rules);
                 if attempt.edit().parent().is_some() && site.rules.are_since_11() {
-                    record.links_mut().hung_by_owner = rights::holding_owner(attempt, record);
+                    record.links_mut().hung_by_holder =
+                        rights::hanging_holder(attempt, record, site.rules);
                 }
                 forest.relink(id, old_parent, parent);
-                passage.into_iter().for_each(|it| forest.set_passage(id, it));
+                if let Some((old_whole, passage)) = passage {
+                    forest.set_passage(id, old_whole, passage, site);
+                }
+                if own_passage.is_some()
+                    && !forest.is_at_its_origin(forest.whole_of(id), site.ground())
+                {
+                    forest[id].links_mut().passage = own_passage;
+                }
+                note_sale(attempt, forest, site);
                 if attempt.edit().sets_rules() {
                     forest.forget_cargo(id);
                 }
                 version
             }
         }
+    }
+}
+
+/// Remembers where a thing was sold while a player had it along, since its buyer may yet be given that land.
+fn note_sale(attempt: Attempt, forest: &mut Forest, site: Site) {
+    let (id, edit, ground) = (attempt.id(), attempt.edit(), site.ground());
+    let is_sold = edit.extras_patch().is_some_and(|it| it.rules.owner.is_some());
+    if is_sold && site.rules.are_since_12() && forest.passage_of(id, ground).is_some() {
+        forest[id].links_mut().sold_at = forest.spot(id, ground).map(Box::new);
+    } else if is_sold || edit.is_a_move() || !matches!(edit, Edit::Update(_)) {
+        forest[id].links.iter_mut().for_each(|links| links.sold_at = None);
     }
 }
 
@@ -241,13 +262,10 @@ fn put(record: &mut Record, state: State, attempt: Attempt, now: Uptime, rules: 
     if attempt.edit().parent().is_some() {
         record.links_mut().is_hung_by_player = attempt.player().is_some();
     } else if let Some(links) = &mut record.links
-        && let Some(owner) = attempt.edit().extras_patch().and_then(|it| it.rules.owner.as_ref())
+        && attempt.edit().extras_patch().is_some_and(|it| it.rules.owner.is_some())
     {
         // Whoever hung it there can no longer consent for it. The service has chosen to leave it so.
         // But a holder still can, and its attachment must end with its control.
         links.is_hung_by_player &= is_held && rules.are_since_12();
-        links
-            .hung_by_owner
-            .take_if(|it| rules.are_since_12() && !it.owns_with(attempt.id(), owner));
     }
 }

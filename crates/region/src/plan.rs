@@ -7,6 +7,7 @@ use crate::{
     format::Rules,
     inheritance::{Inheritance, pinned_place},
     passage::Passage,
+    permit::Site,
     placement::Placement,
     record::{Body, Record},
     request::Attempt,
@@ -33,7 +34,10 @@ pub(crate) struct State {
     /// Absent if they stay as they are, as for nearly every change.
     pub data: Option<Data>,
     pub saved: Option<Saved>,
+    /// That of the thing which it is, or is a part of.
     pub passage: Option<Option<Box<Passage>>>,
+    /// A new one for just this part.
+    pub own_passage: Option<Box<Passage>>,
     /// What comes off the object first, since it would stand in the way of the change: other players' avatars,
     /// and parts that would be shifted onto a parcel. One may be named several times.
     pub left_behind: Vec<ObjectId>,
@@ -46,8 +50,7 @@ impl Plan {
         attempt: Attempt,
         record: &Record,
         forest: &Forest,
-        land: &Land,
-        rules: Rules,
+        Site { land, rules, stamp, .. }: Site,
     ) -> Result<Self, Refusal> {
         let edit = attempt.edit();
         let access = edit.extras_patch().and_then(|patch| patch.access);
@@ -67,7 +70,8 @@ impl Plan {
                 return Ok(Self::Delete);
             }
             (Edit::Update(patch), None) if Inheritance::takes(patch, rules) => {
-                let inheritance = Inheritance::after(record, patch, rules)?;
+                let inheritance =
+                    Inheritance::after(record, patch, record.saved.next_date(stamp), rules)?;
                 return Ok(Self::Save(record.saved.with_inheritance(inheritance)));
             }
             (Edit::Update(_), None) => {
@@ -78,7 +82,8 @@ impl Plan {
                     (edit.sets_data() || attempt.displaces(record)).then(|| body.data.clone());
                 data.iter_mut().try_for_each(|data| patch.apply_to_data(data))?;
                 if body.login.is_some_and(|it| !it.is_player) && rules.are_since_12() {
-                    let inheritance = Inheritance::of(record, None, rules).following(patch)?;
+                    let inheritance = Inheritance::of(record, None, rules)
+                        .following(patch, record.saved.next_date(stamp))?;
                     saved =
                         Some(saved.as_ref().unwrap_or(&record.saved).with_inheritance(inheritance));
                 }
@@ -96,24 +101,17 @@ impl Plan {
         };
         let version = version_after(record, attempt);
         let passage = (attempt.player().is_none() && edit.is_a_move()).then_some(None);
-        let mut state =
-            State { version, parent: None, pose, data, saved, passage, left_behind: Vec::new() };
-        if let Some((data, change)) = state.data.as_mut().zip(edit.control()) {
-            let control = change.applied_to(data.extras().control, version);
-            data.edit_extras(|extras| extras.control = control);
-        }
-        if let Some(data) = state.data.as_mut().filter(|_| attempt.displaces(record)) {
-            data.edit_extras(|it| it.rules.edit(|rules| rules.unacknowledged_move = Some(version)));
-        }
-        if let Edit::Login(..) = edit {
-            state.inherit(attempt, forest, land, rules)?;
-        }
-        if record.concerns_group(edit) && pinned_place(attempt, forest, land).is_none() {
-            state.hang(attempt, forest, land, rules)?;
-        }
-        if let (Edit::Login(..), Some(_)) = (edit, &record.body) {
-            state.keep_hidden_what_is_carried(attempt, forest);
-        }
+        let mut state = State {
+            version,
+            parent: None,
+            pose,
+            data,
+            saved,
+            passage,
+            own_passage: None,
+            left_behind: Vec::new(),
+        };
+        state.complete(attempt, record, forest, land, rules)?;
         Ok(Self::Put(state))
     }
 }
@@ -123,10 +121,8 @@ fn saved_after_birth(attempt: Attempt, forest: &Forest, land: &Land, rules: Rule
     let record = &forest[attempt.id()];
     let is_login = matches!(attempt.edit(), Edit::Login(..));
     match attempt.player().filter(|_| is_login && rules.are_since_11()) {
-        Some(player) => record.saved.with_account(player.account.clone()),
-        None if !is_login || !rules.are_since_12() => {
-            record.saved.with_inheritance(Inheritance::default())
-        }
+        Some(player) => record.saved.after_login_of(player.account.clone()),
+        None if !is_login || !rules.are_since_12() => record.saved.revocations_alone(),
         None => record
             .saved
             .with_inheritance(Inheritance::at_login(attempt, forest, land, rules).for_its_player()),
@@ -134,6 +130,36 @@ fn saved_after_birth(attempt: Attempt, forest: &Forest, land: &Land, rules: Rule
 }
 
 impl State {
+    /// Adds what follows from the change besides the values that it names.
+    #[inline]
+    fn complete(
+        &mut self,
+        attempt: Attempt,
+        record: &Record,
+        forest: &Forest,
+        land: &Land,
+        rules: Rules,
+    ) -> Result<(), Refusal> {
+        let (edit, version) = (attempt.edit(), self.version);
+        if let Some((data, change)) = self.data.as_mut().zip(edit.control()) {
+            let control = change.applied_to(data.extras().control, version);
+            data.edit_extras(|extras| extras.control = control);
+        }
+        if let Some(data) = self.data.as_mut().filter(|_| attempt.displaces(record)) {
+            data.edit_extras(|it| it.rules.edit(|rules| rules.unacknowledged_move = Some(version)));
+        }
+        if let Edit::Login(..) = edit {
+            self.inherit(attempt, forest, land, rules)?;
+        }
+        if record.concerns_group(edit) && pinned_place(attempt, forest, land).is_none() {
+            self.hang(attempt, forest, land, rules)?;
+        }
+        if let (Edit::Login(..), Some(_)) = (edit, &record.body) {
+            self.keep_hidden_what_is_carried(attempt, forest);
+        }
+        Ok(())
+    }
+
     /// Gives an avatar that logs in what outlives a login.
     fn inherit(
         &mut self,

@@ -1,7 +1,8 @@
 //! Holding an import's changes to their [provisos](Proviso).
 
 use meridian_world::{
-    Edit, Likeness, Movement, Object, ObjectId, Proviso, Refusal, Reserved, SavedAvatar, Version,
+    Edit, Likeness, Movement, Object, ObjectId, Provenance, Proviso, Refusal, Reserved,
+    SavedAvatar, Version,
 };
 
 use crate::{
@@ -22,7 +23,7 @@ pub(crate) fn check(
 ) -> Result<(), Refusal> {
     let (id, record) = (attempt.id(), &forest[attempt.id()]);
     let holds = match (proviso, attempt.edit()) {
-        (Proviso::Missing, &Edit::Create(pose, ref data)) => {
+        (Proviso::Missing(_), &Edit::Create(pose, ref data)) => {
             let new = Object { id, version: Version(0), pose, data: data.clone() };
             !is_like(id, record, &Likeness::of(&new, Version(0)))
         }
@@ -60,15 +61,15 @@ fn saved_of(record: &Record) -> Option<SavedAvatar> {
     Some(record.saved.inheritance()?.whole())
 }
 
-/// An import's update of an avatar, without the values that are saved for that already, or that an earlier
-/// run has delivered.
+/// An import's update of an avatar, without the values that are saved for that already, or that its player
+/// has had.
 #[inline]
 pub(crate) fn trimmed(submission: &Submission, forest: &Forest) -> Option<Box<Submission>> {
-    submission.proviso.as_ref()?;
+    let Proviso::Unruled(lasting) = submission.proviso.as_deref()? else { return None };
     let record = forest.get(submission.change.id)?;
     let mut trimmed = Box::new(submission.clone());
     let Edit::Update(patch) = &mut trimmed.change.edit else { return None };
-    if record.is_imported {
+    if lasting.date() <= record.saved.delivered() {
         *patch = SavedAvatar::default().after(patch).protected().unwrap_or_default().to_patch();
     }
     let saved = saved_of(record).unwrap_or_default();
@@ -99,16 +100,30 @@ pub(crate) fn carry_out(
             let earlier = Inheritance::of(&forest[id], None, site.rules);
             let version = permit.carry_out(forest, site, now);
             let record = &mut forest[id];
-            record.is_imported = true;
-            if record.login().is_none_or(|login| !login.is_player) {
-                let pending = lasting.pending_in(SavedAvatar::default().after(patch));
+            let is_new = lasting.date() > record.saved.delivered();
+            let pending = is_new.then(|| lasting.pending_in(SavedAvatar::default().after(patch)));
+            let pending = pending.unwrap_or_default();
+            record.saved = record.saved.with_delivery(lasting.delivered);
+            if record.login().is_some_and(|login| login.is_player) {
+                record.saved = record.saved.with_delivery(pending.lasting.saved_at);
+            } else {
                 let saved =
                     Inheritance::of(record, None, site.rules).with_pending(pending, &earlier);
                 record.saved = record.saved.with_inheritance(saved);
             }
             return version;
         }
-        (_, Edit::Create(..)) => forest[id].is_imported = proviso.is_some(),
+        (Some(Proviso::Missing(past)), _) => {
+            let version = permit.carry_out(forest, site, now);
+            forest[id].is_imported = true;
+            if *past != Provenance::default() {
+                let links = forest[id].links_mut();
+                (links.fell_from, links.is_hung_by_player) =
+                    (past.fell_from.clone(), past.is_hung_by_player);
+            }
+            return version;
+        }
+        (_, Edit::Create(..) | Edit::Login(..)) => forest[id].is_imported = false,
         _ => {}
     }
     permit.carry_out(forest, site, now)

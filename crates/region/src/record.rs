@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use meridian_world::{
     Account, Attachment, Bounds, Control, ControlChange, Data, Edit, Land, Layer, Object, ObjectId,
-    Offset, Place, Pose, Refusal, RegionId, Rotation, SavedRule, SharedRules, Stamp, Tenure,
-    Version,
+    Offset, Place, Pose, Provenance, Refusal, RegionId, Rotation, SavedAvatar, SavedRule,
+    SharedRules, Stamp, Tenure, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +24,7 @@ use crate::{
     hold::Lease,
     horizon::Retention,
     inheritance::Inheritance,
-    passage::Passage,
+    passage::{Passage, Spot},
     receipts::Receipts,
     recent_events::RecentEvents,
     saved::Saved,
@@ -55,7 +55,7 @@ pub(crate) struct Record {
     /// The version at which its object was last created, or 0 if that is not known. It tells a new life from a move.
     #[serde(with = "since_8")]
     pub created: Version,
-    /// That was an import's doing. For an avatar, through all its logins: an import has delivered what was saved for it.
+    /// That was an import's doing.
     #[serde(with = "since_12")]
     pub is_imported: bool,
 }
@@ -127,12 +127,15 @@ pub(crate) struct Links {
     /// Present while a player holds it, or drives it in a world that has parcels.
     #[serde(with = "since_10")]
     pub passage: Option<Box<Passage>>,
-    /// The player that last named its parent, if that both held it and owned it.
+    /// The player that last named its parent, if that held it. In format 11 it also had to own it.
     #[serde(with = "since_11")]
-    pub hung_by_owner: Option<Box<Player>>,
+    pub hung_by_holder: Option<Box<Player>>,
     /// The owner of the hidden thing that it has fallen off, until a change names its parent, layer or owner.
     #[serde(with = "since_12")]
     pub fell_from: Option<Account>,
+    /// Where it was sold, if a player had it along then, and no change has moved it since.
+    #[serde(with = "since_12")]
+    pub sold_at: Option<Box<Spot>>,
     #[serde(skip)]
     pub cargo: Cargo,
 }
@@ -192,13 +195,36 @@ impl Record {
 
     /// What is saved for its player's next login, if it is an avatar that the player has logged out of.
     pub fn saved_rule(&self, id: ObjectId) -> Option<SavedRule> {
-        let saved_place = self.saved.inheritance()?.place();
+        self.saved.inheritance().map(|_| SavedRule::Avatar(id, self.listed()))
+    }
+
+    /// The same for a backup, which also needs to know what the player has had.
+    pub fn backed_up_rule(&self, id: ObjectId) -> Option<SavedRule> {
+        let delivered = self.saved.delivered();
+        (self.saved.inheritance().is_some() || delivered > Stamp(0)).then(|| {
+            let mut listed = self.listed();
+            listed.lasting.delivered = delivered;
+            SavedRule::Avatar(id, listed)
+        })
+    }
+
+    /// What a backup needs of its past.
+    pub fn provenance(&self, id: ObjectId) -> Provenance {
+        let Some(links) = &self.links else { return Provenance::default() };
+        // No import brings a holder back.
+        let is_by_a_borrower = links.hung_by_holder.as_ref().is_some_and(|it| !it.owns(id, self));
+        let is_hung_by_player = self.is_hung_by_player() && !is_by_a_borrower;
+        Provenance { fell_from: links.fell_from.clone(), is_hung_by_player }
+    }
+
+    fn listed(&self) -> SavedAvatar {
+        let saved_place = self.saved.inheritance().and_then(Inheritance::place);
         let mut listed = Inheritance::of(self, self.pose(), Rules::Current).listed();
         if self.parent().is_some() {
             // A service has seated it, so its own place is only an offset.
             listed.place = saved_place;
         }
-        Some(SavedRule::Avatar(id, listed))
+        listed
     }
 
     /// The holder and its term, if the object has a holder.
@@ -371,6 +397,8 @@ impl Record {
             self.gait.get_or_insert_with(|| Box::new(Gait::uncapped()));
         }
         if let (Some(gait), Some(body)) = (&mut self.gait, self.body.take()) {
+            gait.has_had_a_player = rules.are_since_12()
+                && body.login.is_some_and(|it| it.is_player || gait.has_had_a_player);
             gait.last_place = Some(body.pose.place);
         }
         // Stand-ins come off as children do. So any that still hang here are known to be out of date.

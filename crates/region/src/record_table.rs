@@ -84,10 +84,10 @@ impl RecordTable {
     }
 
     /// This also gives back memory that is no longer needed.
-    pub fn retain(&mut self, mut is_kept: impl FnMut(&mut Record) -> bool) {
+    pub fn retain(&mut self, mut is_kept: impl FnMut(ObjectId, &mut Record) -> bool) {
         self.effort.add_visits(self.records.len());
         for at in (0..self.records.len()).rev() {
-            if !is_kept(self.change(at)) {
+            if !is_kept(self.records[at].0, self.change(at)) {
                 self.remove(self.records[at].0);
             }
         }
@@ -228,7 +228,7 @@ mod tests {
             for (kind, near, is_at_end) in steps {
                 let id = ObjectId(if is_at_end { (count + 5).saturating_sub(near) } else { near });
                 match kind {
-                    0 => table.retain(|it| !std::mem::take(&mut it.version).0.is_multiple_of(5)),
+                    0 => table.retain(|_, it| !std::mem::take(&mut it.version).0.is_multiple_of(5)),
                     1 => table.iter_mut().for_each(|(_, it)| it.version.0 += 1),
                     2..5 => snapshot = snapshot.or(table.continue_snapshot()),
                     5..20 => _ = table.remove(id),
@@ -252,7 +252,7 @@ mod tests {
                 let (id, record) = (ObjectId(id), Record { version, ..Record::default() });
                 match kind {
                     0 => {
-                        table.retain(|it| !it.version.0.is_multiple_of(5));
+                        table.retain(|_, it| !it.version.0.is_multiple_of(5));
                         tree.retain(|_, it: &mut Record| !it.version.0.is_multiple_of(5));
                     }
                     1..3 => table.focus_on(id),

@@ -69,7 +69,7 @@ fn is_part_of_anothers(player: &Player, id: ObjectId, forest: &Forest, rules: Ru
             })
 }
 
-/// A part is about to fall off its parent. If that is an account's hidden thing, the part would show where. So it
+/// A part is about to fall off its parent, or to be taken off by a holder. If that is an account's hidden thing, the part would show where. So it
 /// stays out of its own player's reach, as it was while it hung there, unless that player has its layer.
 pub(crate) fn note_fall(id: ObjectId, forest: &mut Forest, rules: Rules) {
     if !rules.are_since_12() || !forest.group_layer(id).is_private() {
@@ -80,16 +80,23 @@ pub(crate) fn note_fall(id: ObjectId, forest: &mut Forest, rules: Rules) {
     forest[id].links_mut().fell_from = fell_from(id, forest).or(owner).cloned();
 }
 
-/// The owner of the hidden thing that the object or its root has fallen off, while that root is still hidden.
+/// The owner of the hidden thing that the object or an ancestor has fallen off, while they are still hidden.
 pub(crate) fn fell_from(id: ObjectId, forest: &Forest) -> Option<&Account> {
-    let whole = &forest[forest.whole_of(id)];
-    whole.links.as_ref()?.fell_from.as_ref().filter(|_| whole.layer().is_private())
+    let things = forest.upward(id).take_while(|it| !it.record.is_avatar());
+    let owner = things.filter_map(|it| it.record.links.as_ref()?.fell_from.as_ref()).last();
+    owner.filter(|_| forest.group_layer(id).is_private())
 }
 
-/// Who made a change, if that is a player who both holds and owns the object with this `record`.
-pub(crate) fn holding_owner(attempt: Attempt, record: &Record) -> Option<Box<Player>> {
-    let is_both = |it: &&Player| record.tenure().is_some() && it.owns(attempt.id(), record);
-    let &Player { avatar, objects, ref account, .. } = attempt.player().filter(is_both)?;
+/// Who made a change, if that is a player who holds the object with this `record`. It may come to own that only later.
+pub(crate) fn hanging_holder(
+    attempt: Attempt,
+    record: &Record,
+    rules: Rules,
+) -> Option<Box<Player>> {
+    let counts = |it: &&Player| {
+        record.tenure().is_some() && (rules.are_since_12() || it.owns(attempt.id(), record))
+    };
+    let &Player { avatar, objects, ref account, .. } = attempt.player().filter(counts)?;
     Some(Box::new(Player { avatar, objects, account: account.clone(), ..Player::default() }))
 }
 
@@ -97,7 +104,8 @@ pub(crate) fn holding_owner(attempt: Attempt, record: &Record) -> Option<Box<Pla
 /// could read where it fell. So it stays on, as the owner's other parts do.
 pub(crate) fn would_tell_its_owner(id: ObjectId, forest: &Forest) -> bool {
     let record = &forest[id];
-    let owner = record.links.as_ref().and_then(|it| it.hung_by_owner.as_deref());
+    let holder = record.links.as_ref().and_then(|it| it.hung_by_holder.as_deref());
+    let owner = holder.filter(|it| it.owns(id, record));
     record.is_hung_by_player()
         && owner.is_some_and(|it| is_part_of_anothers(it, id, forest, Rules::Current))
 }

@@ -1,7 +1,7 @@
 //! What belongs to an avatar's record and not to its object, and so is sent to no viewer: the layers that it may
-//! not see whatever its token says, its player's account, and what that player's next login inherits.
+//! not see whatever its token says, its player's account, what that player's next login inherits, and what its logins have had.
 
-use meridian_world::{Access, Account, Layers, MAX_REVOCATIONS, Refusal};
+use meridian_world::{Access, Account, Layers, MAX_REVOCATIONS, Refusal, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::inheritance::Inheritance;
@@ -9,9 +9,17 @@ use crate::inheritance::Inheritance;
 /// Nearly every record has nothing saved, and then pays for one pointer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(from = "Stored", into = "Stored")]
-pub(crate) struct Saved(Option<Box<(Layers, Option<Presence>)>>);
+pub(crate) struct Saved(Option<Box<Parts>>);
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Parts {
+    revoked: Layers,
+    presence: Option<Presence>,
+    /// As in [`Lasting`](meridian_world::Lasting).
+    delivered: Stamp,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 enum Presence {
     LoggedIn(Account),
     LoggedOut(Box<Inheritance>),
@@ -24,11 +32,12 @@ enum Stored {
     Revocations(Layers),
     LoggedOut(Layers, Box<Inheritance>),
     LoggedIn(Layers, Account),
+    WithDeliveries(Parts),
 }
 
 impl Saved {
-    fn new(revoked: Layers, presence: Option<Presence>) -> Self {
-        Self((!revoked.is_empty() || presence.is_some()).then(|| Box::new((revoked, presence))))
+    fn new(parts: Parts) -> Self {
+        Self((parts != Parts::default()).then(|| Box::new(parts)))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -37,38 +46,65 @@ impl Saved {
 
     /// The layers that are revoked, if any are.
     pub fn layers(&self) -> Option<&Layers> {
-        self.0.as_deref().map(|(revoked, _)| revoked).filter(|it| !it.is_empty())
+        self.0.as_deref().map(|it| &it.revoked).filter(|it| !it.is_empty())
     }
 
     pub fn inheritance(&self) -> Option<&Inheritance> {
-        if let Some(Presence::LoggedOut(it)) = &self.0.as_ref()?.1 { Some(it) } else { None }
+        if let Some(Presence::LoggedOut(it)) = &self.0.as_ref()?.presence { Some(it) } else { None }
     }
 
     /// That of the player who is logged in as the avatar.
     pub fn account(&self) -> Option<&Account> {
-        if let Some(Presence::LoggedIn(it)) = &self.0.as_ref()?.1 { Some(it) } else { None }
+        if let Some(Presence::LoggedIn(it)) = &self.0.as_ref()?.presence { Some(it) } else { None }
     }
 
-    /// The same revocations, once this `account` has logged in.
-    pub fn with_account(&self, account: Option<Account>) -> Self {
-        Self::new(self.layers().cloned().unwrap_or_default(), account.map(Presence::LoggedIn))
+    /// The date of the newest saved update that the avatar's player has had.
+    pub fn delivered(&self) -> Stamp {
+        self.0.as_ref().map_or(Stamp(0), |it| it.delivered)
     }
 
-    /// The same revocations, with this `inheritance` in place of any other.
+    /// The date of an update that is saved `now`. An import may have brought dates from a clock that was ahead.
+    pub fn next_date(&self, now: Stamp) -> Stamp {
+        let last = self.inheritance().map_or(Stamp(0), Inheritance::saved_at).max(self.delivered());
+        now.max(Stamp(last.0.saturating_add(1)))
+    }
+
+    /// The same, once the player has had the updates up to `date`.
+    pub fn with_delivery(&self, date: Stamp) -> Self {
+        Self::new(Parts { delivered: self.delivered().max(date), ..self.parts() })
+    }
+
+    /// What is left once the avatar's player has logged in.
+    pub fn after_login_of(&self, account: Option<Account>) -> Self {
+        let saved_at = self.inheritance().map_or(Stamp(0), Inheritance::saved_at);
+        self.with_presence(account.map(Presence::LoggedIn)).with_delivery(saved_at)
+    }
+
+    /// The same, with this `inheritance` in place of any other.
     pub fn with_inheritance(&self, inheritance: Inheritance) -> Self {
         let inheritance = Some(inheritance).filter(|it| *it != Inheritance::default());
-        Self::new(
-            self.layers().cloned().unwrap_or_default(),
-            inheritance.map(Box::new).map(Presence::LoggedOut),
-        )
+        self.with_presence(inheritance.map(Box::new).map(Presence::LoggedOut))
+    }
+
+    /// What is left once the id is no longer an avatar's.
+    pub fn revocations_alone(&self) -> Self {
+        Self::new(Parts { revoked: self.layers().cloned().unwrap_or_default(), ..Parts::default() })
+    }
+
+    fn with_presence(&self, presence: Option<Presence>) -> Self {
+        Self::new(Parts { presence, ..self.parts() })
+    }
+
+    fn parts(&self) -> Parts {
+        self.0.as_deref().cloned().unwrap_or_default()
     }
 
     /// What is saved after `access`.
     pub fn after(&self, access: Access) -> Result<Self, Refusal> {
-        let (mut layers, presence) = self.0.as_deref().cloned().unwrap_or_default();
-        layers.set(access.layer(), matches!(access, Access::Revoke(_)));
-        layers.validate(MAX_REVOCATIONS)?;
-        Ok(Self::new(layers, presence))
+        let mut parts = self.parts();
+        parts.revoked.set(access.layer(), matches!(access, Access::Revoke(_)));
+        parts.revoked.validate(MAX_REVOCATIONS)?;
+        Ok(Self::new(parts))
     }
 
     /// Those of a token's layers that are not revoked.
@@ -82,23 +118,26 @@ impl Saved {
 
 impl From<Stored> for Saved {
     fn from(stored: Stored) -> Self {
-        match stored {
-            Stored::Nothing => Self::default(),
-            Stored::Revocations(revoked) => Self::new(revoked, None),
-            Stored::LoggedOut(revoked, it) => Self::new(revoked, Some(Presence::LoggedOut(it))),
-            Stored::LoggedIn(revoked, it) => Self::new(revoked, Some(Presence::LoggedIn(it))),
-        }
+        let (revoked, presence) = match stored {
+            Stored::Nothing => return Self::default(),
+            Stored::WithDeliveries(parts) => return Self::new(parts),
+            Stored::Revocations(revoked) => (revoked, None),
+            Stored::LoggedOut(revoked, it) => (revoked, Some(Presence::LoggedOut(it))),
+            Stored::LoggedIn(revoked, it) => (revoked, Some(Presence::LoggedIn(it))),
+        };
+        Self::new(Parts { revoked, presence, delivered: Stamp(0) })
     }
 }
 
 impl From<Saved> for Stored {
     #[inline]
     fn from(saved: Saved) -> Self {
-        match saved.0.map(|it| *it) {
-            None => Self::Nothing,
-            Some((revoked, None)) => Self::Revocations(revoked),
-            Some((revoked, Some(Presence::LoggedOut(it)))) => Self::LoggedOut(revoked, it),
-            Some((revoked, Some(Presence::LoggedIn(it)))) => Self::LoggedIn(revoked, it),
+        let Some(parts) = saved.0 else { return Self::Nothing };
+        match parts.presence {
+            _ if parts.delivered > Stamp(0) => Self::WithDeliveries(*parts),
+            None => Self::Revocations(parts.revoked),
+            Some(Presence::LoggedOut(it)) => Self::LoggedOut(parts.revoked, it),
+            Some(Presence::LoggedIn(it)) => Self::LoggedIn(parts.revoked, it),
         }
     }
 }

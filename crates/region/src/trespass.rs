@@ -167,7 +167,7 @@ pub(crate) fn check(
             None => None,
         },
         (true, true) => Some(Spot::of(&after, site.ground())),
-        (true, false) => Some(forest.last_clear_spot(id, site.ground()).ok_or(Refusal::OnParcel)?),
+        (true, false) => Some(forest.last_clear_spot(id, site).ok_or(Refusal::OnParcel)?),
     };
     // What is in a hand goes by that player, whoever has changed it.
     let mut above = state.parent.into_iter().flat_map(|parent| forest.upward(parent));
@@ -232,15 +232,9 @@ pub(crate) fn follow_service(attempt: Attempt, state: &mut State, forest: &Fores
         });
         state.left_behind.extend(shifted_in_its_fall(id, forest, site));
     }
-    if let Some(Some(buyer)) = edit.extras_patch().and_then(|it| it.rules.owner.as_ref())
-        && site.rules.are_since_12()
-    {
-        let passage =
-            state.passage.take().unwrap_or_else(|| record.passage().cloned().map(Box::new));
-        state.passage = Some(passage.map(|it| it.after_sale(id, buyer, forest, site)));
-    }
-    if let Some(passage) = passage_with_slow_part(attempt, state, forest, site) {
-        state.passage = Some(Some(passage));
+    if site.rules.are_since_12() {
+        follow_sale(attempt, state, forest, site);
+        follow_slow_part(attempt, state, forest, site);
     }
     let Some(hand) = state.parent.filter(|&it| is_placed && forest[it].is_avatar()) else { return };
     let Pose { place, rotation, .. } = state.pose;
@@ -258,27 +252,69 @@ pub(crate) fn follow_service(attempt: Attempt, state: &mut State, forest: &Fores
         // A login from before format 11 has left no account.
         let account = forest[hand].saved.account().or(owner);
         let is_clear = !trespasses(id, &after, account, forest, site);
-        let earlier = forest.last_clear_spot(id, site.ground()).filter(|_| !is_clear);
+        let earlier = forest.last_clear_spot(id, site).filter(|_| !is_clear);
         state.passage = Some(Some(Passage::new(account, Some(hand), earlier.unwrap_or(here))));
     }
 }
 
-/// The new passage of a thing on which a service hangs a part that has a movement rule, or to a part of which it gives one.
-/// Going back to the old place would be no move that the rule has allowed.
-fn passage_with_slow_part(
+/// What is sold where only its buyer may leave it goes back no farther.
+fn follow_sale(attempt: Attempt, state: &mut State, forest: &Forest, site: Site) -> Option<()> {
+    let (id, buyer) =
+        (attempt.id(), attempt.edit().extras_patch()?.rules.owner.as_ref()?.as_ref()?);
+    let passage = state.passage.clone().unwrap_or_else(|| forest.passage_of(id, site.ground()))?;
+    let here =
+        forest.spot(id, site.ground()).filter(|_| passage.delivers(id, buyer, forest, site))?;
+    match state.parent.filter(|&it| !forest[it].is_avatar()) {
+        Some(_) => state.own_passage = Some(passage.begun_at(here)),
+        None => state.passage = Some(Some(passage.begun_at(here))),
+    }
+    Some(())
+}
+
+/// For a service that hangs a part with a movement rule on a thing, or gives a part one. Going back to the thing's old
+/// place would be no move that the rule has allowed. So the thing's passage begins again here, or else the part gets its
+/// own, as if it had been handed over.
+fn follow_slow_part(
     attempt: Attempt,
-    state: &State,
+    state: &mut State,
     forest: &Forest,
     site: Site,
-) -> Option<Box<Passage>> {
-    let (id, parent) = (attempt.id(), state.parent.filter(|_| site.rules.are_since_12())?);
+) -> Option<()> {
+    let (id, parent) = (attempt.id(), state.parent?);
     let is_a_rider = forest[id].is_avatar() || matches!(attempt.edit(), Edit::Login(..));
     let whole = (!is_a_rider && !forest[parent].is_avatar()).then(|| forest.whole_of(parent))?;
     let (passage, old) = (forest[whole].passage()?, forest[id].rules().movement);
     let rule = state.data.as_ref().map_or(old, |it| it.extras().rules.movement);
     let is_new = rule != old || forest[id].parent() != state.parent;
-    (is_new && (rule != Movement::NONE || forest.has_movement_rule_under(id)))
-        .then(|| Box::new(passage.clone()).begun_again(whole, forest, site))
+    if !is_new || rule == Movement::NONE && !forest.has_movement_rule_under(id) {
+        return None;
+    }
+    let at = forest.transform(whole)?;
+    if passage.may_end(whole, &at, forest, site) {
+        state.passage = Some(Some(passage.begun_at(Spot::of(&at, site.ground()))));
+    } else if forest.whole_of(id) != whole || rule != old && rule != Movement::NONE {
+        let Pose { place, rotation, .. } = state.pose;
+        let after = Placement { parent: state.parent, place, rotation }.transform(forest);
+        let is_brought_in =
+            forest.whole_of(id) != whole && !passage.may_end(id, &after, forest, site);
+        let earlier = forest.last_clear_spot(id, site).filter(|_| is_brought_in);
+        state.own_passage =
+            Some(passage.begun_at(earlier.unwrap_or(Spot::of(&after, site.ground()))));
+    }
+    Some(())
+}
+
+/// Whether this region can tell that a root is on no parcel of others.
+pub(crate) fn is_known_to_be_clear(
+    id: ObjectId,
+    account: Option<&Account>,
+    forest: &Forest,
+    site: Site,
+) -> bool {
+    forest.transform(id).is_some_and(|at| {
+        knows(site, reach(id, at.place(site.land), forest, site))
+            && !trespasses(id, &at, account, forest, site)
+    })
 }
 
 fn shifted_in_its_fall(id: ObjectId, forest: &Forest, site: Site) -> Vec<ObjectId> {

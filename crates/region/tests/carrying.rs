@@ -330,12 +330,119 @@ fn a_thing_that_was_sold_elsewhere_is_not_left_on_its_buyers_parcel() {
 }
 
 #[test]
-#[should_panic(expected = "known issue S13")]
 fn a_slow_part_that_a_service_hangs_on_a_pack_inside_a_parcel_does_not_go_back_with_that() {
     let town = &mut town_with_riders(&[]);
     town.give_bob(500);
     town.by(ADA, POLE, hang(ADA, 0)).and(town.by(ADA, ADA, go(510))).unwrap();
-    [limit(WALKING), hang(POLE, 0)].into_iter().for_each(|it| town.service(GEM, it));
+    [go(505), limit(WALKING), hang(POLE, 0)].into_iter().for_each(|it| town.service(GEM, it));
     town.by(ADA, ADA, Edit::Delete).unwrap();
-    assert!(town.read(GEM).data.parent().is_none() || town.x_m(POLE) > 490, "known issue S13");
+    assert_eq!([POLE, GEM].map(|it| town.x_m(it)), [100, 505]);
+}
+
+/// Ada has carried her pole from 100 m onto Bob's parcel, with her cart hanging from it.
+fn town_with_a_pack_on_a_parcel() -> Town {
+    let mut town = Town { has_caps: false, ..town_with_riders(&[]) };
+    town.give_bob(500);
+    town.by(ADA, POLE, hang(ADA, 0)).and(town.by(ADA, CART, hang(POLE, 0))).unwrap();
+    town.by(ADA, ADA, go(510)).unwrap();
+    town
+}
+
+#[test]
+fn nor_does_one_that_is_slowed_there_whatever_its_player_then_does_with_the_pack() {
+    for (id, parent) in [(CART, POLE), (POLE, ADA)] {
+        let town = &mut town_with_a_pack_on_a_parcel();
+        town.service(CART, limit(Movement { top_speed_mm_per_s: None, ..WALKING }));
+        town.by(ADA, ADA, go(if id == CART { 499 } else { 510 })).unwrap();
+        town.by(ADA, id, hang(parent, -1)).and(town.by(ADA, ADA, go(515))).unwrap();
+        town.by(ADA, ADA, Edit::Delete).unwrap();
+        assert_eq!([POLE, CART].map(|it| town.x_m(it)), [100, 510]);
+    }
+}
+
+#[test]
+fn a_part_that_is_sold_on_its_buyers_parcel_stays_when_the_sellers_pack_goes_back() {
+    for is_a_tenant_yet in [true, false] {
+        let town = &mut town_with_a_pack_on_a_parcel();
+        town.service(CART, sell_to(Some(if is_a_tenant_yet { "bob" } else { "cy" })));
+        assert!(town.rule(2, 2, parcel(500, Some(&["bob", "cy"]))));
+        town.by(ADA, ADA, go(510 + u32::from(is_a_tenant_yet))).unwrap();
+        town.by(ADA, ADA, Edit::Delete).unwrap();
+        assert_eq!([POLE, CART].map(|it| town.x_m(it)), [100, 510]);
+    }
+}
+
+#[test]
+fn a_sold_part_stays_on_a_pack_that_is_sold_too_or_has_been_clear_since() {
+    let stays_on = |buyer, x_m, then: fn(&mut Town)| {
+        let town = &mut town_with_a_pack_on_a_parcel();
+        town.service(CART, sell_to(Some(buyer)));
+        then(town);
+        town.by(ADA, ADA, go(515)).and(town.by(ADA, ADA, Edit::Delete)).unwrap();
+        assert_eq!((town.x_m(POLE), town.read(CART).data.parent()), (x_m, Some(ObjectId(POLE))));
+    };
+    stays_on("eve", 100, |_| ());
+    stays_on("bob", 510, |town| town.service(POLE, sell_to(Some("bob"))));
+    stays_on("eve", 510, |town| {
+        [POLE, CART].into_iter().for_each(|it| town.service(it, sell_to(Some("bob"))))
+    });
+    stays_on("bob", 401, |town| {
+        town.by(ADA, ADA, go(400)).and(town.by(ADA, POLE, hang(ADA, 1))).unwrap()
+    });
+}
+
+#[test]
+fn a_part_that_its_borrower_takes_off_a_hidden_thing_stays_out_of_its_sellers_reach() {
+    let town = &mut town_with_riders(&[]);
+    town.by(ADA, POLE, hang(CART, 0)).unwrap();
+    let hide = || extras(|it| it.layer = Some(Layer(7)));
+    town.service(BOB, extras(|it| it.access = Some(meridian_world::Access::Grant(Layer(7)))));
+    [(BOB, hide()), (CART, hide()), (CART, sell_to(Some("bob")))]
+        .into_iter()
+        .for_each(|(id, edit)| town.service(id, edit));
+    [hang(CART, 1), lend_to(BOB)].into_iter().for_each(|it| town.service(POLE, it));
+    town.as_holder(POLE, Patch::attach(ObjectId(BOB))).unwrap();
+    let answer = serve(&mut town.stage.regions, 1, Operation::Read(ObjectId(POLE)));
+    assert!(matches!(answer, Answer::Read(Some(it)) if it.fell_from == Some("bob".into())));
+    let take_back = ControlChange::Set { holder: None, is_claimable: false };
+    town.service(POLE, extras(|it| it.control = Some(take_back)));
+    assert_eq!(town.by(ADA, POLE, hang(ADA, 0)), Err(Refusal::NotOwner));
+}
+
+#[test]
+fn a_player_who_is_halted_long_after_her_logout_logs_in_where_she_last_was() {
+    let town = &mut Town::new();
+    town.by(ADA, ADA, go(1500)).and(town.by(ADA, ADA, Edit::Delete)).unwrap();
+    let home = WIDE.home_of(ObjectId(ADA)).index();
+    wait(&mut town.stage.regions[home], 25);
+    assert!(town.stage.regions.iter().all(|it| it.has_object(ObjectId(ADA)).is_none()));
+    let halt = extras(|it| (it.rules.movement, it.rules.is_for_avatar) = (Some(HALTED), true));
+    for (player, edit) in [(None, halt), (Some(town.player(ADA)), login(7))] {
+        (town.stage.player, town.stage.sequence) = (player, town.stage.sequence + 1);
+        let (writer, change) = town.stage.request(ADA, edit, Lead::Unknown);
+        serve_now(&mut town.stage.regions[home], writer, change);
+    }
+    settle(&mut town.stage.regions);
+    assert_eq!(town.x_m(ADA), 1500);
+}
+
+#[test]
+fn a_vehicle_goes_back_to_where_a_long_drive_ended() {
+    let town = &mut town_with_riders(&[ADA]);
+    town.give_bob(2500);
+    [2490, 2510].into_iter().for_each(|x_m| town.by(ADA, CART, go(x_m)).unwrap());
+    town.by(ADA, ADA, step_off()).unwrap();
+    assert_eq!(town.x_m(CART), 2490);
+}
+
+#[test]
+fn a_part_that_its_holder_has_hung_and_then_bought_stays_on_what_is_now_anothers() {
+    let town = &mut town_with_riders(&[]);
+    town.service(GEM, lend_to(ADA));
+    town.as_holder(GEM, Patch::attach(ObjectId(CART))).unwrap();
+    town.service(CART, sell_to(Some("bob")));
+    town.service(GEM, sell_to(Some("ada")));
+    let take_back = ControlChange::Set { holder: None, is_claimable: false };
+    town.service(GEM, extras(|it| it.control = Some(take_back)));
+    assert_eq!(town.read(GEM).data.parent(), Some(ObjectId(CART)));
 }

@@ -35,7 +35,8 @@ fn town_with_everything() -> Town {
             (true, [(0, b"9"), (1, b"x")].into_iter().collect());
     });
     town.service(BOB, payment);
-    let creation = as_import(&mut town.stage, RELIC, create(100), Proviso::Missing);
+    let creation =
+        as_import(&mut town.stage, RELIC, create(100), Proviso::Missing(Default::default()));
     serve(&mut town.stage.regions, 2, creation);
     town.service(GEM, hang(ADA, 0));
     [ADA, RELIC].into_iter().for_each(|id| town.service(id, go(1005)));
@@ -95,7 +96,7 @@ fn all_is_salvaged_even_during_a_census() {
 #[test]
 fn a_retry_of_an_imports_change_gets_its_first_answer() {
     let stage = &mut Stage::new();
-    let creation = as_import(stage, RELIC, create_in(A), Proviso::Missing);
+    let creation = as_import(stage, RELIC, create_in(A), Proviso::Missing(Default::default()));
     let outcome = |stage: &mut Stage, it: &Operation| match serve(&mut stage.regions, 2, it.clone())
     {
         Answer::Changed(outcome, _) => outcome,

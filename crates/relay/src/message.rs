@@ -6,7 +6,7 @@ use bytes::Bytes;
 use meridian_gateway::ConnectionId;
 use meridian_region::WriterId;
 use meridian_view::{HeldSet, Observation};
-use meridian_world::{Land, ObjectId, Place, ServerId, Stamp, Version, Viewpoint};
+use meridian_world::{Land, Layers, ObjectId, Place, ServerId, Stamp, Version, Viewpoint};
 use serde::{Deserialize, Serialize};
 
 use crate::Clearance;
@@ -164,7 +164,7 @@ pub enum FromView {
 }
 
 /// What a session must know of a frame.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FrameHeader {
     /// Counts the view's frames from 0.
     pub number: u64,
@@ -178,8 +178,8 @@ pub struct FrameHeader {
     pub seen: u32,
     /// Whether distant objects are being slowed.
     pub is_throttled: bool,
-    /// Whether the viewer may see any private layer.
-    pub has_layers: bool,
+    /// The private layers that the viewer may see.
+    pub layers: Layers,
     /// Whether the set still has objects from a `Watch` that no frame has named.
     pub is_replayable: bool,
     /// The step of its [`Bookmark`](meridian_view::Bookmark), if it has one.

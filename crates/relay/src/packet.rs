@@ -87,7 +87,7 @@ mod tests {
     #[test]
     fn frames_of_any_length_come_out_as_they_went_in_among_other_messages() {
         let view = ViewId { connection: ConnectionId::SERVER, number: 1 };
-        let (floor, is_throttled, has_layers) = (Stamp(0), false, false);
+        let (floor, is_throttled, layers) = (Stamp(0), false, Default::default());
         let header = FrameHeader {
             number: 0,
             floor,
@@ -96,7 +96,7 @@ mod tests {
             bookmark: None,
             seen: 0,
             is_throttled,
-            has_layers,
+            layers,
             is_replayable: false,
         };
         let frames = [Some(3), None, Some(LONG_FRAME_BYTES), Some(0), None]

@@ -98,8 +98,13 @@ impl HeldChanges {
         !self.has_no_layers
     }
 
-    /// A frame has said whether the player sees any private layer, or its token has at a login.
+    /// The player's view has said which private layers it sees.
     #[inline]
+    pub fn set_layers(&mut self, layers: &Layers) {
+        (self.layers, self.has_no_layers) = (layers.clone(), layers.is_empty());
+    }
+
+    /// A login is under way, after which the player may see some private layer, or none.
     pub fn note_layers(&mut self, has_any: bool) {
         self.has_no_layers = !has_any;
         if !has_any {
@@ -145,7 +150,7 @@ impl HeldChanges {
     /// The view has said that it sees `id` `from` there, or doesn't.
     pub fn hear(&mut self, (id, asked): (ObjectId, Moment), from: Option<&Viewpoint>) {
         if let Some(Viewpoint { layers, .. }) = from {
-            (self.layers, self.has_no_layers) = (layers.clone(), layers.is_empty());
+            self.set_layers(layers);
         }
         for (_, check) in &mut self.queue {
             if let Check::Waiting { needed, since } = *check

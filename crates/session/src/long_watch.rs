@@ -99,7 +99,7 @@ mod tests {
             set_size: brought + seen,
             seen,
             is_throttled: false,
-            has_layers: false,
+            layers: Default::default(),
             is_replayable: true,
         };
         size_to_vouch_for(&header, earlier)

@@ -196,7 +196,7 @@ mod tests {
     #[test]
     fn a_set_from_a_watch_is_still_one_when_its_view_is_lost() {
         let mut link = relayed();
-        let (floor, is_throttled, has_layers) = (Stamp(40), false, false);
+        let (floor, is_throttled, layers) = (Stamp(40), false, Default::default());
         let header = FrameHeader {
             number: 3,
             floor,
@@ -204,7 +204,7 @@ mod tests {
             set_size: 0,
             seen: 0,
             is_throttled,
-            has_layers,
+            layers,
             is_replayable: true,
             bookmark: None,
         };

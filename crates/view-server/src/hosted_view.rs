@@ -294,8 +294,8 @@ impl HostedView {
         for (frame, digest) in scratch.frames() {
             self.floor = self.floor.max(self.viewer.floor()).max(horizon);
             let (number, floor, is_throttled) = (self.frames, self.floor, self.is_throttled());
-            let (has_layers, is_replayable) =
-                (self.viewer.has_layers(), self.viewer.is_replayable());
+            let (layers, is_replayable) =
+                (self.viewer.layers().clone(), self.viewer.is_replayable());
             let set_size = self.viewer.set_size() as u32;
             let step = self.viewer.bookmark().filter(|_| frame.end == out.len());
             let header = FrameHeader {
@@ -306,7 +306,7 @@ impl HostedView {
                 set_size,
                 seen: self.viewer.seen_count() as u32,
                 is_throttled,
-                has_layers,
+                layers,
                 is_replayable,
             };
             send(header, &out[frame]);

@@ -462,7 +462,7 @@ impl View {
             .enters(enters(first));
         let mut writer = self.write_updates(writer, viewer, &draft, scratch);
         if self.may_have_new_settings(draft.avatar, draft.since[0]) {
-            viewer.has_layers = !avatar.data.extras().settings.layers.is_empty();
+            viewer.layers.clone_from(&avatar.data.extras().settings.layers);
             writer.settings(&avatar.data.extras().settings);
         }
         let Scratch { frames, audible, .. } = scratch;

@@ -255,7 +255,7 @@ impl View {
                 self.now.saturating_sub(self.config.steps_in(MIRRORS_DIFFER_MS)),
             ),
             sent_versions: SentVersions::new(&held.versions),
-            has_layers: false,
+            layers: Default::default(),
             clearance: Clearance::default(),
             reveals: Reveals::default(),
             digest: self.digest_key.digest(held),

@@ -2,7 +2,7 @@
 
 use meridian_index::{Eye, Mask, SEATS, Slot, Square};
 use meridian_protocol::frame::Values;
-use meridian_world::{ObjectId, Place, Stamp, Version};
+use meridian_world::{Layers, ObjectId, Place, Stamp, Version};
 
 use crate::{
     Key, Standpoint, Step,
@@ -26,8 +26,8 @@ pub struct Viewer {
     pub(crate) ration: Ration,
     pub(crate) hearing: Hearing,
     pub(crate) sent_versions: SentVersions,
-    /// Whether the settings in its last frame had any private layer.
-    pub(crate) has_layers: bool,
+    /// The private layers in the settings of its last frame.
+    pub(crate) layers: Layers,
     pub(crate) clearance: Clearance,
     pub(crate) reveals: Reveals,
     /// Of the set that the client holds.
@@ -158,9 +158,9 @@ impl Viewer {
         self.ration.is_throttled()
     }
 
-    /// Whether it may see any private layer, as of its last frame.
-    pub fn has_layers(&self) -> bool {
-        self.has_layers
+    /// The private layers that it may see, as of its last frame.
+    pub fn layers(&self) -> &Layers {
+        &self.layers
     }
 
     /// Gives it a frame once in so many steps, from 1 to the view's own `steps_per_tick`.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Layers, Object, ObjectId, Place, RegionId, Rotation, SavedRule, Stamp, Version, number,
+    Account, Layers, Object, ObjectId, Place, RegionId, Rotation, SavedRule, Stamp, Version, number,
 };
 
 number! {
@@ -78,6 +78,8 @@ pub struct Holdings {
     pub lives: Vec<Version>,
     /// Those of them that wouldn't stay where they are if all players left.
     pub put_back: Vec<(ObjectId, PutBack)>,
+    /// Those of them whose past matters to players' rights.
+    pub provenances: Vec<(ObjectId, Provenance)>,
     /// The layers that are revoked for each avatar, logged in or not.
     pub revoked: Vec<(ObjectId, Layers)>,
     /// Pairs of a parent, and a child that has left to look for another, and would come back as it left.
@@ -92,4 +94,13 @@ pub struct Holdings {
 pub struct PutBack {
     pub place: Place,
     pub rotation: Rotation,
+}
+
+/// What players' rights to an object depend on, besides its state.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Provenance {
+    /// The owner of the hidden thing that it has fallen off.
+    pub fell_from: Option<Account>,
+    /// Its own player gave it its parent.
+    pub is_hung_by_player: bool,
 }

@@ -1,8 +1,8 @@
-//! Which of a saved avatar's protected values would outlast their rule.
+//! Which of a saved avatar's protected values would outlast their rule, and how old those are.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Reserved, SavedAvatar};
+use crate::{Reserved, SavedAvatar, Stamp};
 
 /// The protected fields that services have set since the logout. The player's next login gets those even if the rule
 /// has been lifted by then.
@@ -16,6 +16,10 @@ pub struct Lasting {
     pub properties: u64,
     /// Bit `n` stands for the slot `n`.
     pub outfit: u64,
+    /// When a service last saved a value that awaits the player, protected or not. 0 if none does.
+    pub saved_at: Stamp,
+    /// The highest `saved_at` that a login has had. No import delivers such values again.
+    pub delivered: Stamp,
 }
 
 impl Lasting {
@@ -28,6 +32,7 @@ impl Lasting {
             data: pending.data.is_some() && data,
             properties: pending.properties.iter().map(|it| bit(it.0) & properties).sum(),
             outfit: pending.outfit.iter().filter(|_| outfit).map(|it| bit(it.0)).sum(),
+            ..pending.lasting
         }
     }
 
@@ -36,14 +41,23 @@ impl Lasting {
         let Reserved { data, size, outfit, properties } = whole.reserved;
         let numbers = self.properties | !properties;
         let garments = whole.outfit.iter().filter(|it| !outfit || self.outfit & bit(it.0) != 0);
-        SavedAvatar {
+        let mut pending = SavedAvatar {
             place: whole.place.filter(|_| self.place || whole.movement.may_teleport()),
             size_mm: whole.size_mm.filter(|_| self.size || !size),
             data: whole.data.filter(|_| self.data || !data),
             properties: whole.properties.iter().filter(|it| numbers & bit(it.0) != 0).collect(),
             outfit: garments.map(|(slot, garment)| (slot, garment.clone())).collect(),
             ..SavedAvatar::default()
+        };
+        if pending != SavedAvatar::default() {
+            pending.lasting.saved_at = self.date();
         }
+        pending
+    }
+
+    /// The date of a backup's values. Those that have none count as the oldest.
+    pub fn date(self) -> Stamp {
+        self.saved_at.max(Stamp(1))
     }
 }
 

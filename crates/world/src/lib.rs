@@ -47,7 +47,9 @@ pub use cause::Cause;
 pub use change::{Change, Edit, Outcome, Patch, Refusal};
 pub use config::{ConfigError, World};
 pub use control::{Control, ControlChange, Tenure};
-pub use cut::{CutAnswer, CutId, CutPage, CutRequest, Holdings, PutBack, UnconfirmedHandoff};
+pub use cut::{
+    CutAnswer, CutId, CutPage, CutRequest, Holdings, Provenance, PutBack, UnconfirmedHandoff,
+};
 pub use data::{Blob, Data, MAX_DATA_BYTES};
 pub use event::{Emission, EventOrder};
 pub use extras::{Extras, ExtrasPatch};

@@ -6,15 +6,15 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Blob, Edit, Lasting, MAX_DATA_BYTES, MAX_GROUP_OBJECTS, Object, ObjectId, SavedAvatar,
-    Version,
+    Account, Blob, Edit, Lasting, MAX_DATA_BYTES, MAX_GROUP_OBJECTS, Object, ObjectId, Provenance,
+    SavedAvatar, Version,
 };
 
 /// Says that a service's change is an import's.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Proviso {
     /// A creation goes on with a life from a backup, unless another import has done that.
-    Missing,
+    Missing(Provenance),
     /// An avatar's update is made only if that has no rules, and leaves the values that are saved for its next login.
     /// Of the values that it protects, only these outlast their rules.
     Unruled(Lasting),
@@ -52,7 +52,9 @@ impl Proviso {
     /// Whether it is within the limits, and can go with `edit`.
     pub fn suits(&self, edit: &Edit) -> bool {
         match (self, edit) {
-            (Self::Missing, Edit::Create(..)) => true,
+            (Self::Missing(it), Edit::Create(..)) => {
+                it.fell_from.iter().all(|it| it.validate().is_ok())
+            }
             (Self::Unruled(_), Edit::Update(patch)) => SavedAvatar::takes(patch),
             (Self::Unridden { parts, vehicles }, Edit::DeleteInArea(_)) => {
                 vehicles.len() <= 1 + parts.len() && parts.len() < MAX_GROUP_OBJECTS
@@ -67,7 +69,8 @@ impl Proviso {
     /// About what it adds to a change on the wire.
     pub fn size_bytes(&self) -> usize {
         match self {
-            Self::Missing | Self::Unruled(_) => 0,
+            Self::Missing(it) => it.fell_from.as_ref().map_or(0, |it| it.as_str().len()),
+            Self::Unruled(_) => 0,
             Self::Unridden { parts, vehicles } => {
                 size_of_val(&parts[..]) + size_of_val(&vehicles[..])
             }

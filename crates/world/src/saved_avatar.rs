@@ -22,7 +22,7 @@ pub struct SavedAvatar {
     pub properties: Properties,
     /// As in an update, a garment may stand for taking one off.
     pub outfit: Outfit,
-    /// A region stores those values apart, and sets this only for scans and cuts.
+    /// A region stores those values apart, and lists them here only for scans and cuts.
     pub lasting: Lasting,
 }
 
@@ -144,6 +144,16 @@ impl SavedAvatar {
             movement,
             lasting: Lasting::default(),
         })
+    }
+
+    /// Whether it does more than clear values.
+    pub fn gives_anything(&self) -> bool {
+        (self.reserved, self.movement) != (Reserved::NONE, Movement::NONE)
+            || self.place.is_some()
+            || self.size_mm.is_some()
+            || self.data.as_ref().is_some_and(|it| !it.is_empty())
+            || self.properties.iter().any(|(_, value)| !value.is_empty())
+            || self.outfit.iter().any(|(_, garment)| !garment.is_nothing())
     }
 
     /// The size of all that can make it large: its data, properties and outfit.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use meridian_world::{
     Account, Area, Ban, Change, Edit, Garment, Land, Lasting, Movement, ObjectId, Offset, Outfit,
-    Parcel, Place, Refusal, Reserved, Ruling, SavedAvatar, SavedRule,
+    Parcel, Place, Refusal, Reserved, Ruling, SavedAvatar, SavedRule, Stamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -163,11 +163,19 @@ struct LastingFields {
     properties: Vec<Whole<u8>>,
     #[serde(deserialize_with = "or_default", skip_serializing_if = "is_default")]
     outfit: Vec<Whole<u8>>,
+    #[serde(deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    saved_at: Whole<u64>,
+    #[serde(deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    delivered: Whole<u64>,
 }
 
 impl From<Lasting> for LastingFields {
-    fn from(Lasting { place, size, data, properties, outfit }: Lasting) -> Self {
-        Self { place, size, data, properties: numbers(properties), outfit: numbers(outfit) }
+    fn from(
+        Lasting { place, size, data, properties, outfit, saved_at, delivered }: Lasting,
+    ) -> Self {
+        let [properties, outfit] = [properties, outfit].map(numbers);
+        let [saved_at, delivered] = [saved_at.0, delivered.0].map(Whole);
+        Self { place, size, data, properties, outfit, saved_at, delivered }
     }
 }
 
@@ -175,10 +183,12 @@ impl TryFrom<LastingFields> for Lasting {
     type Error = String;
 
     fn try_from(
-        LastingFields { place, size, data, properties, outfit }: LastingFields,
+        LastingFields { place, size, data, properties, outfit, saved_at, delivered }: LastingFields,
     ) -> Result<Self, String> {
         let properties = bits(properties, Refusal::BadProperty)?;
-        Ok(Self { place, size, data, properties, outfit: bits(outfit, Refusal::BadOutfit)? })
+        let outfit = bits(outfit, Refusal::BadOutfit)?;
+        let [saved_at, delivered] = [saved_at.0, delivered.0].map(Stamp);
+        Ok(Self { place, size, data, properties, outfit, saved_at, delivered })
     }
 }
 

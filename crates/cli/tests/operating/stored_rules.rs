@@ -350,13 +350,71 @@ fn an_import_replays_no_update_to_a_player_who_may_have_had_it_and_says_so() {
 }
 
 #[test]
+fn nor_does_it_replay_one_after_her_logout_even_in_a_world_that_was_restored_since() {
+    let (mut old, mut new) = (Stage::new(1), Stage::new(1));
+    let [early, late] = ["early", "late"].map(|it| old.folder.path().join(it));
+    old.runtime.block_on(old.connect().update(ADA, for_avatar(gold(9), None))).unwrap();
+    old.run(&format!("export {}", early.display())).unwrap();
+    old.runtime.block_on(log_in_as_ada(&old).log_out()).unwrap();
+    old.run(&format!("export {}", late.display())).unwrap();
+    new.run(&format!("import {}", late.display())).unwrap();
+    for stage in [&mut old, &mut new] {
+        let said = stage.run(&format!("import {}", early.display())).unwrap();
+        let ada = log_in_as_ada(stage);
+        assert_eq!(gold_of(stage, &ada), 200);
+        assert_says(&said, &format!("left out: {ADA}"));
+        stage.runtime.block_on(ada.log_out()).unwrap();
+    }
+
+    old.runtime.block_on(old.connect().update(ADA, for_avatar(gold(8), None))).unwrap();
+    old.run(&format!("export {}", late.display())).unwrap();
+    new.run(&format!("import {}", late.display())).unwrap();
+    assert_eq!(gold_of(&new, &log_in_as_ada(&new)), 8);
+}
+
+fn large(number: u8) -> ExtrasPatch {
+    ExtrasPatch { properties: [(number, [7; 3900])].into_iter().collect(), ..Default::default() }
+}
+
+#[test]
+fn a_player_cannot_keep_her_rules_out_by_filling_her_own_properties() {
+    let (mut old, mut new) = (Stage::new(1), Stage::new(1));
+    old.runtime.block_on(old.connect().update(ADA, reserving(large(0)).into())).unwrap();
+    let file = old.folder.path().join("world.jsonl").display().to_string();
+    old.run(&format!("export {file}")).unwrap();
+    let ada = log_in_as_ada(&new);
+    new.runtime.block_on(ada.set_properties(ADA, &[(5, &[1; 900])])).unwrap();
+    let said = new.run(&format!("import {file}")).unwrap();
+    assert_eq!(gold_of(&new, &ada), 7);
+    assert_says(&said, &format!("to make room: {ADA}"));
+}
+
+#[test]
+fn an_import_names_each_id_that_it_could_not_load_whatever_the_reason() {
+    let (old, new, [lamp, bob]) = (Stage::new(1), Stage::new(1), [555, 666].map(ObjectId));
+    let (source, client) = (old.connect(), new.connect());
+    let file = old.runtime.block_on(async {
+        for id in [ADA, bob] {
+            source.update(id, reserving(large(0)).into()).await.unwrap();
+        }
+        source.create(lamp, at(20), b"").await.unwrap();
+        Export::take(&source, |_| ()).await.unwrap()
+    });
+    new.runtime.block_on(async {
+        client.update(ADA, for_avatar(large(5), None)).await.unwrap();
+        let import = Import::plan(&client, &file).await.unwrap();
+        for id in [lamp, bob] {
+            client.create(id, at(30), b"another").await.unwrap();
+        }
+        let error = import.carry_out(&client, |_| ()).await.unwrap_err().to_string();
+        [ADA, lamp, bob].iter().for_each(|id| assert_says(&error, &id.to_string()));
+    });
+}
+
+#[test]
 fn an_avatar_that_has_no_room_is_named_and_all_else_is_loaded() {
     let (old, new) = (Stage::new(1), Stage::new(1));
     let (source, client) = (old.connect(), new.connect());
-    let large = |number| ExtrasPatch {
-        properties: [(number, [7; 3000])].into_iter().collect(),
-        ..Default::default()
-    };
     old.runtime.block_on(source.update(ADA, reserving(large(0)).into())).unwrap();
     old.runtime.block_on(source.create(ObjectId(1), at(20), b"")).unwrap();
     let file = old.runtime.block_on(Export::take(&source, |_| ())).unwrap();

@@ -256,6 +256,7 @@ fn an_older_log_gets_a_checksum_for_each_record_so_that_a_flipped_bit_is_mended(
 fn as_in_export_2(mut backup: Backup) -> Backup {
     for item in backup.items.values_mut() {
         (item.life, item.put_back) = (Version(0), None);
+        (item.provenance, item.falls_from) = Default::default();
     }
     backup
 }

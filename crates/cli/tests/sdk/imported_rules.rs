@@ -1,7 +1,7 @@
 //! A game's rules bind its players after an import, whatever the world held before it.
 
 use meridian_client::{Area, Extras, ObjectId, Patch, Place, Refusal};
-use meridian_world::{Parcel, Ruling};
+use meridian_world::{Access, ExtrasPatch, Layer, Parcel, RulesPatch, Ruling};
 
 use crate::{
     rules::{ADA, Game, SIGN},
@@ -72,4 +72,71 @@ async fn what_a_visitor_held_or_drove_on_a_parcel_is_imported_where_a_logout_lea
             assert_eq!((imported.pose, imported.data), (left.pose, left.data));
         }
     }
+}
+
+const CHEST: ObjectId = ObjectId(12);
+
+/// Ada has left her sign on a chest that is now Bob's, and that is far away on his layer.
+async fn sell_and_hide_a_chest(game: &Game) -> meridian_client::Client {
+    let ada = game.log_in(ADA, Extras::NONE).await.unwrap();
+    for id in [SIGN, CHEST] {
+        soon(ada.create(id, person(HERE), b"")).await.unwrap();
+    }
+    soon(ada.update(SIGN, Patch::attach(CHEST))).await.unwrap();
+    let rules = RulesPatch { owner: Some(Some("bob".into())), ..RulesPatch::default() };
+    let sale = ExtrasPatch { rules, layer: Some(Layer(7)), ..ExtrasPatch::default() };
+    let service = game.service().await;
+    soon(service.update(CHEST, Patch { place: Some(FAR), ..sale.into() })).await.unwrap();
+    ada
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_import_shows_a_seller_where_her_part_fell_off_a_hidden_thing() {
+    for falls_in_the_import in [false, true] {
+        let (old, new) = (Game::start(1), Game::start(1));
+        sell_and_hide_a_chest(&old).await;
+        if !falls_in_the_import {
+            soon(old.service().await.delete(CHEST)).await.unwrap();
+        }
+        let file = old.folder.path().join("world.jsonl").display().to_string();
+        old.operate(&format!("export {file}"));
+        let lines = std::fs::read_to_string(&file).unwrap();
+        let sign = lines.lines().find(|it| it.starts_with(&format!("{{\"id\":{SIGN},"))).unwrap();
+        std::fs::write(&file, format!("{{\"format\":3}}\n{sign}")).unwrap();
+        new.operate(&format!("import {file}"));
+        let ada = new.log_in(ADA, Extras::NONE).await.unwrap();
+        assert_eq!(soon(ada.read(SIGN)).await, Err(Refusal::Forbidden.into()));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_imported_part_is_still_one_that_its_player_hung_there() {
+    let (old, new, stall) = (Game::start(1), Game::start(1), ObjectId(9000));
+    let (service, ada) = (old.service().await, old.log_in(ADA, Extras::NONE).await.unwrap());
+    let set_owner = |owner: Option<&str>| {
+        let rules = RulesPatch { owner: Some(owner.map(Into::into)), ..RulesPatch::default() };
+        soon(service.update(stall, ExtrasPatch { rules, ..ExtrasPatch::default() }.into()))
+    };
+    soon(service.create(stall, person(HERE), b"")).await.unwrap();
+    set_owner(Some("ada")).await.unwrap();
+    soon(ada.create(SIGN, person(HERE), b"")).await.unwrap();
+    soon(ada.update(SIGN, Patch::attach(stall))).await.unwrap();
+    set_owner(None).await.unwrap();
+    let file = old.folder.path().join("world.jsonl").display().to_string();
+    old.operate(&format!("export {file}"));
+    new.operate(&format!("import {file}"));
+    for ada in [ada, new.log_in(ADA, Extras::NONE).await.unwrap()] {
+        assert_eq!(soon(ada.update(SIGN, Patch::detach())).await, Err(Refusal::NotOwner.into()));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_seller_who_has_its_layer_fetches_a_fallen_part_from_across_a_border() {
+    let game = Game::start(1);
+    let (service, ada) = (game.service().await, sell_and_hide_a_chest(&game).await);
+    soon(service.delete(CHEST)).await.unwrap();
+    let mut listener = ada.listen();
+    let version = soon(service.set_access(ADA, Access::Grant(Layer(7)))).await.unwrap();
+    until_version(&mut listener, ADA, version.0).await;
+    soon(ada.move_to(SIGN, HERE)).await.unwrap();
 }

@@ -96,7 +96,7 @@ impl From<wire::CutPage> for CutPage {
 
 impl From<Holdings> for wire::Holdings {
     fn from(
-        Holdings { objects, lives, put_back, revoked, absent_children, rules }: Holdings,
+        Holdings { objects, lives, put_back, provenances, revoked, absent_children, rules }: Holdings,
     ) -> Self {
         let absent = |(ObjectId(parent), ObjectId(child))| wire::AbsentChild { parent, child };
         let spot = |(ObjectId(id), PutBack { place, rotation })| wire::PutBack {
@@ -108,6 +108,10 @@ impl From<Holdings> for wire::Holdings {
             objects: objects.iter().map(Into::into).collect(),
             lives: lives.into_iter().map(|it| it.0).collect(),
             put_back: put_back.into_iter().map(spot).collect(),
+            provenances: provenances
+                .iter()
+                .map(|(id, it)| wire::Provenance { id: id.0, ..it.into() })
+                .collect(),
             rules: rules.iter().map(Into::into).collect(),
             revoked: revoked.iter().map(Into::into).collect(),
             absent_children: absent_children.into_iter().map(absent).collect(),
@@ -117,7 +121,7 @@ impl From<Holdings> for wire::Holdings {
 
 impl From<wire::Holdings> for Holdings {
     fn from(
-        wire::Holdings { objects, lives, put_back, revoked, absent_children, rules }: wire::Holdings,
+        wire::Holdings { objects, lives, put_back, provenances, revoked, absent_children, rules }: wire::Holdings,
     ) -> Self {
         let absent = |wire::AbsentChild { parent, child }| (ObjectId(parent), ObjectId(child));
         let spot = |wire::PutBack { id, place, rotation }| {
@@ -128,6 +132,7 @@ impl From<wire::Holdings> for Holdings {
             objects: objects.into_iter().map(Into::into).collect(),
             lives: lives.into_iter().map(Version).collect(),
             put_back: put_back.into_iter().map(spot).collect(),
+            provenances: provenances.into_iter().map(|it| (ObjectId(it.id), it.into())).collect(),
             rules: wire::Rule::known(rules),
             revoked: revoked.into_iter().map(Into::into).collect(),
             absent_children: absent_children.into_iter().map(absent).collect(),

@@ -1,6 +1,6 @@
 //! Between the world's types and the schema's, for the conditions of an import's changes.
 
-use meridian_world::{Account, Edit, Likeness, ObjectId, Proviso, Version};
+use meridian_world::{Account, Edit, Likeness, ObjectId, Provenance, Proviso, Version};
 
 use crate::{
     Malformed,
@@ -10,7 +10,7 @@ use crate::{
 impl From<&Proviso> for wire::Proviso {
     fn from(proviso: &Proviso) -> Self {
         let kind = match proviso {
-            Proviso::Missing => Kind::Missing(proviso::Missing {}),
+            Proviso::Missing(it) => Kind::Missing(it.into()),
             &Proviso::Unruled(lasting) => Kind::Unruled(lasting.into()),
             Proviso::Unridden { parts, vehicles } => {
                 let [parts, vehicles] =
@@ -32,7 +32,7 @@ impl wire::Proviso {
     /// What it says of a change that makes this `edit`.
     pub(crate) fn of(self, edit: &Edit) -> Result<Proviso, Malformed> {
         let proviso = match self.kind.ok_or("a proviso is empty, or of an unknown kind")? {
-            Kind::Missing(_) => Proviso::Missing,
+            Kind::Missing(it) => Proviso::Missing(it.into()),
             Kind::Unruled(lasting) => Proviso::Unruled(lasting.into()),
             Kind::Unridden(it) => {
                 let [parts, vehicles] =
@@ -48,5 +48,17 @@ impl wire::Proviso {
         };
         let problem = "a proviso is too long, or is for another kind of change";
         Ok(Some(proviso).filter(|it| it.suits(edit)).ok_or(problem)?)
+    }
+}
+
+impl From<&Provenance> for wire::Provenance {
+    fn from(&Provenance { ref fell_from, is_hung_by_player }: &Provenance) -> Self {
+        Self { id: 0, fell_from: fell_from.as_ref().map(Account::to_string), is_hung_by_player }
+    }
+}
+
+impl From<wire::Provenance> for Provenance {
+    fn from(wire::Provenance { fell_from, is_hung_by_player, .. }: wire::Provenance) -> Self {
+        Self { fell_from: fell_from.map(|it| it[..].into()), is_hung_by_player }
     }
 }

@@ -2,7 +2,8 @@
 
 use meridian_world::{
     Account, Ban, Edit, Extras, ExtrasPatch, Garment, Lasting, Movement, ObjectId, ObjectRules,
-    Outfit, Parcel, Reserved, RulesPatch, Ruling, SavedAvatar, SavedRule, SharedRules, Version,
+    Outfit, Parcel, Reserved, RulesPatch, Ruling, SavedAvatar, SavedRule, SharedRules, Stamp,
+    Version,
 };
 
 use super::{gather, list};
@@ -144,14 +145,18 @@ impl From<wire::Movement> for Movement {
 }
 
 impl From<Lasting> for wire::Lasting {
-    fn from(Lasting { place, size, data, properties, outfit }: Lasting) -> Self {
-        Self { place, size, data, properties, outfit }
+    fn from(lasting: Lasting) -> Self {
+        let Lasting { place, size, data, properties, outfit, .. } = lasting;
+        let (saved_at, delivered) = (lasting.saved_at.0, lasting.delivered.0);
+        Self { place, size, data, properties, outfit, saved_at, delivered }
     }
 }
 
 impl From<wire::Lasting> for Lasting {
-    fn from(wire::Lasting { place, size, data, properties, outfit }: wire::Lasting) -> Self {
-        Self { place, size, data, properties, outfit }
+    fn from(lasting: wire::Lasting) -> Self {
+        let wire::Lasting { place, size, data, properties, outfit, .. } = lasting;
+        let [saved_at, delivered] = [lasting.saved_at, lasting.delivered].map(Stamp);
+        Self { place, size, data, properties, outfit, saved_at, delivered }
     }
 }
 

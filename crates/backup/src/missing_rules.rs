@@ -1,0 +1,138 @@
+//! The part of an import that sets parcels, bans, and what is saved for avatars.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use meridian_client::Client;
+use meridian_world::{
+    Edit, Garment, Lasting, MAX_GARMENTS, MAX_PROPERTIES, Object, ObjectId, Patch, Proviso, Ruling,
+    SavedAvatar, SavedRule, Stamp,
+};
+
+use crate::{
+    Export, ImportError, Rules,
+    pipeline::{Outcome, Pipeline, Write, patiently},
+};
+
+const RULINGS_AT_ONCE: usize = 256;
+
+type Avatars = BTreeMap<ObjectId, SavedAvatar>;
+
+#[derive(Default)]
+pub(crate) struct MissingRules {
+    rulings: Vec<Ruling>,
+    avatars: Avatars,
+    undelivered: Vec<ObjectId>,
+}
+
+/// The avatars that an import must name.
+pub(crate) struct Exceptions {
+    pub undelivered: Vec<ObjectId>,
+    pub trimmed: Vec<ObjectId>,
+    pub crowded: Vec<ObjectId>,
+    /// Objects have been created with their ids meanwhile.
+    pub taken: Vec<ObjectId>,
+}
+
+impl MissingRules {
+    /// Those of the `wanted` rules whose area, account or avatar has none among the `held` ones.
+    pub fn new(wanted: &Rules, held: &Rules, logged_in: &BTreeSet<ObjectId>) -> Self {
+        let mut missing = Self::default();
+        for rule in wanted.iter() {
+            match (rule, held.rival_of(rule)) {
+                // One region lists a ruling, and an interrupted import may have left the others without it.
+                (SavedRule::Ruling(ruling), rival) => missing
+                    .rulings
+                    .extend(rival.is_none_or(|it| it == rule).then(|| ruling.clone())),
+                (_, Some(rival @ SavedRule::Avatar(_, it)))
+                    if rival == rule || it.clone().protected().is_some() => {}
+                (SavedRule::Avatar(id, saved), rival) => {
+                    let is_delivered = matches!(rival, Some(SavedRule::Avatar(_, it)) if it.lasting.delivered >= saved.lasting.date());
+                    missing.add_avatar(*id, saved.clone(), is_delivered || logged_in.contains(id));
+                }
+            }
+        }
+        missing
+    }
+
+    /// If it `is_too_late` for the values that awaited the player, only the protected ones are set.
+    fn add_avatar(&mut self, id: ObjectId, mut saved: SavedAvatar, is_too_late: bool) {
+        if is_too_late {
+            let unprotected = Lasting::default().pending_in(saved.clone());
+            self.undelivered.extend((unprotected != SavedAvatar::default()).then_some(id));
+            saved = SavedAvatar { lasting: saved.lasting, ..saved.protected().unwrap_or_default() };
+        }
+        if !is_too_late || saved.gives_anything() || saved.lasting.delivered > Stamp(0) {
+            self.avatars.insert(id, saved);
+        }
+    }
+
+    /// Sets each, unless its subject has had a rule since the `world` was read.
+    pub async fn set(self, client: &Client, world: &Export) -> Result<Exceptions, ImportError> {
+        let Self { rulings, avatars, undelivered } = self;
+        let Outcome { mut crowded, overtaken: mut taken, .. } = update(client, &avatars).await?;
+        taken.retain(|id| avatars[id].gives_anything());
+        let mut roomier = Avatars::new();
+        for &id in &crowded {
+            if let Ok(live) = patiently(|| client.read(id)).await {
+                roomier.insert(id, making_room(&avatars[&id], live));
+            }
+        }
+        let still_crowded = update(client, &roomier).await?.crowded;
+        let has_room = |id: &mut ObjectId| roomier.contains_key(id) && !still_crowded.contains(id);
+        let trimmed = crowded.extract_if(.., has_room).collect();
+
+        let land = client.world().land;
+        let make = async |ruling: &Ruling| {
+            let read_at = world.ruled_until.get(&ruling.arbiter(&land)).copied();
+            patiently(|| client.rule_unless(ruling.clone(), read_at)).await
+        };
+        let answers = stream::iter(&rulings).map(make).buffered(RULINGS_AT_ONCE);
+        answers.try_collect::<()>().await.map_err(ImportError::Ruling)?;
+        Ok(Exceptions { undelivered, trimmed, crowded, taken })
+    }
+}
+
+async fn update(client: &Client, avatars: &Avatars) -> Result<Outcome, ImportError> {
+    let mut pipeline = Pipeline::new(client);
+    for (&id, saved) in avatars {
+        let update = |patch| Write {
+            id,
+            edit: Edit::Update(patch),
+            proviso: Some(Proviso::Unruled(saved.lasting)),
+        };
+        // A player who is logged in already may have filled the reserved fields that are empty in `saved`.
+        let reserved = saved.reserved;
+        let patch =
+            clearing(saved, |number| reserved.has_property(number), |_| reserved.outfit).to_patch();
+        let in_place = update(Patch { place: None, ..patch.clone() });
+        pipeline.push(update(patch), Some(in_place)).await?;
+    }
+    pipeline.finish().await
+}
+
+/// `saved`, clearing those of a `live` avatar's own values that its login would have left out.
+fn making_room(saved: &SavedAvatar, Object { mut pose, data: before, .. }: Object) -> SavedAvatar {
+    let mut after = before.clone();
+    saved.impose_on(&mut pose.size_mm, &mut after);
+    after.edit_extras(|extras| saved.make_room_in(extras));
+    let (before, after) = (before.extras(), after.extras());
+    clearing(
+        saved,
+        |number| before.properties.get(number) != after.properties.get(number),
+        |slot| before.outfit.get(slot) != after.outfit.get(slot),
+    )
+}
+
+/// `saved`, with empty values for those of some properties and slots that it has none for.
+fn clearing(
+    saved: &SavedAvatar,
+    has_number: impl Fn(u8) -> bool,
+    has_slot: impl Fn(u8) -> bool,
+) -> SavedAvatar {
+    let numbers = (0..MAX_PROPERTIES).filter(|&number| has_number(number));
+    let properties = numbers.map(|number| (number, &[][..])).chain(saved.properties.iter());
+    let bare = (0..MAX_GARMENTS).filter(|&slot| has_slot(slot)).map(|it| (it, Garment::default()));
+    let outfit = bare.chain(saved.outfit.iter().map(|(slot, it)| (slot, it.clone())));
+    SavedAvatar { properties: properties.collect(), outfit: outfit.collect(), ..saved.clone() }
+}
