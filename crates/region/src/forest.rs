@@ -405,10 +405,7 @@ impl Forest {
     /// Takes an object off its parent, if it has one, and leaves it where it is.
     pub fn detach(&mut self, id: ObjectId, ground: Ground) {
         if let Some(transform) = self[id].parent().and_then(|_| self.transform(id)) {
-            if !transform.is_on(ground.land) {
-                self.let_off_capped_riders(id, ground);
-                self.let_off_slow_parts(id, ground);
-            }
+            self.unshiftable(id, ground).into_iter().for_each(|it| self.let_off(it, ground));
             self.detach_at(id, &transform, ground);
         }
     }
@@ -459,34 +456,40 @@ impl Forest {
         self[id].delete(ground.rules())
     }
 
-    /// An object that is detached while it is off the land is put at the land's edge, and takes along
-    /// whatever hangs from it. For a rider with a cap on its speed, that would be an uncounted teleport.
-    /// So would being put back from a parcel.
+    /// What must come off an object first, if that is detached now. One that is off the land is put at the land's
+    /// edge, which would be an uncounted teleport for whatever it carries that is held to a speed. The lowest come first.
+    pub fn unshiftable(&self, id: ObjectId, ground: Ground) -> Vec<ObjectId> {
+        if self.transform(id).is_none_or(|it| it.is_on(ground.land)) {
+            return Vec::new();
+        }
+        self.lowest_first(id, |it| {
+            self.is_a_capped_rider(it, ground)
+                || it.record.rules().movement != Movement::NONE && ground.rules().are_since_12()
+        })
+    }
+
+    /// Being put back from a parcel would be such a teleport for riders.
     pub fn let_off_capped_riders(&mut self, id: ObjectId, ground: Ground) {
-        let is_capped = |it: &Member| {
-            let movement = it.record.rules().movement;
-            it.record.is_avatar()
-                && (it.record.gait.as_ref().is_some_and(|it| !it.is_by_rule_alone)
-                    || !movement.may_teleport()
-                    || movement.top_speed_mm_per_s.is_some()
-                        && (it.record.gait.is_some() || ground.heeds_rules())
-                    || ground.rules().are_since_12() && self.has_movement_rule_under(it.id))
-        };
-        let riders = Vec::from_iter(self.downward(id).skip(1).filter(is_capped).map(|it| it.id));
-        // The lowest first, since a rider may be off the land too, and carry another.
-        for rider in riders.into_iter().rev() {
-            self.detach(rider, ground);
-            self[rider].take_version();
+        for rider in self.lowest_first(id, |it| self.is_a_capped_rider(it, ground)) {
+            self.let_off(rider, ground);
         }
     }
 
-    /// The same for any thing under it that has a movement rule.
-    fn let_off_slow_parts(&mut self, id: ObjectId, ground: Ground) {
-        let is_slow = |it: &Member| {
-            it.record.rules().movement != Movement::NONE && ground.rules().are_since_12()
-        };
-        let parts = Vec::from_iter(self.downward(id).skip(1).filter(is_slow).map(|it| it.id));
-        parts.into_iter().rev().for_each(|part| self.let_off(part, ground));
+    fn is_a_capped_rider(&self, it: &Member, ground: Ground) -> bool {
+        let movement = it.record.rules().movement;
+        it.record.is_avatar()
+            && (it.record.gait.as_ref().is_some_and(|it| !it.is_by_rule_alone)
+                || !movement.may_teleport()
+                || movement.top_speed_mm_per_s.is_some()
+                    && (it.record.gait.is_some() || ground.heeds_rules())
+                || ground.rules().are_since_12() && self.has_movement_rule_under(it.id))
+    }
+
+    /// Some descendants, in an order for letting them off. One may be off the land too, and carry another.
+    fn lowest_first(&self, id: ObjectId, is_wanted: impl Fn(&Member) -> bool) -> Vec<ObjectId> {
+        let mut ids = Vec::from_iter(self.downward(id).skip(1).filter(is_wanted).map(|it| it.id));
+        ids.reverse();
+        ids
     }
 
     /// Detaches an object's children, which take a version each, and then the object.

@@ -230,6 +230,9 @@ pub(crate) fn follow_service(attempt: Attempt, state: &mut State, forest: &Fores
             Some(passage) if site.rules.are_since_12() => Some(passage.facing(state.pose.rotation)),
             _ => None,
         });
+        if site.rules.are_since_12() {
+            state.left_behind.extend(forest.unshiftable(id, site.ground()));
+        }
         state.left_behind.extend(shifted_in_its_fall(id, forest, site));
     }
     if site.rules.are_since_12() {

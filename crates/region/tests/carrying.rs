@@ -446,3 +446,14 @@ fn a_part_that_its_holder_has_hung_and_then_bought_stays_on_what_is_now_anothers
     town.service(GEM, extras(|it| it.control = Some(take_back)));
     assert_eq!(town.read(GEM).data.parent(), Some(ObjectId(CART)));
 }
+
+#[test]
+fn a_thing_that_changes_hands_beyond_the_edge_shifts_no_slow_part_or_rider() {
+    let town = &mut Town { has_caps: false, ..town_with_riders(&[]) };
+    town.by(ADA, POLE, hang(ADA, -110)).unwrap();
+    for id in [GEM, BOB] {
+        [hang(POLE, 110), limit(WALKING)].into_iter().for_each(|it| town.service(id, it));
+    }
+    town.service(POLE, lend_to(BOB));
+    assert_eq!([POLE, GEM, BOB].map(|it| town.x_m(it)), [0, 100, 100]);
+}

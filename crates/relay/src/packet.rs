@@ -103,7 +103,8 @@ mod tests {
             .map(|length| length.map(|length| Bytes::from_iter((0..length).map(|it| it as u8))));
         let mut packet = Packet::new(&());
         for frame in frames.clone() {
-            let body = frame.map_or(FromView::Unknown, |frame| FromView::Frame(header, frame));
+            let body =
+                frame.map_or(FromView::Unknown, |frame| FromView::Frame(header.clone(), frame));
             packet.push(Item::Message(Message { view, body: Body::FromView(body) }));
         }
         let packet = packet.finish();

@@ -46,6 +46,11 @@ impl Composed {
         self.origin[..2] != [x, y].map(i64::from)
     }
 
+    /// The same, or above or below the land.
+    pub fn is_off(&self, land: &Land) -> bool {
+        self.is_beyond_a_side(land) || self.origin[2] != i64::from(self.place(land).z)
+    }
+
     /// The place and rotation that keep this object where it is, under `parent` or none.
     pub fn kept_under(&self, parent: Option<&Self>, land: &Land) -> (Place, Rotation) {
         let place = self.place(land);

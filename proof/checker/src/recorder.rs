@@ -233,6 +233,11 @@ impl ChangeLog {
         self.0.word("quit").number(at.0).number(session).end_line();
     }
 
+    /// A session has lost its server, and will send its unanswered changes again.
+    pub fn disconnected(&mut self, session: u64, at: Moment) {
+        self.0.word("disconnected").number(at.0).number(session).end_line();
+    }
+
     /// The cluster has closed a session because another took its avatar over, which must be true.
     pub fn superseded(&mut self, session: u64, at: Moment) {
         self.0.word("superseded").number(at.0).number(session).end_line();

@@ -44,6 +44,18 @@ fn export(stage: &Stage) -> Backup {
     stage.runtime.block_on(meridian_backup::export(&stage.connect(), |_| ())).unwrap()
 }
 
+/// For comparing worlds that were given the same updates at different times.
+fn undated_export(stage: &Stage) -> Backup {
+    let mut backup = export(stage);
+    for rule in Vec::from_iter(backup.rules.iter().cloned()) {
+        if let SavedRule::Avatar(id, mut saved) = rule {
+            saved.lasting.saved_at = Default::default();
+            backup.rules.insert(SavedRule::Avatar(id, saved));
+        }
+    }
+    backup
+}
+
 fn salvage(stage: &mut Stage, server: usize) -> Backup {
     let land = stage.cluster.map().unwrap().world.land;
     stage.cluster.kill(server);
@@ -150,7 +162,7 @@ fn an_import_leaves_the_rules_that_were_set_while_it_ran() {
         newer(&client).await;
         import.carry_out(&client, |_| ()).await.unwrap();
     });
-    assert_eq!(export(&new), export(&control));
+    assert_eq!(undated_export(&new), undated_export(&control));
 }
 
 #[test]
@@ -222,7 +234,7 @@ fn an_avatar_that_is_paid_while_an_import_runs_keeps_that_and_gets_its_rules() {
         client.update(ADA, payment).await.unwrap();
         import.carry_out(&client, |_| ()).await.unwrap();
     });
-    assert_eq!(export(&new), export(&old));
+    assert_eq!(undated_export(&new), undated_export(&old));
 }
 
 #[test]

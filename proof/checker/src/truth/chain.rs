@@ -423,8 +423,10 @@ impl Chain<'_> {
         for (its, guess) in self.past.iter().filter(|it| !(is_alone && it.1.is_undone)) {
             next.extend((*its == count).then(|| guess.restored(at)));
             // A census that detaches it takes one version, and putting it back from a parcel takes another.
-            if its + 1 == count || its + 2 == count && self.others.rulings.has_parcels() {
+            if its + 1 == count {
                 next.extend(guess.restored_as_orphan(at));
+            } else if its + 2 == count && self.others.rulings.has_parcels() {
+                next.extend(guess.restored_as_orphan(at).iter().filter_map(Guess::put_back));
             }
         }
         // A record that no change had reached is only a new beginning.

@@ -67,7 +67,7 @@ impl Guess {
     /// Whether a region could accept `change` as the version after `version`.
     pub fn allows(&self, change: &Submission, version: u64) -> bool {
         let fits = match change.verb {
-            Verb::Create => self.body.is_none() && self.saved.is_none(),
+            Verb::Create => self.body.is_none() && !self.is_saved(),
             Verb::Login => self.body.is_none() || self.player.is_some(),
             Verb::Update | Verb::Delete | Verb::Emit => {
                 self.body.is_some() && !self.overflows(change) || change.needs_no_login()
@@ -250,7 +250,7 @@ impl Guess {
 
     /// Whether it is a logged-out avatar of which something is saved.
     pub fn is_saved(&self) -> bool {
-        self.body.is_none() && self.saved.is_some()
+        self.body.is_none() && self.saved.as_ref().is_some_and(|it| it.gives_anything())
     }
 
     pub fn is_present(&self) -> bool {

@@ -199,6 +199,8 @@ pub(super) struct Reading {
 pub(super) struct Sessions {
     /// When each session that quit did so.
     pub quits: HashMap<Writer, Time>,
+    /// Each time that a session lost its server.
+    pub disconnections: Vec<(Writer, Time)>,
     /// In order of time.
     pub contacts: HashMap<Writer, Vec<(Time, Contact)>>,
     pub turned_away: Vec<TurnedAway>,
@@ -235,11 +237,21 @@ pub(super) struct Contents {
 
 impl Sessions {
     pub fn add(&mut self, other: Self) {
-        let Self { quits, contacts, turned_away, superseded, readings, rulings, banned, players } =
-            other;
+        let Self {
+            quits,
+            disconnections,
+            contacts,
+            turned_away,
+            superseded,
+            readings,
+            rulings,
+            banned,
+            players,
+        } = other;
         self.rulings.extend(rulings);
         self.banned.extend(banned);
         self.quits.extend(quits);
+        self.disconnections.extend(disconnections);
         self.contacts.extend(contacts);
         self.turned_away.extend(turned_away);
         for (avatar, closed) in superseded {
@@ -420,6 +432,7 @@ impl Reader {
             b"out-of-touch" => note(Contact::OutOfTouch),
             b"unheard" => note(Contact::Unheard),
             b"quit" => _ = all.quits.entry(writer).or_insert(at),
+            b"disconnected" => all.disconnections.push((writer, at)),
             b"round-trip" => session.round_trip = RoundTrip { microseconds: line.number()? },
             b"turned-away" => self.turned_away.push((writer.session, at, line.remark())),
             b"superseded" => {

@@ -6,6 +6,7 @@ mod column;
 mod contact;
 mod events;
 mod eyesight;
+mod falls;
 mod groups;
 mod guess;
 mod instant;

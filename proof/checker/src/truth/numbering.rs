@@ -6,6 +6,7 @@ use super::{
     Track,
     chain::Evidence,
     events::Events,
+    falls::Adoptions,
     ledger::{Submission, Verb},
     reports::{Origin, Versions},
     rollbacks::{blur_leapt_answers, lost_attempts, rename_versions, stale_copies},
@@ -35,7 +36,8 @@ impl Numbering {
         let mut attempts = rollbacks.map_or(Vec::new(), |(forced, _)| {
             blur_leapt_answers(changes, commits, forced);
             rename_versions(changes, commits);
-            [lost_attempts(changes, forced), stale_copies(changes, commits)].concat()
+            [lost_attempts(changes, forced), stale_copies(changes, commits, evidence.sessions)]
+                .concat()
         });
         let own = without_placeholders(commits, changes, &attempts, terms.run);
         let skips = match reports.is_complete {
@@ -53,15 +55,19 @@ impl Numbering {
         let mut track = Track::new(id, skips);
         track.unseen_lives = lives;
         track.has_open_login = changes.iter().any(|it| it.verb == Verb::Login && it.is_open());
+        track.adoptions = Adoptions::among(changes);
         track.events = Events::among(changes.iter().chain(&attempts));
         if track.skips.is_in_doubt {
             track.untraced_from = 1;
         }
         // A copy from before the object was created has its id's record, and still loses it.
-        let losses = commits.values().filter(|it| {
-            it.origin == Origin::Loss || it.origin == Origin::Restoration && it.body.is_none()
+        let was_present =
+            |version| commits.range(..version).next_back().is_some_and(|it| it.1.body.is_some());
+        let losses = commits.iter().filter(|&(&version, it)| {
+            it.origin == Origin::Loss
+                || it.origin == Origin::Restoration && it.body.is_none() && was_present(version)
         });
-        track.lost_at = losses.filter_map(|it| it.committed).collect();
+        track.lost_at = losses.filter_map(|(_, it)| it.committed).collect();
         let restorations = commits.iter().filter(|(_, it)| it.origin == Origin::Restoration);
         track.restorations = restorations.map(|(&it, _)| track.skips.close(it)).collect();
         let revivals = commits.iter().filter(|(_, it)| it.revived_at.is_some());

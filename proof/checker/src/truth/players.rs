@@ -67,28 +67,6 @@ impl Player {
         })
     }
 
-    /// Whether the thing that `id` is a part of is hidden, and may have fallen off what another account owned.
-    pub(super) fn may_have_fallen_off_anothers(&self, at: &mut Instant, id: ObjectId) -> bool {
-        let truth = at.truth;
-        let Some(whole) = at.things_upward(id).pop().and_then(|it| truth.track(it)) else {
-            return false;
-        };
-        let last = at.ask(whole.id, |version, _| version);
-        let (mut line, mut next) = (vec![(whole, last)], 0);
-        while let Some(&(track, last)) = line.get(next) {
-            next += 1;
-            for state in (1..=last).flat_map(|it| track.possible(it)) {
-                let is_new = |it: &&super::Track| line.iter().all(|known| known.0.id != it.id);
-                let parent = truth.track(ObjectId(state.parent)).filter(is_new);
-                line.extend(parent.filter(|_| !state.is_avatar).map(|it| (it, it.last_known)));
-            }
-        }
-        let is_anothers = |ties: &Ties| ties.rules.owner.is_some_and(|it| it != self.account_crc());
-        at.own_layer(whole.id).is_some_and(|it| it != 0)
-            && at.ties(id).tenure.holder.is_none()
-            && line[1..].iter().any(|(track, _)| track.ever(is_anothers))
-    }
-
     /// Whether it has hung its own object `id` on what is now another's.
     pub(super) fn has_left_behind(&self, at: &mut Instant, id: ObjectId) -> bool {
         at.ties(id).hung_by == Some(self.avatar)

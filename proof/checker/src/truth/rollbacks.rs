@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use super::{
-    ledger::{Answer, Submission},
+    ledger::{Answer, Sessions, Submission},
     reports::{Origin, Reported, Versions},
     skips::is_lost,
 };
@@ -122,13 +122,21 @@ pub(super) fn lost_attempts(changes: &[Submission], forced: &Span) -> Vec<Submis
 
 /// The copies that a server may still hold of those `changes` that a recovery has undone. With its
 /// receipt gone, each may be made once more, as if it had been sent then and never answered.
-pub(super) fn stale_copies(changes: &[Submission], commits: &Versions) -> Vec<Submission> {
+pub(super) fn stale_copies(
+    changes: &[Submission],
+    commits: &Versions,
+    sessions: &Sessions,
+) -> Vec<Submission> {
     // One that was answered in time was sent only once, unless it followed a late one onto a dead connection.
-    let late = Vec::from_iter(changes.iter().filter(|it| it.answered - it.scheduled > DEADLINE));
+    let is_late = |it: &&Submission| it.answered - it.scheduled > DEADLINE;
+    let is_under_way = |it: &Submission, (writer, at)| {
+        it.writer == writer && (it.scheduled..it.answered).contains(&at)
+    };
+    let late = Vec::from_iter(changes.iter().filter(is_late));
     let was_resent = |it: &&Submission| {
-        late.iter().any(|first| {
-            first.writer == it.writer && (first.scheduled..first.answered).contains(&it.scheduled)
-        })
+        is_late(it)
+            || late.iter().any(|first| is_under_way(first, (it.writer, it.scheduled)))
+                && sessions.disconnections.iter().any(|&loss| is_under_way(it, loss))
     };
     let copy = |change: &Submission| {
         let Answer::Accepted(made) = change.answer else { return None };

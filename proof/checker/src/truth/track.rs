@@ -11,6 +11,7 @@ use meridian_world::{Land, ObjectId, Offset, Place, RegionId, Rotation};
 use super::{
     column::Column,
     events::Events,
+    falls::Adoptions,
     groups::{Loss, Step},
     ledger::Writer,
     rights::{Area, CAMERA, SettingsTable, Ties},
@@ -180,6 +181,7 @@ pub(crate) struct Track {
     pub revoked: BTreeMap<u64, Vec<BTreeSet<u32>>>,
     /// The versions at which it may be a logged-out avatar of which something is saved.
     pub saved: BTreeSet<u64>,
+    pub(super) adoptions: Adoptions,
     /// The last version that it is known to have reached. Unanswered changes may have made more.
     pub last_known: u64,
     /// Nothing is known from this version on.
@@ -231,11 +233,6 @@ pub(crate) struct Track {
 }
 
 impl Track {
-    /// Whether `test` holds at any of its versions.
-    pub fn ever(&self, test: impl Fn(&Ties) -> bool) -> bool {
-        self.ties.iter().any(test)
-    }
-
     pub fn new(id: ObjectId, skips: Skips) -> Self {
         Self {
             id,
@@ -250,6 +247,7 @@ impl Track {
             ties: Vec::new(),
             revoked: BTreeMap::new(),
             saved: BTreeSet::new(),
+            adoptions: Adoptions::default(),
             last_known: 0,
             untraced_from: u64::MAX,
             end: End::Unknown,

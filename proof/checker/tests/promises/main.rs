@@ -11,6 +11,7 @@ mod lost_children;
 mod misses;
 mod players;
 mod recovered;
+mod rules;
 mod safety;
 mod story;
 mod timing;

@@ -366,14 +366,17 @@ fn a_child_that_is_restored_while_away_catches_up_only_with_what_befell_its_pare
 #[test]
 fn a_change_may_be_made_again_only_if_it_was_resent_and_a_recovery_has_undone_it() {
     const BOX: u64 = 5;
-    for (moves, restored, broken) in [
-        (&[(2000, 3000)][..], 1, &[][..]),
-        (&[(2000, 2030)], 1, &[Replayed]),
-        (&[(2000, 3000)], 2, &[Replayed]),
-        (&[(2000, 3000), (2900, 3000)], 1, &[]),
-        (&[(2000, 3000), (3100, 3200)], 1, &[Replayed]),
+    for (moves, disconnected_ms, restored, broken) in [
+        (&[(2000, 3000)][..], None, 1, &[][..]),
+        (&[(2000, 2030)], None, 1, &[Replayed]),
+        (&[(2000, 3000)], None, 2, &[Replayed]),
+        (&[(2000, 3000), (2900, 3000)], Some(2950), 1, &[]),
+        (&[(2000, 3000), (2900, 3000)], Some(2800), 1, &[Replayed]),
+        (&[(2000, 3000), (2900, 3000)], None, 1, &[Replayed]),
+        (&[(2000, 3000), (3100, 3200)], Some(2950), 1, &[Replayed]),
     ] {
         let mut story = street();
+        story.disconnections.extend(disconnected_ms.map(|it| (BOX, it)));
         story.write(500, BOX, create(250_000));
         for (&(sent_ms, answered_ms), version) in moves.iter().zip(2..) {
             story.write(sent_ms, BOX, move_to(247_000 - 1000 * version)).answer =
@@ -490,5 +493,63 @@ fn a_child_is_no_load_only_between_its_parents_restoration_and_its_own() {
         let (from, until) = (ms(1900), story.run.end);
         story.run.excuses.push(Excuse { from, until, scope: Scope::Everything });
         check(&story, broken);
+    }
+}
+
+/// The chosen copy has the avatar's record as a grant left it, before the login.
+#[test]
+fn a_restored_record_with_no_object_loses_only_an_avatar_that_was_logged_in() {
+    const PLAYER: u64 = 9;
+    for (has_logged_out, broken) in [(false, &[][..]), (true, &[Refused])] {
+        let mut story = street();
+        let access = Some(meridian_world::Access::Revoke(Layer(7)));
+        story.save(400, PLAYER, ExtrasPatch { access, ..ExtrasPatch::default() });
+        story.write(500, PLAYER, login(250_000));
+        if has_logged_out {
+            story.write(600, PLAYER, Edit::Delete);
+        }
+        let (mut story, id, version) = (story.serve(), ObjectId(PLAYER), Version(LEAP + 1));
+        story.stored.retain(|(_, it)| it.id != id);
+        story.commits.push((4100, id, version, None));
+        story.rollbacks.push((4100, id, Some(version)));
+        story.turned_away.push((PLAYER, 13_000));
+        check(&story, broken);
+    }
+}
+
+/// The census loses a player, and restores the pack that she had picked up at 201 m.
+#[test]
+fn a_restored_orphan_takes_a_second_version_only_by_being_put_back() {
+    use crate::rules::{ADA, PACK, PARCEL_MM, with_a_pack};
+    for (carried_to, x_mm, broken) in [
+        (PARCEL_MM, 201_000, &[][..]),
+        (PARCEL_MM, PARCEL_MM + 1000, &[WrongState]),
+        (220_000, 221_000, &[WrongState]),
+        (220_000, 201_000, &[WrongState]),
+    ] {
+        let mut story = with_a_pack();
+        story.write(3000, ADA, move_to(carried_to));
+        let pack =
+            Object { version: Version(LEAP + 4), pose: at_x(x_mm), ..story.version(PACK, 1) };
+        let mut story = story.serve();
+        story.rollbacks.extend([(4100, ObjectId(ADA), None), (4100, pack.id, Some(pack.version))]);
+        story.commits.push((4100, pack.id, pack.version, Some(pack.clone())));
+        story.stored.retain(|(_, it)| it.id != ObjectId(ADA));
+        story.stored.last_mut().unwrap().1 = pack;
+        check(&story, broken);
+    }
+}
+
+#[test]
+fn a_parcel_lets_no_object_end_at_a_later_version_for_nothing() {
+    for version in [4, 9] {
+        let mut story = crate::rules::with_a_pack();
+        story.write(500, FAR_CRATE, create(180_000));
+        story.write(5000, FAR_CRATE, move_to(181_000));
+        story.write(6000, FAR_CRATE, move_to(crate::rules::PARCEL_MM));
+        let mut story = story.serve();
+        let (_, far) = story.stored.iter_mut().find(|it| it.1.id.0 == FAR_CRATE).unwrap();
+        (far.version, far.pose) = (Version(version), at_x(181_000));
+        check(&story, &[Lost]);
     }
 }

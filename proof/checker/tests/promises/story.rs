@@ -7,8 +7,8 @@ use std::{
 
 use meridian_checker::{Contact, History, Player, Promise, Recorder, Report, Run};
 use meridian_world::{
-    Attachment, Change, Data, Edit, Layer, Moment, Object, ObjectId, Outcome, Patch, Place, Pose,
-    RegionId, Version, ViewSettings, Viewpoint, World,
+    Attachment, Change, Data, Edit, ExtrasPatch, Layer, Moment, Object, ObjectId, Outcome, Patch,
+    Place, Pose, RegionId, Ruling, Version, ViewSettings, Viewpoint, World,
 };
 
 /// The witness. It logs in at 1 s, at x = 100 m. Things 1 m wide are seen from under 50 m.
@@ -70,6 +70,10 @@ pub struct Story {
     pub turned_away: Vec<(u64, u64)>,
     /// The sessions that were closed as superseded, and when.
     pub superseded: Vec<(u64, u64)>,
+    /// The sessions that lost their servers, and when.
+    pub disconnections: Vec<(u64, u64)>,
+    /// These are in force from the start.
+    pub rulings: Vec<Ruling>,
     pub budget: u32,
     /// When the witness turned less detail on or off.
     pub less_detail: Vec<(u64, bool)>,
@@ -101,6 +105,8 @@ impl Story {
             quits: Vec::new(),
             turned_away: Vec::new(),
             superseded: Vec::new(),
+            disconnections: Vec::new(),
+            rulings: Vec::new(),
             budget: 0,
             less_detail: Vec::new(),
             commits: Vec::new(),
@@ -119,6 +125,12 @@ impl Story {
     pub fn write(&mut self, at_ms: u64, id: u64, edit: Edit) -> &mut Entry {
         let version = self.happen(at_ms, id, &edit);
         self.submit(at_ms, id, edit, Some(Ok(version)))
+    }
+
+    /// A service's update of an avatar that is logged out.
+    pub fn save(&mut self, at_ms: u64, id: u64, patch: ExtrasPatch) {
+        let version = self.happen(at_ms, id, &Edit::Delete);
+        self.submit(at_ms, id, Edit::Update(patch.into()), Some(Ok(version))).session = 0;
     }
 
     /// A change that has no effect.
@@ -276,6 +288,13 @@ impl Story {
         }
         self.players.iter().for_each(|(&session, player)| log.player(session, ms(0), player));
         self.contacts.iter().for_each(|&(session, at_ms, it)| log.contact(session, ms(at_ms), it));
+        self.disconnections
+            .iter()
+            .for_each(|&(session, at_ms)| log.disconnected(session, ms(at_ms)));
+        for (request, ruling) in (1..).zip(&self.rulings) {
+            log.ruling(0, request, ms(100), ruling);
+            log.ruled(0, request, ms(130));
+        }
         let mut sequences = BTreeMap::new();
         for Entry { session, at_ms, change, answer } in &self.entries {
             let sequence = *sequences.entry(session).and_modify(|last| *last += 1).or_insert(1);

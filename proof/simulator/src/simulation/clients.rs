@@ -437,7 +437,10 @@ impl Simulation<'_> {
                     Status::TurnedAway { reason, retry_after } => {
                         self.take_refusal(index, reason, retry_after)
                     }
-                    Status::Lost => self.count("clients: lost their server", 1),
+                    Status::Lost => {
+                        self.clients.log.disconnected(index as u64, self.agenda.now);
+                        self.count("clients: lost their server", 1)
+                    }
                     Status::Throttled(true) => self.count("viewers: throttled", 1),
                     Status::RegionsStopped(_) => self.count("clients: told of a stopped region", 1),
                     _ => {}

@@ -83,6 +83,71 @@ pub(super) fn may_be_astray(at: &mut Instant, id: ObjectId, span: Span) -> bool 
             .is_some_and(|whole| at.stance(whole).is_some_and(|it| closed.has(at, whole, it)))
 }
 
+/// Whether the part `id` may have an origin other than its share in that of the whole thing.
+pub(super) fn may_have_own_origin(at: &mut Instant, id: ObjectId) -> bool {
+    let (truth, last) = (at.truth, at.ask(id, |version, _| version));
+    truth.track(id).is_some_and(|part| own_origins(truth, part, last).next().is_some())
+}
+
+/// The versions since a `part` was last loose at which a service may have slowed it on a parcel, or sold it there to a tenant.
+fn own_origins<'a>(truth: &'a Truth, part: &'a Track, last: u64) -> impl Iterator<Item = u64> {
+    let may_deliver = move |version| {
+        let since =
+            part.commit(version, truth.clock_error).start..part.era(last, truth.clock_error).end;
+        part.adoptions.may_have_made(version)
+            && may_hold(truth, part, [version, version], |at| {
+                let account = at.ties(part.id).rules.owner;
+                let closed =
+                    Closed { truth, account, span: since.clone(), certainty: Certainty::Surely };
+                account.is_some()
+                    && at.stance(part.id).is_some_and(|it| !closed.has(at, part.id, it))
+            })
+    };
+    let hanging =
+        (1..=last).rev().take_while(|&it| part.possible(it).iter().any(|it| it.parent != 0));
+    hanging.filter(move |&version| {
+        let commit = part.commit(version, truth.clock_error);
+        author(part, version).is_none()
+            && (may_slow(truth, part, version) || may_deliver(version))
+            && may_hold(truth, part, [version, version], |at| {
+                may_be_astray(at, part.id, commit.clone())
+            })
+    })
+}
+
+/// Whether `version` may have given a `part` another parent or movement rule, while it or its load had such a rule.
+fn may_slow(truth: &Truth, part: &Track, version: u64) -> bool {
+    let rules = |version| part.possible(version).iter().map(|it| part.ties(it.ties).rules.movement);
+    version > 0
+        && (is_rehung(part, version)
+            || rules(version).any(|new| rules(version - 1).any(|old| old != new)))
+        && may_hold(truth, part, [version, version], |at| {
+            at.below(part.id)
+                .into_iter()
+                .chain([part.id])
+                .any(|it| at.ties(it).rules.movement.is_set())
+        })
+}
+
+fn is_rehung(part: &Track, version: u64) -> bool {
+    let parents = |version| part.possible(version).iter().map(|it| it.parent);
+    part.may_be_absent(version - 1)
+        || parents(version).any(|new| parents(version - 1).any(|old| old != new))
+}
+
+/// Whether `test` may have held at the commit of one version, with the object at that one or at another.
+fn may_hold(
+    truth: &Truth,
+    track: &Track,
+    [committed, version]: [u64; 2],
+    test: impl Fn(&mut Instant) -> bool,
+) -> bool {
+    truth.at_some_instant(&track.commit(committed, truth.clock_error), |at| {
+        at.limit(track.id, version..version + 1);
+        test(at)
+    })
+}
+
 /// A vehicle that a player has driven onto a parcel of others keeps that driver until it is put back.
 pub(in crate::truth) fn check_parking(truth: &Truth, track: &Track, findings: &mut Findings) {
     let (id, error) = (track.id, truth.clock_error);
@@ -169,20 +234,21 @@ struct Search<'a> {
 }
 
 impl Search<'_> {
-    /// A part goes back with the whole thing.
+    /// A part goes back with the whole thing, or with one above it that has an origin of its own.
     fn of_part(self, at: &mut Instant, id: ObjectId, is_it: &dyn Fn(&Stance) -> bool) -> bool {
-        let mut way = at.things_upward(id);
-        let Some((whole, hops_left)) = way.pop().zip(self.hops_left.checked_sub(1)) else {
-            return false;
-        };
-        let poses = Vec::from_iter(
-            way.into_iter().filter_map(|id| at.state(id, |it| (it.place, it.rotation))),
-        );
+        let Some(hops_left) = self.hops_left.checked_sub(1) else { return false };
+        let (search, way, mut poses) =
+            (Self { hops_left, ..self }, at.things_upward(id), Vec::new());
         let descend = |above, &(place, rotation): &_| Stance::new(place, rotation, 0, Some(&above));
-        let version = at.ask(whole, |version, _| version);
-        self.truth.track(whole).is_some_and(|track| {
-            Self { hops_left, ..self }
-                .of_whole(track, version, &|top| is_it(&poses.iter().rfold(*top, descend)))
+        way.iter().filter_map(|&it| self.truth.track(it)).any(|track| {
+            let is_top = |top: &Stance| is_it(&poses.iter().rfold(*top, descend));
+            let version = at.ask(track.id, |version, _| version);
+            let is_found = match way.last() == Some(&track.id) {
+                true => search.of_whole(track, version, &is_top),
+                false => search.of_own(track, version, &is_top),
+            };
+            poses.extend(at.state(track.id, |it| (it.place, it.rotation)));
+            is_found
         })
     }
 
@@ -196,11 +262,8 @@ impl Search<'_> {
             };
             let commit = track.commit(version, truth.clock_error);
             since = commit.start;
-            let holds_at = |version, test: &dyn Fn(&mut Instant) -> bool| {
-                truth.at_some_instant(&commit, |at| {
-                    at.limit(id, version..version + 1);
-                    test(at)
-                })
+            let holds_at = |then, test: &dyn Fn(&mut Instant) -> bool| {
+                may_hold(truth, track, [version, then], test)
             };
             let is_a_move = old.is_none_or(|it| {
                 (it.parent, it.place, it.rotation) != (new.parent, new.place, new.rotation)
@@ -239,15 +302,25 @@ impl Search<'_> {
         }
         self.truth.descendants_ever(id).any(|part| {
             let mut versions = part.versions_in(&(since..self.until), truth.clock_error);
-            // A service's change counts only for a part that may not be taken back so fast.
-            let may_be_slow = [part]
-                .into_iter()
-                .chain(truth.descendants_ever(part.id))
-                .any(|it| it.ever(|ties| ties.rules.movement.is_set()));
             versions.any(|it| {
-                (may_be_slow && it > 0 || author(part, it).is_some())
+                (author(part, it).is_some() || may_slow(truth, part, it))
                     && self.was_clear(id, (part, it), is_it)
             })
+        })
+    }
+
+    /// A part that has an origin of its own goes back to where a service slowed it or sold it, or took it from.
+    fn of_own(self, part: &Track, last: u64, is_it: &dyn Fn(&Stance) -> bool) -> bool {
+        let (truth, id) = (self.truth, part.id);
+        let stands_so = |at: &mut Instant| at.stance(id).is_some_and(|it| is_it(&it));
+        own_origins(truth, part, last).any(|version| {
+            may_hold(truth, part, [version, version], stands_so)
+                || may_hold(truth, part, [version, version - 1], |at| {
+                    stands_so(at)
+                        || may_slow(truth, part, version)
+                            && is_rehung(part, version)
+                            && self.of_part(at, id, is_it)
+                })
         })
     }
 

@@ -11,13 +11,13 @@ use meridian_world::{ObjectId, Place, Rotation};
 
 use super::{
     MAX_DEPTH, MAX_RADIUS_MM, Stance,
-    leaving::{Rest, may_be_astray},
+    leaving::{Rest, may_be_astray, may_have_own_origin},
 };
 use crate::{
     Promise,
     composition::length_mm,
     findings::Findings,
-    spans::{NEVER, Span},
+    spans::Span,
     truth::{
         Instant, Parts, Presence, State, Track, Truth,
         oracle::{is_worn, may_change_seen_layer},
@@ -217,6 +217,7 @@ impl Version<'_> {
                             || is_left_behind(before, id)
                             || is_let_off(before, id)
                             || is_spared_a_shift(before, id)
+                            || goes_back_apart(before, id)
                     }
                 };
                 has_cause && was.is_none_or(|was| self.is_kept(before, after, kept, was))
@@ -261,10 +262,16 @@ impl Version<'_> {
         let old = before.parent(id).and_then(|parent| before.stance(parent));
         let own = Stance::new(was.0, was.1, before.own_layer(id).unwrap_or(PUBLIC), old.as_ref());
         let new = before.stance(ObjectId(after.parent)).map(|it| it.composed);
-        let (place, rotation) = own.composed.kept_under(new.as_ref(), before.land());
-        let unknown = after.unreported;
-        let stays = (!kept.place || unknown.place || after.place == place)
-            && (!kept.rotation || unknown.rotation || after.rotation == rotation);
+        let (unknown, land) = (after.unreported, before.land());
+        let stays_at = |stance: Stance| {
+            let (place, rotation) = stance.composed.kept_under(new.as_ref(), land);
+            (!kept.place || unknown.place || after.place == place)
+                && (!kept.rotation || unknown.rotation || after.rotation == rotation)
+        };
+        let stays = stays_at(own)
+            || self.step.is_orphaning()
+                && parents_stance_once_put_down(before, id)
+                    .is_some_and(|it| stays_at(Stance::new(was.0, was.1, PUBLIC, Some(&it))));
         let is_in_place = match self.step {
             Step::Rehung { cause: Cause::Asked(_), .. } => stays,
             _ if stays => {
@@ -276,6 +283,21 @@ impl Version<'_> {
             && (!kept.layer
                 || unknown.layer
                 || after.layer == self.layer_alone(before, after, own.layer))
+    }
+
+    /// Whether it is orphaned off the land, and a descendant comes off first, by itself or with its own parent.
+    fn sheds(&self, before: &mut Instant, descendant: ObjectId) -> bool {
+        let (truth, id) = (before.truth, self.track.id);
+        let commit = self.track.commit(before.ask(id, |it, _| it + 1), truth.clock_error);
+        self.step.is_orphaning()
+            && before.stance(id).is_some_and(|it| it.composed.is_off(&truth.land))
+            && before.upward(descendant).into_iter().take_while(|&it| it != id).any(|link| {
+                let next = before.ask(link, |it, _| it + 1);
+                truth.track(link).is_some_and(|track| {
+                    track.commit(next, truth.clock_error).start < commit.end
+                        && track.possible(next).iter().any(|it| it.parent == 0)
+                })
+            })
     }
 
     /// The layer that it gets when it is taken off a group that is seen on `layer`.
@@ -301,10 +323,11 @@ impl Version<'_> {
         let is_barred = !self.track.settings.allows(after.settings, own)
             || before.below(id).into_iter().any(|it| {
                 let ties = before.ties(it);
-                ties.tenure.holder.is_some()
+                (ties.tenure.holder.is_some()
                     || ties.hung_by.is_none()
                         && !asker.is_some_and(|asker| asker.owns(before, it))
-                        && !(before.own_layer(it) == Some(own) && is_worn(before, it))
+                        && !(before.own_layer(it) == Some(own) && is_worn(before, it)))
+                    && !self.sheds(before, it)
             });
         if is_barred && before.ties(id).is_players_avatar { layer } else { own }
     }
@@ -387,24 +410,41 @@ fn is_let_off(before: &mut Instant, id: ObjectId) -> bool {
         && before.upward(id).split_off(1).into_iter().any(|above| {
             let next = before.ask(above, |version, _| version + 1);
             let after = before.truth.track(above).map_or(&[][..], |it| it.possible(next));
-            let [most_x, most_y] = before.land().area().max;
-            let is_at_an_edge = |Place { x, y, z }| {
-                [x, y, z].contains(&0)
-                    || x == most_x
-                    || y == most_y
-                    || z == meridian_world::MAX_HEIGHT_MM
-            };
-            let steps = before.truth.track(above).and_then(|it| it.steps.get(&next));
-            is_rider
-                && steps.is_some_and(|it| it.contains(&Some(Step::PutBack)))
-                && may_be_astray(before, above, -NEVER..NEVER)
-                || before.parent(above).is_some()
-                    && after.iter().any(|it| {
-                        it.parent == 0
-                            && (is_at_an_edge(it.place)
-                                || may_be_astray(before, above, -NEVER..NEVER))
-                    })
+            after.iter().any(|it| it.parent == 0)
+                && before.stance(above).is_some_and(|it| it.composed.is_off(before.land()))
+                || is_rider && may_be_put_back(before, above)
         })
+}
+
+/// Whether `id` is a part that has a place of its own to go back to, and an ancestor is put back.
+fn goes_back_apart(before: &mut Instant, id: ObjectId) -> bool {
+    before.things_upward(id).into_iter().skip(1).any(|it| may_be_put_back(before, it))
+        && may_have_own_origin(before, id)
+}
+
+/// Whether the next version of `id` may put it back from a parcel.
+fn may_be_put_back(before: &mut Instant, id: ObjectId) -> bool {
+    let (truth, next) = (before.truth, before.ask(id, |version, _| version + 1));
+    truth.track(id).is_some_and(|track| {
+        (track.steps.get(&next).is_some_and(|it| it.contains(&Some(Step::PutBack)))
+            || before.parent(id).is_some() && track.possible(next).iter().any(|it| it.parent == 0))
+            && may_be_astray(before, id, track.commit(next, truth.clock_error))
+    })
+}
+
+/// How the parent of `id` stands, once each ancestor that is about to be put back has been put down. That rounds its pose.
+fn parents_stance_once_put_down(before: &mut Instant, id: ObjectId) -> Option<Stance> {
+    let mut stance = None;
+    for above in before.upward(id).into_iter().skip(1).rev() {
+        let (place, rotation) = before.state(above, |it| (it.place, it.rotation))?;
+        let mut own = Stance::new(place, rotation, PUBLIC, stance.as_ref());
+        if stance.is_some() && may_be_put_back(before, above) {
+            let (place, rotation) = own.composed.kept_under(None, before.land());
+            own = Stance::new(place, rotation, PUBLIC, None);
+        }
+        stance = Some(own);
+    }
+    stance
 }
 
 /// A rider's way, if it were taken along as the player `driver` gives its ancestor `moved` the state `after`.

@@ -79,6 +79,17 @@ impl Inheritance {
         login.player.is_some() && self.values().place.is_some()
     }
 
+    /// Whether it does more than clear values.
+    pub fn gives_anything(&self) -> bool {
+        let Values { place, size_mm, data_crc, properties, outfit } = self.values();
+        self.reserved != Reserved::default()
+            || self.movement.is_set()
+            || place.is_some()
+            || size_mm.is_some()
+            || data_crc.is_some_and(|it| it != 0)
+            || properties.0.iter().chain(&outfit.0).any(|&[_, length, _]| length > 0)
+    }
+
     fn values(&self) -> Values {
         let mut unprotected = self.pending.clone();
         unprotected.keep(self.reserved, false);

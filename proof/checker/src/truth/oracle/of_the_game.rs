@@ -3,7 +3,7 @@
 use meridian_world::{ObjectId, Place, Refusal};
 
 use super::{Case, Rule};
-use crate::truth::{Instant, Stance, ledger::Verb, rulings::Certainty};
+use crate::truth::{Instant, Stance, falls::Falls, ledger::Verb, rulings::Certainty};
 
 pub(in crate::truth) const OF_THE_GAME: &[Rule] = &[
     (Refusal::NotOwner, "the object had another owner", |it, at| {
@@ -51,10 +51,19 @@ impl Case<'_> {
     }
 
     fn is_part_of_anothers(&self, at: &mut Instant, id: ObjectId) -> bool {
-        self.player.as_ref().is_some_and(|(player, _)| {
-            player.is_part_of_anothers(at, id)
-                || self.was_refused && player.may_have_fallen_off_anothers(at, id)
-        })
+        let Some((player, _)) = &self.player else { return false };
+        let has_fallen = |at: &mut Instant| {
+            let is_deleted = self.change.verb == Verb::Delete && at.parent(id).is_none();
+            !is_deleted
+                && Falls::new(player.account_crc(), self.certainty()).has_befallen(at, id)
+                && at.ties(id).tenure.holder.is_none()
+                && self.lacks_layer_of(at, id)
+        };
+        player.is_part_of_anothers(at, id) || !at.truth.ruled.is_empty() && has_fallen(at)
+    }
+
+    fn certainty(&self) -> Certainty {
+        if self.was_refused { Certainty::Perhaps } else { Certainty::Surely }
     }
 
     /// A history doesn't show how much walking was saved up. So any rule is a cause for a refusal, and only a
@@ -100,7 +109,7 @@ impl Case<'_> {
             return self.was_refused;
         }
         let Some(place) = self.place_after(at, moved) else { return false };
-        let certainty = if self.was_refused { Certainty::Perhaps } else { Certainty::Surely };
+        let certainty = self.certainty();
         let under_way = self.change.scheduled..self.change.answered + 1;
         let rulings = &at.truth.rulings;
         let is_closed =

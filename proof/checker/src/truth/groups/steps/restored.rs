@@ -16,18 +16,33 @@ pub(super) fn explains(truth: &Truth, track: &Track, version: u64, step: &Step) 
     is_restored_apart(truth, track, version, step)
         || has_caught_up(truth, track, version, step)
         || is_revived(truth, track, version, step)
+        || is_put_back_at_once(truth, track, version, step)
+}
+
+/// Whether a census has taken the object off its parent where a player had it on a parcel, and `version` puts it back.
+fn is_put_back_at_once(truth: &Truth, track: &Track, version: u64, step: &Step) -> bool {
+    let count = |version| track.skips.open(version) as u32;
+    *step == Step::PutBack
+        && track.restorations.contains(&version)
+        && (1..version).any(|it| {
+            count(it) + 2 == count(version) && follows_during(truth, track, [it, version], step)
+        })
 }
 
 /// Whether `version` follows from the world as it was when the chosen copy was left behind.
 fn is_revived(truth: &Truth, track: &Track, version: u64, step: &Step) -> bool {
+    track.revivals.contains(&version) && follows_during(truth, track, [version - 1, version], step)
+}
+
+/// Whether `version` follows from the world as it was while an `earlier` one was current.
+fn follows_during(truth: &Truth, track: &Track, [earlier, version]: [u64; 2], step: &Step) -> bool {
     let states = track.possible(version).iter().map(Some);
-    track.revivals.contains(&version)
-        && states.chain(track.may_be_absent(version).then_some(None)).any(|after| {
-            truth.at_some_instant(&track.era(version - 1, truth.clock_error), |instant| {
-                instant.limit(track.id, version - 1..version);
-                Version { track, step, after }.follows(instant)
-            })
+    states.chain(track.may_be_absent(version).then_some(None)).any(|after| {
+        truth.at_some_instant(&track.era(earlier, truth.clock_error), |instant| {
+            instant.limit(track.id, earlier..earlier + 1);
+            Version { track, step, after }.follows(instant)
         })
+    })
 }
 
 /// Whether `version` took the object off a parent that a forced recovery had lost or put back, or that

@@ -1,0 +1,147 @@
+//! Ada plays out of the witness's sight, near a parcel that is closed to her.
+
+use meridian_checker::{
+    Player,
+    Promise::{self, *},
+};
+use meridian_world::{
+    Area, Edit, ExtrasPatch, Movement, ObjectId, Parcel, Patch, Refusal, RulesPatch, Ruling,
+};
+
+use crate::{
+    groups::{attach, child_of, put_on},
+    story::*,
+};
+
+pub const ADA: u64 = 20;
+pub const PACK: u64 = 21;
+const FLAG: u64 = 22;
+pub const PARCEL_MM: u32 = 240_000;
+
+/// She has picked a pack up at 201 m.
+pub fn with_a_pack() -> Story {
+    let mut story = Story::new();
+    let area = Area { min: [230_000, 0], max: [250_000, 9000] };
+    story.rulings.push(Ruling::Parcel(Parcel { area, accounts: Some(vec!["bob".into()]) }));
+    let (avatar, objects) = (ObjectId(ADA), Some(ObjectId(PACK)..=ObjectId(FLAG)));
+    let (layers, account) = ([].into(), "ada".into());
+    story.players.insert(ADA, Player { avatar, objects, may_be_camera: false, layers, account });
+    story.write(1500, ADA, login(200_000));
+    story.write(1600, PACK, create(201_000));
+    story.write(1700, PACK, attach(ADA)).session = ADA;
+    story
+}
+
+fn set(rules: RulesPatch) -> Edit {
+    Edit::Update(ExtrasPatch { rules, ..ExtrasPatch::default() }.into())
+}
+
+fn slow() -> Edit {
+    let movement = Some(Movement { top_speed_mm_per_s: Some(50_000), forbids_teleports: true });
+    set(RulesPatch { movement, ..RulesPatch::default() })
+}
+
+fn sell_to(account: &str) -> Edit {
+    set(RulesPatch { owner: Some(Some(account.into())), ..RulesPatch::default() })
+}
+
+impl Story {
+    /// An object comes off its parent by no change of its own, and is found there.
+    fn drop_at(&mut self, at_ms: u64, id: u64, x_mm: u32, layer: u32) {
+        let mut patch = Patch { place: Some(at_x(x_mm).place), ..Patch::detach() };
+        patch.extras.as_mut().unwrap().layer = put_on(layer).layer();
+        let version = self.happen(at_ms, id, &Edit::Update(patch));
+        let object = self.version(id, version.0 as usize);
+        self.commits.push((at_ms + 10, object.id, version, Some(object)));
+    }
+
+    #[track_caller]
+    fn check_with_commits(mut self, broken: &[Promise]) {
+        self.report_commits();
+        self.serve().check(broken);
+    }
+}
+
+#[test]
+fn only_a_service_that_slows_a_part_gives_its_pack_a_new_place_to_go_back_to() {
+    let touch = || Edit::Update(Patch::default());
+    for (edits, broken) in [([touch(), slow()], &[][..]), ([slow(), touch()], &[WrongState])] {
+        let (mut story, [first, second]) = (with_a_pack(), edits);
+        story.write(2000, FLAG, child_of(PACK, 0));
+        story.write(2100, FLAG, first);
+        story.write(3000, ADA, move_to(220_000));
+        story.write(4000, FLAG, second);
+        story.write(5000, ADA, move_to(PARCEL_MM));
+        story.write(6000, ADA, Edit::Delete);
+        story.drop_at(6000, PACK, 221_000, 0);
+        story.check_with_commits(broken);
+    }
+}
+
+#[test]
+fn a_part_comes_off_a_pack_that_goes_back_only_if_it_was_slowed_or_sold_on_the_parcel() {
+    for (edit, at_ms, x_mm, broken) in [
+        (slow(), 4000, 241_000, &[][..]),
+        (sell_to("bob"), 4000, 241_000, &[]),
+        (slow(), 4000, 246_000, &[WrongState]),
+        (slow(), 2100, 201_000, &[WrongState]),
+        (sell_to("bob"), 2100, 201_000, &[WrongState]),
+        (sell_to("eve"), 4000, 241_000, &[WrongState]),
+    ] {
+        let mut story = with_a_pack();
+        story.write(2000, FLAG, child_of(PACK, 0));
+        story.write(at_ms, FLAG, edit);
+        story.write(3000, ADA, move_to(PARCEL_MM));
+        story.write(5000, ADA, move_to(245_000));
+        story.write(6000, ADA, Edit::Delete);
+        story.drop_at(6000, PACK, 201_000, 0);
+        story.drop_at(6000, FLAG, x_mm, 0);
+        story.check_with_commits(broken);
+    }
+}
+
+/// The game takes her pack with the flag on it, sells it, puts it on a layer, and deletes it.
+#[test]
+fn a_part_is_out_of_its_players_reach_just_while_it_has_fallen_off_anothers_hidden_thing() {
+    for (buyers, layer, afterwards, is_out_of_reach) in [
+        (["ada", "bob"], 7, None, true),
+        (["bob", "ada"], 7, None, false),
+        (["ada", "bob"], 0, Some(put_on(7)), false),
+        (["ada", "bob"], 7, Some(put_on(7)), false),
+        (["ada", "bob"], 7, Some(sell_to("ada")), false),
+        (["ada", "bob"], 7, Some(move_to(202_000)), true),
+    ] {
+        let mut story = with_a_pack();
+        story.write(2000, FLAG, child_of(PACK, 0));
+        story.write(2100, PACK, Edit::Update(Patch::detach()));
+        story.write(2200, PACK, sell_to(buyers[0]));
+        story.write(2300, PACK, sell_to(buyers[1]));
+        story.write(2400, PACK, put_on(layer));
+        story.write(3000, PACK, Edit::Delete);
+        story.drop_at(3000, FLAG, 201_000, layer);
+        afterwards.into_iter().for_each(|edit| _ = story.write(4000, FLAG, edit));
+
+        let mut refused = story.clone();
+        refused.submit(5000, FLAG, move_to(203_000), Some(Err(Refusal::NotOwner))).session = ADA;
+        refused.check_with_commits(if is_out_of_reach { &[] } else { &[Refused] });
+        story.write(5000, FLAG, move_to(203_000)).session = ADA;
+        story.check_with_commits(if is_out_of_reach { &[Exceeded] } else { &[] });
+    }
+}
+
+#[test]
+fn an_id_is_an_avatars_only_while_a_value_is_saved_for_that() {
+    for (value, is_saved) in [(&b"gold"[..], true), (b"", false)] {
+        let mut story = Story::new();
+        for (at_ms, value) in [(2000, &b"gold"[..]), (3000, value)] {
+            let rules = RulesPatch { is_for_avatar: true, ..RulesPatch::default() };
+            let properties = [(3, value)].into_iter().collect();
+            story.save(at_ms, ADA, ExtrasPatch { rules, properties, ..ExtrasPatch::default() });
+        }
+        let mut refused = story.clone();
+        refused.submit(4000, ADA, create(200_000), Some(Err(Refusal::WrongKind)));
+        refused.check_with_commits(if is_saved { &[] } else { &[Refused] });
+        story.write(4000, ADA, create(200_000));
+        story.check_with_commits(if is_saved { &[TwoOwners] } else { &[] });
+    }
+}
