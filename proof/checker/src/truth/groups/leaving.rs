@@ -44,11 +44,22 @@ impl Rest<'_> {
 
     /// Whether the thing that it is a part of may have been on a parcel, and it is now where that came from.
     pub fn may_go_back(&self, before: &mut Instant) -> bool {
+        self.may_go_back_to(before, |_| true)
+    }
+
+    /// The same, if it came from beyond a side of the land.
+    pub fn may_go_back_beyond_a_side(&self, before: &mut Instant) -> bool {
+        let land = before.land();
+        self.may_go_back_to(before, |origin| origin.composed.is_beyond_a_side(land))
+    }
+
+    fn may_go_back_to(&self, before: &mut Instant, is_wanted: impl Fn(&Stance) -> bool) -> bool {
         let (truth, after) = (before.truth, self.after);
         let is_it = |origin: &Stance| {
             let Place { x, y, .. } = origin.composed.place(&truth.land);
             let gaps = [x.abs_diff(after.place.x), y.abs_diff(after.place.y)];
             (after.unreported.place || gaps.iter().all(|&it| it <= SWING_MM))
+                && is_wanted(origin)
                 && !self.shifts_onto_a_parcel(truth, origin)
         };
         let search = Search { truth, until: self.commit(truth).end, hops_left: 4 * MAX_DEPTH };

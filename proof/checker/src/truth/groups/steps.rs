@@ -114,7 +114,7 @@ fn may_have_orphaned(
             truth.at_some_instant(&commit, |instant| {
                 instant.limit(track.id, version - 1..version);
                 instant.limit(parent.id, deletion - 1..deletion);
-                Version { track, step, after }.follows(instant)
+                Version { track, number: version, step, after }.follows(instant)
             })
         })
     })
@@ -156,7 +156,7 @@ pub(in crate::truth) fn check_steps(truth: &Truth, track: &Track, findings: &mut
             states.chain(track.may_be_absent(version).then_some(None)).any(|after| {
                 truth.at_some_instant(&commit, |instant| {
                     instant.limit(id, version - 1..version);
-                    test(&Version { track, step, after }, instant)
+                    test(&Version { track, number: version, step, after }, instant)
                 })
             })
         };
@@ -189,6 +189,7 @@ pub(in crate::truth) fn check_steps(truth: &Truth, track: &Track, findings: &mut
 /// One version, and one way in which it may have come about.
 struct Version<'a> {
     track: &'a Track,
+    number: u64,
     step: &'a Step,
     after: Option<&'a State>,
 }
@@ -201,7 +202,7 @@ impl Version<'_> {
             (Step::Deleted, None) => {
                 losses_above(before, id).iter().any(|loss| takes_along(before, loss, id))
             }
-            (Step::PutBack, Some(after)) => self.rest(before, after).may_go_back(before),
+            (Step::PutBack, Some(after)) => self.rest(after).may_go_back(before),
             (Step::StayedOn, Some(after)) => !self.must_come_off(before, after),
             (Step::LoggedInAgain(player), Some(after)) => {
                 let below = before.below(id);
@@ -226,8 +227,8 @@ impl Version<'_> {
         }
     }
 
-    fn rest<'a>(&'a self, before: &mut Instant, after: &'a State) -> Rest<'a> {
-        Rest { track: self.track, version: before.ask(self.track.id, |it, _| it + 1), after }
+    fn rest<'a>(&'a self, after: &'a State) -> Rest<'a> {
+        Rest { track: self.track, version: self.number, after }
     }
 
     fn is_under_a_players_deletion(&self, before: &mut Instant) -> bool {
@@ -274,10 +275,8 @@ impl Version<'_> {
                     .is_some_and(|it| stays_at(Stance::new(was.0, was.1, PUBLIC, Some(&it))));
         let is_in_place = match self.step {
             Step::Rehung { cause: Cause::Asked(_), .. } => stays,
-            _ if stays => {
-                !(kept.place && kept.rotation) || self.rest(before, after).may_stay(before)
-            }
-            _ => self.rest(before, after).may_go_back(before),
+            _ if stays => !(kept.place && kept.rotation) || self.rest(after).may_stay(before),
+            _ => self.rest(after).may_go_back(before),
         };
         is_in_place
             && (!kept.layer
@@ -288,7 +287,7 @@ impl Version<'_> {
     /// Whether it is orphaned off the land, and a descendant comes off first, by itself or with its own parent.
     fn sheds(&self, before: &mut Instant, descendant: ObjectId) -> bool {
         let (truth, id) = (before.truth, self.track.id);
-        let commit = self.track.commit(before.ask(id, |it, _| it + 1), truth.clock_error);
+        let commit = self.track.commit(self.number, truth.clock_error);
         self.step.is_orphaning()
             && before.stance(id).is_some_and(|it| it.composed.is_off(&truth.land))
             && before.upward(descendant).into_iter().take_while(|&it| it != id).any(|link| {
@@ -335,16 +334,18 @@ impl Version<'_> {
 
 /// Whether an ancestor of `id` is put at the land's side, in a world where that might have shifted `id` onto a parcel.
 fn is_spared_a_shift(before: &mut Instant, id: ObjectId) -> bool {
-    let [most_x, most_y] = before.land().area().max;
-    let is_at_a_side = |Place { x, y, .. }| [0, most_x].contains(&x) || [0, most_y].contains(&y);
     before.truth.rulings.has_parcels()
         && !before.is_avatar(id)
         && before.upward(id).split_off(1).into_iter().any(|above| {
-            let next = before.ask(above, |version, _| version + 1);
-            let after = before.truth.track(above).map_or(&[][..], |it| it.possible(next));
+            let version = before.ask(above, |version, _| version + 1);
+            let Some(track) = before.truth.track(above) else { return false };
             let is_beyond =
                 before.stance(above).is_some_and(|it| it.composed.is_beyond_a_side(before.land()));
-            after.iter().any(|it| it.parent == 0 && (is_beyond || is_at_a_side(it.place)))
+            track.possible(version).iter().any(|after| {
+                after.parent == 0
+                    && (is_beyond
+                        || Rest { track, version, after }.may_go_back_beyond_a_side(before))
+            })
         })
 }
 
@@ -434,11 +435,15 @@ fn may_be_put_back(before: &mut Instant, id: ObjectId) -> bool {
 
 /// How the parent of `id` stands, once each ancestor that is about to be put back has been put down. That rounds its pose.
 fn parents_stance_once_put_down(before: &mut Instant, id: ObjectId) -> Option<Stance> {
+    let may_be_shifted = !before.is_avatar(id) && !before.ties(id).rules.movement.is_set();
     let mut stance = None;
     for above in before.upward(id).into_iter().skip(1).rev() {
         let (place, rotation) = before.state(above, |it| (it.place, it.rotation))?;
         let mut own = Stance::new(place, rotation, PUBLIC, stance.as_ref());
-        if stance.is_some() && may_be_put_back(before, above) {
+        if stance.is_some()
+            && (may_be_shifted || !own.composed.is_off(before.land()))
+            && may_be_put_back(before, above)
+        {
             let (place, rotation) = own.composed.kept_under(None, before.land());
             own = Stance::new(place, rotation, PUBLIC, None);
         }

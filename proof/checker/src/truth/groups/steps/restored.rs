@@ -40,7 +40,7 @@ fn follows_during(truth: &Truth, track: &Track, [earlier, version]: [u64; 2], st
     states.chain(track.may_be_absent(version).then_some(None)).any(|after| {
         truth.at_some_instant(&track.era(earlier, truth.clock_error), |instant| {
             instant.limit(track.id, earlier..earlier + 1);
-            Version { track, step, after }.follows(instant)
+            Version { track, number: version, step, after }.follows(instant)
         })
     })
 }
@@ -63,7 +63,8 @@ fn is_restored_apart(truth: &Truth, track: &Track, version: u64, step: &Step) ->
         track.possible(version).iter().any(|after| {
             truth.at_some_instant(&track.era(original, truth.clock_error), |instant| {
                 instant.limit(track.id, original..original + 1);
-                Version { track, step, after: Some(after) }.is_kept(instant, after, kept, was)
+                Version { track, number: version, step, after: Some(after) }
+                    .is_kept(instant, after, kept, was)
             })
         })
     };
@@ -84,7 +85,7 @@ fn has_caught_up(truth: &Truth, track: &Track, version: u64, step: &Step) -> boo
             truth.at_some_instant(&since_then, |instant| {
                 line.iter()
                     .for_each(|it| instant.suppose(it.track.id, it.version - 1, it.original));
-                Version { track, step, after }.follows(instant)
+                Version { track, number: version, step, after }.follows(instant)
             })
         })
     };
