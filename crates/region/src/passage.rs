@@ -94,16 +94,29 @@ impl Spot {
 /// Ends the passage of a root that its player has left. If that had to be put back, this returns the parts
 /// that came off it.
 pub(crate) fn settle(root: ObjectId, forest: &mut Forest, site: Site) -> Option<Vec<ObjectId>> {
-    forest[root].passage().filter(|it| !is_aboard(it.avatar, root, forest))?;
+    if !is_left(root, forest) {
+        return None;
+    }
     let with_absent = site.rules.are_since_11().then_some(root);
     let mut parts = Vec::from_iter(forest.downward(root).skip(1).map(|it| it.id));
     absence::with_stand_ins(forest, with_absent.as_slice(), |forest| {
-        let was_put_back = end(root, forest, site);
-        forest.end_passages_of_parts(root, site);
+        let mut was_put_back = None;
+        // Whatever comes off on the way has been left too.
+        for id in Vec::from_iter(forest.downward(root).map(|it| it.id)) {
+            if id == root || site.rules.are_since_12() && is_left(id, forest) {
+                was_put_back = end(id, forest, site).or(was_put_back);
+                forest.end_passages_of_parts(id, site);
+            }
+        }
         was_put_back
     })?;
     parts.retain(|&it| forest[it].parent().is_none());
     Some(parts)
+}
+
+fn is_left(id: ObjectId, forest: &Forest) -> bool {
+    forest[id].parent().is_none()
+        && forest[id].passage().is_some_and(|it| !is_aboard(it.avatar, id, forest))
 }
 
 /// `None` if the root stays where it is.
@@ -120,8 +133,6 @@ fn end(root: ObjectId, forest: &mut Forest, site: Site) -> Option<()> {
                 && (forest[part].passage().is_some() || passage.has_delivered(part, forest, site))
             {
                 forest.let_off(part, ground);
-                end(part, forest, site);
-                forest.end_passages_of_parts(part, site);
             }
         }
         forest.let_off_capped_riders(root, ground);

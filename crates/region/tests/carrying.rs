@@ -457,3 +457,15 @@ fn a_thing_that_changes_hands_beyond_the_edge_shifts_no_slow_part_or_rider() {
     town.service(POLE, lend_to(BOB));
     assert_eq!([POLE, GEM, BOB].map(|it| town.x_m(it)), [0, 100, 100]);
 }
+
+#[test]
+fn what_falls_from_the_hand_of_a_rider_who_is_left_behind_goes_back_too() {
+    let (town, eve) = (&mut Town { has_caps: false, ..town_with_riders(&[ADA]) }, 300);
+    assert!(town.rule(2, 1, parcel(5, Some(&[]))));
+    town.by(eve, eve, login(100)).and(town.by(eve, eve, hang(CART, -20))).unwrap();
+    town.service(GEM, hang(eve, 20));
+    town.by(ADA, CART, go(10)).unwrap();
+    town.service(GEM, limit(WALKING));
+    town.by(ADA, ADA, step_off()).unwrap();
+    assert_eq!([CART, eve, GEM].map(|it| town.x_m(it)), [100, 0, 100]);
+}
