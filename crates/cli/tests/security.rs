@@ -31,10 +31,15 @@ fn check_refused(folder: &TempDir, arguments: &str, words: &str) {
     assert!(complaint.contains(words), "{complaint}");
 }
 
-fn secure_town(folder: &TempDir, serve_args: &[&str]) -> LocalCluster {
+fn secure_plan(folder: &TempDir) -> ClusterPlan {
     let config = "name = 'town'\nregions = [2, 2]\nregion_side_m = 256\nthreshold = 0.02";
     let mut plan = ClusterPlan::new(MERIDIAN, folder.path(), World::from_toml(config).unwrap(), 3);
     plan.is_secure = true;
+    plan
+}
+
+fn secure_town(folder: &TempDir, serve_args: &[&str]) -> LocalCluster {
+    let mut plan = secure_plan(folder);
     plan.servers.iter_mut().for_each(|it| it.args.extend(serve_args.iter().map(|&arg| arg.into())));
     LocalCluster::start(plan).unwrap()
 }
@@ -186,6 +191,22 @@ fn no_other_token_sees_the_status_drains_or_recovers() {
     let refusal = tokenless.send_json(Order::Recover(Vec::new())).unwrap_err();
     assert!(matches!(refusal, ureq::Error::StatusCode(401)), "{refusal}");
     assert!(cluster.ledger().unwrap().listings.values().all(|it| it.phase != Phase::Draining));
+}
+
+#[test]
+fn an_expired_token_is_refused_though_the_others_clocks_seem_a_little_behind() {
+    let folder = TempDir::new().unwrap();
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/late_clock.c");
+    let library = folder.path().join("late_clock.so").display().to_string();
+    let compiled = Command::new("cc").args(["-shared", "-fPIC", source, "-o", &library]).status();
+    assert!(compiled.unwrap().success());
+    let mut plan = secure_plan(&folder);
+    for server in &mut plan.servers[..2] {
+        server.env.push(("LD_PRELOAD".into(), library.clone()));
+    }
+    let cluster = LocalCluster::start(plan).unwrap();
+    let bearer = as_bearer(&folder, &cluster, "token.key --world town --hours 0 operator olga");
+    check_refused(&folder, &format!("status {bearer}"), "expired");
 }
 
 #[test]

@@ -43,8 +43,8 @@ impl DayClock {
         self.at(now)
     }
 
-    /// What it reads `now`.
-    pub fn at(self, now: Moment) -> TimeOfDay {
+    /// What it reads `now`. Another server's is behind by the time that its reading took to come.
+    pub(crate) fn at(self, now: Moment) -> TimeOfDay {
         TimeOfDay(now.0.saturating_add_signed(self.lead_us))
     }
 }
