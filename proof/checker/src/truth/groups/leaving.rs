@@ -307,7 +307,15 @@ impl Search<'_> {
                         || !at.is_avatar(parent) && self.of_part(at, id, is_it)
                 })
             };
-            if holds_at(version - 1, &was_found_on_another) {
+            // A vehicle may have become clear where it stood, as by losing a part.
+            let closed = author(track, version).map(|it| Closed::surely(truth, it, commit.clone()));
+            let was_found_clear = |at: &mut Instant| {
+                at.parent(id).is_none()
+                    && at.stance(id).is_some_and(|stance| {
+                        is_it(&stance) && closed.as_ref().is_none_or(|it| !it.has(at, id, stance))
+                    })
+            };
+            if holds_at(version - 1, &|at| was_found_on_another(at) || was_found_clear(at)) {
                 return true;
             }
         }
