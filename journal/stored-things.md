@@ -16,15 +16,17 @@ The numbers are the tests below. A ruling is never handed off, so that column ha
 | An object's own rules | 4 | 11 | 11 | 12 | 12 | 2 | 1 | 10 |
 | Its life, and that an import began it | 3 | 1 | 1 | 13 | 13 | 2 | 1 | 10, 27 |
 | Where it would be put back | 4 | 1 | 1 | 14 | 14 | 2 | 1 | none |
+| What it fell off, and who hung it | 4 | none | none | 28 | 28 | none | none | 10 |
 | A revocation | 4 | 15 | 1 | 16 | 16 | 17, 18 | 1, 17 | 10 |
 | An avatar's rules, and protected values | 19 | 12 | 1 | 12 | 12, 20 | 17, 18 | 1, 17 | 10 |
 | Values that await a player | 19 | 21 | 1 | 21, 22 | 22 | 2, 21 | 1 | new |
+| What a player has had | 19 | none | none | 29 | 29 | none | none | new |
 | A parcel | 23 | 24 | 1, 23 | 12 | 12, 20 | 17, 18 | 1 | 10 |
 | A ban | 23 | 18 | 1, 23 | 12 | 12, 20 | 17, 18 | 1 | 10 |
 | The repeal of either | 23 | 17 | 23 | left out | 25 | 17 | none | 10 |
 | Control, and receipts | 4 | 4 | 6 | left out | left out | left out | 26 | 10 |
 
-Test 4 stands for all that is changed through a record's receipts. The two cells with "none" have no test of their own.
+Test 4 stands for all that is changed through a record's receipts. The cells with "none" have no test of their own.
 
 | | test | in `crates/` |
 | --- | --- | --- |
@@ -55,6 +57,8 @@ Test 4 stands for all that is changed through a record's receipts. The two cells
 | 25 | `a_repeated_import_brings_back_no_ruling_that_is_lifted_while_it_runs` | `cli/tests/operating/stored_rules.rs` |
 | 26 | `a_claim_that_is_resent_after_a_recovery_is_told_its_term` | `region/tests/recovery.rs` |
 | 27 | `an_export_of_a_world_in_format_11_imports_whole_with_its_rules` | `cli/tests/operating/upgrade.rs` |
+| 28 | `no_import_shows_a_seller_where_her_part_fell_off_a_hidden_thing`, and the next | `cli/tests/sdk/imported_rules.rs` |
+| 29 | `nor_does_it_replay_one_after_her_logout_even_in_a_world_that_was_restored_since` | `cli/tests/operating/stored_rules.rs` |
 
 ## Left
 

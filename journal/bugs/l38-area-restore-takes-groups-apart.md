@@ -13,7 +13,12 @@
 | It stopped if a parent had been deleted meanwhile | So did `UNKNOWN_PARENT` | The part is put down |
 
 **Still open.** A griefer who sits on his own walls keeps them until he is banned and his avatar has gone. `a_griefers_wall_goes_though_he_sits_on_it` shows it.
-No rule can delete those and keep the promise to riders. A griefer can send the very requests that an honest rider does, and only the opaque data says whether they built a wall or a bus. These were weighed on paper:
+No rule can delete those and keep the promise to riders. A griefer can send the very requests that an honest rider does, and only the opaque data says whether they built a wall or a bus.
+Release 0.2.0 fixes what its guide means by "a visitor's vehicle that has a rider". Its test `what_passes_through_or_leaves_meanwhile_is_not_deleted` demands that a bus is spared which was created in the area after the export, has never moved, and has one rider.
+The griefer's wall is all of that too. It differs only in its size, in having parts, and in that its rider created it, and each of those is true of a car that a player has built. So the two demands contradict each other, and the guide's stands.
+The operator does get the area back: the command names the walls, and a second run deletes them once the rider is banned or taken off (`a_griefers_wall_goes_once_his_avatar_has`).
+
+These were weighed on paper:
 
 | rule | why not |
 | --- | --- |

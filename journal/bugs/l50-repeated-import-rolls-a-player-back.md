@@ -8,10 +8,11 @@
 
 **Cause.** The world seemed to lack the update.
 
-**Fix.** The avatar's record remembers that an import has delivered it. Later ones set only rules and the values that those protect.
+**Fix.** Each saved update has a date, and an avatar's record keeps the newest date that a login has had (`region/src/saved.rs`). Exports have both. The region gives an import's unprotected values only to a player who hasn't had them.
 
-**Test.** `a_repeated_import_delivers_no_saved_update_again`, in `crates/cli/tests/operating/stored_rules.rs`.
+**What failed.** The first fix only marked avatars that an import had delivered to. A tester then imported a file into its own world, where none had. Passing over players who are logged in left out those who had logged out again, and the mark went with the record after ten minutes.
+Versions can't be the dates, since an import starts them afresh.
 
-**Cost.** None. An avatar with nothing saved is forgotten once it has been logged out for the retry limit. A later import then sets its line again, as it would create a deleted object again.
+**Tests.** `a_repeated_import_delivers_no_saved_update_again`, and `nor_does_it_replay_one_after_her_logout_even_in_a_world_that_was_restored_since`, in `crates/cli/tests/operating/stored_rules.rs`.
 
-**A second case.** A tester imported a file into its own world, where no import had delivered the update. So an avatar that is logged in now gets only protected values, and is named (`an_import_replays_no_update_to_a_player_who_may_have_had_it_and_says_so`). One that has logged out again still gets the update at its next login: nothing tells it from one that never had it.
+**Cost.** The record of a player who has had a saved update is never collected, and has a line in each export. A player who has had a later update in a new world isn't given an older one from the file, and is named.

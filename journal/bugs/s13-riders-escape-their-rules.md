@@ -1,6 +1,6 @@
 # S13. Riders escape their movement rules
 
-**State:** fixed, but for a slow part that a service hangs on a pack inside another's parcel. The pack can't stay there, and takes the part back with it. A test of that is expected to fail.
+**State:** fixed.
 
 **Found by** a model tester of a game's rules, on real processes.
 
@@ -11,6 +11,16 @@
 **Fix.** Whatever has a rule pays for itself, whoever drives (`region/src/toll.rs`). A rider that can't pay is left behind, also when its vehicle is put back. A thing that gains a slow part goes back no farther than where it gained it.
 
 **What failed.** A tester still sent a flag home by having a service hang it on a backpack, and on a pole that reached off the land. Seed `1093 --rules` moved a halted vehicle: its driver sat on a guest, was left behind, and so paid nothing. All three are fixed.
+
+**A pack inside a parcel.** It can't stay where it gained the slow part. So the part gets a passage of its own, and comes off when the pack goes back (`region/src/passage.rs`).
+
+**What the simulator then found,** in 3,000 new seeds with `--rules` and three old ones:
+
+| seeds | fault | fix |
+| --- | --- | --- |
+| 7101290, 7101467, and 7200948 with `--links internet` | A thing that changed hands off the land was put at the edge with its slow riders | They come off first, as in any other fall |
+| 2904 | After a long drive, a vehicle went back to where that drive began. Its region had not known the parcels at the end | The next move looks whether the vehicle stood clear |
+| 7200474 with `--links internet` | What fell from the hand of a rider who was left behind stayed on the parcel | All that comes off is settled too |
 
 **Test.** `crates/region/tests/carrying.rs`.
 

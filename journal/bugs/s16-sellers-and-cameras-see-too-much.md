@@ -1,6 +1,6 @@
 # S16. A seller finds what it has sold, and a camera gets a subscriber's frames
 
-**State:** fixed, but an export doesn't keep what a part fell off.
+**State:** fixed. A part that falls in public can still be read, as any of a player's own objects can. The fix has left a wrong refusal, which is in [W38](w38-legal-changes-are-refused.md).
 
 **Found by** a model tester of a game's rules, on real processes.
 
@@ -12,6 +12,15 @@
 
 **What failed.** The first fix took a player's own crate away for good, once it had come off a friend's cart in a room that both saw. A player who has the layer now keeps the part, and any may delete it.
 
-**Test.** `a_part_that_falls_off_a_hidden_thing_stays_out_of_its_sellers_reach`, in `crates/region/tests/carrying.rs`.
+It also missed four ways in:
 
-**Cost.** A region knows a player's layers only if it has the avatar, so from across a border the player can only delete such a part. A part that falls in public can still be read.
+| way | fix |
+| --- | --- |
+| An export lacked what a part had fallen off, and that its player had hung it | Exports keep both, and an import's creation brings them back |
+| The import itself put the part down, for want of its parent | The file says what it would fall off |
+| A borrower took the part straight into his hand | That counts as a fall |
+| A holder hung it on, and only then bought it (`2481 --rules`, and 7200989 with `--links internet`) | Who owns it is judged when the control ends |
+
+**Tests.** Those of sellers in `crates/region/tests/carrying.rs` and `crates/cli/tests/sdk/imported_rules.rs`.
+
+**Cost.** Two more fields in exports.

@@ -1,6 +1,6 @@
 # W38. Legal logins and changes are refused under a game's rules
 
-**State:** fixed.
+**State:** fixed, but for one moment. Before a connection's first frame, a player can't change a part of its own that has fallen off another's hidden thing in another region, though it has the layer. A second try succeeds.
 
 **Found by** a model tester of a game's rules, on real processes.
 
@@ -12,6 +12,11 @@
 
 **What failed.** S13's fix held a cart that only forbids teleports to the cluster's cap, though its driver might go faster. It now has its driver's speed.
 
-**Test.** `crates/region/tests/carrying.rs` and `saved_avatars.rs`.
+**A player who is frozen long after its logout** logged in where it liked, since its record had been collected. The home now keeps each player's last place.
 
-**Cost.** A record with nothing saved is forgotten after the retry limit. A player who is frozen later than that has no last place, and logs in where it asks.
+**A fallen part couldn't be moved from across a border.** The region there goes by the layers that the session knows of, which learned them only by asking its view. Each frame now tells it.
+Before the first frame it still knows none (`7200811 --rules --links internet`). Holding changes until then would delay every player at each reconnection, and going by the token would ignore revocations. We built neither.
+
+**Tests.** `crates/region/tests/carrying.rs` and `saved_avatars.rs`. In `crates/node/src/front/fallen_part_tests.rs`, `and_does_before_a_new_connections_first_frame` is expected to fail.
+
+**Cost.** An id and a place for each player who has ever logged out. Exports don't have those, so in an imported world a player with no rules has no last place until it has been there.

@@ -8,10 +8,10 @@
 
 **Cause.** The record of who hung a thing, and its passage, both outlived the sale.
 
-**Fix.** A sale brings both up to date. A thing stays where it was sold, if its owner may leave it there.
+**Fix.** A sale brings both up to date. A thing stays where it was sold, if its owner may leave it there. So does a part of the seller's own thing, which comes off when that goes back.
 
 **What failed.** Deciding once, at the sale, missed a buyer who was given the parcel afterwards. Going by the owner alone let a player leave a lent thing on its owner's parcel, which a test forbids. Remembering only that it was sold let her give him a tray far away, and leave it on his parcel with her statue on it.
 
 **Test.** The tests of sales in `crates/region/tests/carrying.rs`.
 
-**Cost.** A part that is sold and left on the seller's own thing still goes back with that thing.
+**Cost.** None.

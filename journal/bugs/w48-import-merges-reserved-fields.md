@@ -14,4 +14,6 @@
 
 **Cost.** Up to 104 empty values in such an update.
 
-**With no room.** A tester filled an avatar's unreserved properties, and the whole import stopped. It now loads all else, and fails with that avatar's id (`an_avatar_that_has_no_room_is_named_and_all_else_is_loaded`). It makes no room itself, since both values were acknowledged.
+**With no room.** A tester filled an avatar's unreserved properties, and the whole import stopped. It now loads all else, and fails with that avatar's id (`an_avatar_that_has_no_room_is_named_and_all_else_is_loaded`). A player could thus keep her rules out. So one who is logged in now loses her highest own values, as at a login, and is named (`a_player_cannot_keep_her_rules_out_by_filling_her_own_properties`). What services have saved is never dropped.
+
+**With other faults.** That error hid the ids that others had taken meanwhile, and an avatar's line whose id an object had taken was dropped in silence. One error now names them all (`an_import_names_each_id_that_it_could_not_load_whatever_the_reason`).
