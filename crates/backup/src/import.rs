@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use meridian_client::{Client, Error};
 use meridian_world::{
-    Access, Area, Edit, ExtrasPatch, Land, Object, ObjectId, Provenance, Proviso,
+    Access, Area, Edit, ExtrasPatch, Land, Object, ObjectId, Provenance, Proviso, Stamp, Version,
 };
 
 use crate::{
@@ -117,6 +117,13 @@ pub(crate) async fn read_world(client: &Client) -> Result<Export, ImportError> {
     Ok(world)
 }
 
+impl Export {
+    /// No change that came after it was taken has a lower stamp.
+    pub(crate) fn read_at(&self) -> Stamp {
+        self.ruled_until.values().copied().min().unwrap_or_default()
+    }
+}
+
 pub(crate) struct Loaded {
     pub imported: Imported,
     /// The ids that somebody else created after the world was read.
@@ -137,7 +144,7 @@ pub(crate) async fn load(
     let Plan { creations, per_depth, mut imported } =
         Plan::new(export, &world, &client.world().land).await?;
     // These come first, so that no old token shows anything of a hidden object.
-    revoke(client, &export.revoked, &world.revoked).await?;
+    revoke(client, &export.revoked, &world).await?;
     let Exceptions { undelivered, trimmed, crowded, taken } = rules.set(client, &world).await?;
     (imported.undelivered, imported.trimmed) = (undelivered, trimmed);
     drop(world);
@@ -149,13 +156,15 @@ pub(crate) async fn load(
             let item = item?;
             let fallen =
                 Provenance { fell_from: item.falls_from.clone(), is_hung_by_player: false };
-            let put_down = creation(item.detached(), fallen);
+            let put_down = creation(item.detached(), item.life, fallen);
             let is_orphan = item.object.data.parent().is_some_and(|it| taken.contains(&it));
             if depth == 0 || is_orphan || item.put_back.is_some() {
                 imported.detached += usize::from(item.object.data.parent().is_some());
                 pipeline.push(put_down, None).await?;
             } else {
-                pipeline.push(creation(item.object, item.provenance), Some(put_down)).await?;
+                pipeline
+                    .push(creation(item.object, item.life, item.provenance), Some(put_down))
+                    .await?;
             }
             imported.created += 1;
             on_progress((imported.created + imported.present + imported.avatars) as u64);
@@ -237,18 +246,26 @@ async fn check_avatars(export: &Export, world: &Export) -> Result<BTreeSet<Objec
     Ok(logged_in)
 }
 
-fn creation(Object { id, pose, data, .. }: Object, provenance: Provenance) -> Write {
-    Write { id, edit: Edit::Create(pose, data), proviso: Some(Proviso::Missing(provenance)) }
+fn creation(Object { id, pose, data, .. }: Object, life: Version, provenance: Provenance) -> Write {
+    Write { id, edit: Edit::Create(pose, data), proviso: Some(Proviso::Missing(life, provenance)) }
 }
 
-async fn revoke(client: &Client, wanted: &Revoked, held: &Revoked) -> Result<(), ImportError> {
+async fn revoke(client: &Client, wanted: &Revoked, world: &Export) -> Result<(), ImportError> {
+    let (held, read_at) = (&world.revoked, world.read_at());
     let mut pipeline = Pipeline::new(client);
     for (&id, layers) in wanted {
         let is_new = |&layer: &_| !held.get(&id).is_some_and(|held| held.contains(layer));
         for layer in layers.iter().filter(is_new) {
             let patch = ExtrasPatch { access: Some(Access::Revoke(layer)), ..Default::default() };
             pipeline
-                .push(Write { id, edit: Edit::Update(patch.into()), proviso: None }, None)
+                .push(
+                    Write {
+                        id,
+                        edit: Edit::Update(patch.into()),
+                        proviso: Some(Proviso::Ungranted(read_at)),
+                    },
+                    None,
+                )
                 .await?;
         }
     }

@@ -19,7 +19,7 @@ pub struct Item {
     pub world: Pose,
     /// The layer that it would be on if it were detached: its group's, unless it is an avatar.
     pub layer: Layer,
-    /// The version at which it was created, or 0 if an import created it or that isn't known.
+    /// Its [life](Holdings::lives).
     pub life: Version,
     /// Present if a player had it on another's parcel. An import brings no players, so it puts it there instead.
     pub put_back: Option<PutBack>,
@@ -108,7 +108,7 @@ impl Item {
     /// Whether the world's item `now` is still this one of a backup's, wherever it has been taken.
     pub(crate) fn lives_on_as(&self, now: &Self) -> bool {
         let is_same_life = match (self.life, now.life) {
-            (_, Version(0)) => true,
+            // A life that began under this release is a stamp, which is far above any version.
             (Version(0), created) => created <= self.object.version.max(Version(1)),
             (then, now) => then == now,
         };

@@ -70,7 +70,8 @@ impl MissingRules {
     /// Sets each, unless its subject has had a rule since the `world` was read.
     pub async fn set(self, client: &Client, world: &Export) -> Result<Exceptions, ImportError> {
         let Self { rulings, avatars, undelivered } = self;
-        let Outcome { mut crowded, overtaken: mut taken, .. } = update(client, &avatars).await?;
+        let Outcome { mut crowded, overtaken: mut taken, .. } =
+            update(client, &avatars, world).await?;
         taken.retain(|id| avatars[id].gives_anything());
         let mut roomier = Avatars::new();
         for &id in &crowded {
@@ -78,7 +79,7 @@ impl MissingRules {
                 roomier.insert(id, making_room(&avatars[&id], live));
             }
         }
-        let still_crowded = update(client, &roomier).await?.crowded;
+        let still_crowded = update(client, &roomier, world).await?.crowded;
         let has_room = |id: &mut ObjectId| roomier.contains_key(id) && !still_crowded.contains(id);
         let trimmed = crowded.extract_if(.., has_room).collect();
 
@@ -93,13 +94,17 @@ impl MissingRules {
     }
 }
 
-async fn update(client: &Client, avatars: &Avatars) -> Result<Outcome, ImportError> {
-    let mut pipeline = Pipeline::new(client);
+async fn update(
+    client: &Client,
+    avatars: &Avatars,
+    world: &Export,
+) -> Result<Outcome, ImportError> {
+    let (mut pipeline, read_at) = (Pipeline::new(client), world.read_at());
     for (&id, saved) in avatars {
         let update = |patch| Write {
             id,
             edit: Edit::Update(patch),
-            proviso: Some(Proviso::Unruled(saved.lasting)),
+            proviso: Some(Proviso::Unruled(saved.lasting, read_at)),
         };
         // A player who is logged in already may have filled the reserved fields that are empty in `saved`.
         let reserved = saved.reserved;

@@ -114,13 +114,13 @@ impl<'a> Pipeline<'a> {
             (Ok(_), _) => {}
             (Err(Error::Refused(Refusal::UnknownId)), _) if change.edit.is_deletion() => {}
             (Err(Error::Refused(Refusal::WrongVersion)), _)
-                if matches!(proviso, Some(Proviso::Missing(_))) =>
+                if matches!(proviso, Some(Proviso::Missing(..))) =>
             {
                 self.outcome.present += 1
             }
-            // The avatar has been given rules meanwhile, and those stay.
+            // The avatar's rules have been set or lifted meanwhile, and that stays.
             (Err(Error::Refused(Refusal::WrongVersion)), _)
-                if matches!(proviso, Some(Proviso::Unruled(_))) => {}
+                if matches!(proviso, Some(Proviso::Unruled(..))) => {}
             (
                 Err(Error::Refused(
                     why @ (Refusal::WrongVersion | Refusal::DuplicateId | Refusal::WrongKind),
@@ -151,7 +151,7 @@ impl<'a> Pipeline<'a> {
                 self.send(Step { change, fallback }, Some(Refusals { first, last }));
             }
             (Err(Error::Refused(Refusal::PropertiesTooLong | Refusal::BadOutfit)), _)
-                if matches!(proviso, Some(Proviso::Unruled(_))) =>
+                if matches!(proviso, Some(Proviso::Unruled(..))) =>
             {
                 self.outcome.crowded.push(change.id)
             }

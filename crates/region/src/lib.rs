@@ -80,6 +80,7 @@ mod recent_events;
 mod record;
 mod record_table;
 mod region;
+mod repeals;
 mod request;
 mod rights;
 mod rulebook;

@@ -1,8 +1,8 @@
 //! Holding an import's changes to their [provisos](Proviso).
 
 use meridian_world::{
-    Edit, Likeness, Movement, Object, ObjectId, Provenance, Proviso, Refusal, Reserved,
-    SavedAvatar, Version,
+    Access, Edit, ExtrasPatch, Likeness, Movement, Object, ObjectId, Patch, Provenance, Proviso,
+    Refusal, Reserved, SavedAvatar, Stamp, Version,
 };
 
 use crate::{
@@ -12,6 +12,7 @@ use crate::{
     inheritance::Inheritance,
     permit::{Permit, Site},
     record::Record,
+    repeals::Restriction,
     request::Attempt,
 };
 
@@ -23,11 +24,17 @@ pub(crate) fn check(
 ) -> Result<(), Refusal> {
     let (id, record) = (attempt.id(), &forest[attempt.id()]);
     let holds = match (proviso, attempt.edit()) {
-        (Proviso::Missing(_), &Edit::Create(pose, ref data)) => {
+        (&Proviso::Missing(life, _), &Edit::Create(pose, ref data)) => {
             let new = Object { id, version: Version(0), pose, data: data.clone() };
-            !is_like(id, record, &Likeness::of(&new, Version(0)))
+            !is_like(id, record, &Likeness::of(&new, life))
         }
-        (Proviso::Unruled(_), _) => !has_avatars_rules(record),
+        (&Proviso::Unruled(_, read_at), _) => {
+            !has_avatars_rules(record)
+                && !record.saved.has_repeal_since(Restriction::Rules, read_at)
+        }
+        (&Proviso::Ungranted(read_at), edit) => edit.lone_access().is_none_or(|access| {
+            !record.saved.has_repeal_since(Restriction::Revocation(access.layer()), read_at)
+        }),
         (Proviso::Alike(seen), _) => record.body.is_none() || is_like(id, record, seen),
         (Proviso::Unridden { vehicles, .. }, &Edit::DeleteInArea(area))
             if forest.stands_in(id, area) =>
@@ -65,7 +72,7 @@ fn saved_of(record: &Record) -> Option<SavedAvatar> {
 /// has had.
 #[inline]
 pub(crate) fn trimmed(submission: &Submission, forest: &Forest) -> Option<Box<Submission>> {
-    let Proviso::Unruled(lasting) = submission.proviso.as_deref()? else { return None };
+    let Proviso::Unruled(lasting, _) = submission.proviso.as_deref()? else { return None };
     let record = forest.get(submission.change.id)?;
     let mut trimmed = Box::new(submission.clone());
     let Edit::Update(patch) = &mut trimmed.change.edit else { return None };
@@ -96,7 +103,7 @@ pub(crate) fn carry_out(
     let (id, proviso) = (attempt.id(), attempt.submission.proviso.as_deref());
     match (proviso, attempt.edit()) {
         (Some(Proviso::Unridden { parts, .. }), _) => let_off_all_but(parts, id, forest, site),
-        (Some(Proviso::Unruled(lasting)), Edit::Update(patch)) => {
+        (Some(Proviso::Unruled(lasting, _)), Edit::Update(patch)) => {
             let earlier = Inheritance::of(&forest[id], None, site.rules);
             let version = permit.carry_out(forest, site, now);
             let record = &mut forest[id];
@@ -113,9 +120,9 @@ pub(crate) fn carry_out(
             }
             return version;
         }
-        (Some(Proviso::Missing(past)), _) => {
+        (Some(Proviso::Missing(life, past)), _) => {
             let version = permit.carry_out(forest, site, now);
-            forest[id].is_imported = true;
+            forest[id].set_life(*life);
             if *past != Provenance::default() {
                 let links = forest[id].links_mut();
                 (links.fell_from, links.is_hung_by_player) =
@@ -123,10 +130,28 @@ pub(crate) fn carry_out(
             }
             return version;
         }
-        (_, Edit::Create(..) | Edit::Login(..)) => forest[id].is_imported = false,
+        _ if !site.rules.are_since_12() => {}
+        (_, Edit::Create(..)) => forest[id].set_life(Version(site.stamp.0)),
+        (None, Edit::Update(Patch { extras: Some(extras), .. })) if attempt.player().is_none() => {
+            let version = permit.carry_out(forest, site, now);
+            note_repeals(extras, &mut forest[id], site.stamp);
+            return version;
+        }
         _ => {}
     }
     permit.carry_out(forest, site, now)
+}
+
+fn note_repeals(update: &ExtrasPatch, record: &mut Record, now: Stamp) {
+    if let Some(Access::Grant(layer) | Access::Withdraw(layer)) = update.access {
+        record.saved.note_repeal(Restriction::Revocation(layer), now);
+    }
+    if (update.rules.reserved.is_some() || update.rules.movement.is_some())
+        && (record.is_avatar() || record.body.is_none())
+        && !has_avatars_rules(record)
+    {
+        record.saved.note_repeal(Restriction::Rules, now);
+    }
 }
 
 fn let_off_all_but(parts: &[ObjectId], parent: ObjectId, forest: &mut Forest, site: Site) {

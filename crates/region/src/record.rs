@@ -55,9 +55,9 @@ pub(crate) struct Record {
     /// The version at which its object was last created, or 0 if that is not known. It tells a new life from a move.
     #[serde(with = "since_8")]
     pub created: Version,
-    /// That was an import's doing.
+    /// One more than its [life](Self::life), or 0 if it was created before format 12.
     #[serde(with = "since_12")]
-    pub is_imported: bool,
+    pub life_mark: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -153,9 +153,14 @@ impl Record {
         Version(self.version.0.saturating_add(self.links.as_ref().map_or(0, |it| it.handoffs)))
     }
 
-    /// What tells its object from the id's others in backups. An import goes on with one of those, so it gives 0.
+    /// What tells its object from the id's others in backups, whose imports start versions afresh. It is the stamp of
+    /// its creation, perhaps in another world. Before format 12 it was the version.
     pub fn life(&self) -> Version {
-        if self.is_imported { Version(0) } else { self.created }
+        self.life_mark.checked_sub(1).map_or(self.created, Version)
+    }
+
+    pub fn set_life(&mut self, life: Version) {
+        self.life_mark = life.0.saturating_add(1);
     }
 
     pub fn pose(&self) -> Option<Pose> {
@@ -463,6 +468,7 @@ impl Record {
             return false;
         }
         self.receipts.forget_before(horizon);
+        self.saved.forget_before(horizon);
         self.body.is_none()
             && self.retention.is_deletion_behind(horizon)
             && self.saved.is_empty()

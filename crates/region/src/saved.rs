@@ -4,7 +4,10 @@
 use meridian_world::{Access, Account, Layers, MAX_REVOCATIONS, Refusal, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::inheritance::Inheritance;
+use crate::{
+    inheritance::Inheritance,
+    repeals::{Repeals, Restriction},
+};
 
 /// Nearly every record has nothing saved, and then pays for one pointer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -17,6 +20,7 @@ struct Parts {
     presence: Option<Presence>,
     /// As in [`Lasting`](meridian_world::Lasting).
     delivered: Stamp,
+    repeals: Repeals,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -32,7 +36,7 @@ enum Stored {
     Revocations(Layers),
     LoggedOut(Layers, Box<Inheritance>),
     LoggedIn(Layers, Account),
-    WithDeliveries(Parts),
+    WithAPast(Parts),
 }
 
 impl Saved {
@@ -99,6 +103,21 @@ impl Saved {
         self.0.as_deref().cloned().unwrap_or_default()
     }
 
+    pub fn note_repeal(&mut self, lifted: Restriction, now: Stamp) {
+        self.0.get_or_insert_default().repeals.note(lifted, now);
+    }
+
+    pub fn has_repeal_since(&self, lifted: Restriction, read_at: Stamp) -> bool {
+        self.0.as_ref().is_some_and(|it| it.repeals.has_since(lifted, read_at))
+    }
+
+    pub fn forget_before(&mut self, horizon: Stamp) {
+        self.0.take_if(|parts| {
+            parts.repeals.forget_before(horizon);
+            **parts == Parts::default()
+        });
+    }
+
     /// What is saved after `access`.
     pub fn after(&self, access: Access) -> Result<Self, Refusal> {
         let mut parts = self.parts();
@@ -120,12 +139,12 @@ impl From<Stored> for Saved {
     fn from(stored: Stored) -> Self {
         let (revoked, presence) = match stored {
             Stored::Nothing => return Self::default(),
-            Stored::WithDeliveries(parts) => return Self::new(parts),
+            Stored::WithAPast(parts) => return Self::new(parts),
             Stored::Revocations(revoked) => (revoked, None),
             Stored::LoggedOut(revoked, it) => (revoked, Some(Presence::LoggedOut(it))),
             Stored::LoggedIn(revoked, it) => (revoked, Some(Presence::LoggedIn(it))),
         };
-        Self::new(Parts { revoked, presence, delivered: Stamp(0) })
+        Self::new(Parts { revoked, presence, ..Parts::default() })
     }
 }
 
@@ -134,7 +153,9 @@ impl From<Saved> for Stored {
     fn from(saved: Saved) -> Self {
         let Some(parts) = saved.0 else { return Self::Nothing };
         match parts.presence {
-            _ if parts.delivered > Stamp(0) => Self::WithDeliveries(*parts),
+            _ if parts.delivered > Stamp(0) || parts.repeals != Repeals::default() => {
+                Self::WithAPast(*parts)
+            }
             None => Self::Revocations(parts.revoked),
             Some(Presence::LoggedOut(it)) => Self::LoggedOut(parts.revoked, it),
             Some(Presence::LoggedIn(it)) => Self::LoggedIn(parts.revoked, it),

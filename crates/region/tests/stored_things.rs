@@ -10,6 +10,7 @@ use meridian_world::{
 };
 
 const RELIC: u64 = 7;
+const LIFE: Version = Version(777_777);
 
 fn as_import(stage: &mut Stage, id: u64, edit: Edit, proviso: Proviso) -> Operation {
     stage.sequence += 1;
@@ -36,7 +37,7 @@ fn town_with_everything() -> Town {
     });
     town.service(BOB, payment);
     let creation =
-        as_import(&mut town.stage, RELIC, create(100), Proviso::Missing(Default::default()));
+        as_import(&mut town.stage, RELIC, create(100), Proviso::Missing(LIFE, Default::default()));
     serve(&mut town.stage.regions, 2, creation);
     town.service(GEM, hang(ADA, 0));
     [ADA, RELIC].into_iter().for_each(|id| town.service(id, go(1005)));
@@ -60,7 +61,7 @@ fn stored(region: &Region) -> Holdings {
 fn all_comes_through_a_handoff_a_snapshot_and_a_census() {
     let mut regions = town_with_everything().stage.regions;
     let before = Vec::from_iter(regions.iter().map(stored));
-    assert_eq!(before[B.index()].lives, [0, 1, 1].map(Version));
+    assert!(matches!(before[B.index()].lives[..], [Version(1..), Version(1..), LIFE]));
     assert_eq!(before[B.index()].put_back[0].1.place, pose(100).place);
     assert_eq!(before.iter().flat_map(|it| &it.rules).count(), 3);
     assert_eq!(before.iter().flat_map(|it| &it.revoked).count(), 1);
@@ -88,7 +89,7 @@ fn all_is_salvaged_even_during_a_census() {
     let saved = || remains.iter().flat_map(|it| &it.absent).map(|(.., holdings)| holdings);
     assert_eq!(saved().map(|it| (it.rules.len(), it.revoked.len())).max(), Some((1, 1)));
     let groups = &remains[B.index()].groups;
-    assert!(groups.iter().any(|it| it.lives == [Version(0)]));
+    assert!(groups.iter().any(|it| it.lives == [LIFE]));
     assert!(groups.iter().flat_map(|it| &it.put_back).any(|it| it.0 == ObjectId(GEM)));
     assert_eq!(remains[B.index()].rulings.len(), 2);
 }
@@ -96,14 +97,15 @@ fn all_is_salvaged_even_during_a_census() {
 #[test]
 fn a_retry_of_an_imports_change_gets_its_first_answer() {
     let stage = &mut Stage::new();
-    let creation = as_import(stage, RELIC, create_in(A), Proviso::Missing(Default::default()));
+    let creation =
+        as_import(stage, RELIC, create_in(A), Proviso::Missing(LIFE, Default::default()));
     let outcome = |stage: &mut Stage, it: &Operation| match serve(&mut stage.regions, 2, it.clone())
     {
         Answer::Changed(outcome, _) => outcome,
         other => panic!("{other:?}"),
     };
     assert_eq!([outcome(stage, &creation), outcome(stage, &creation)], [Ok(Version(1)); 2]);
-    let likeness = Likeness::of(&stage.find(RELIC).unwrap().1, Version(0));
+    let likeness = Likeness::of(&stage.find(RELIC).unwrap().1, LIFE);
     let deletion = as_import(stage, RELIC, Edit::Delete, Proviso::Alike(likeness));
     assert_eq!(outcome(stage, &deletion), Ok(Version(2)));
     stage.edit(RELIC, create_in(A)).unwrap();

@@ -74,7 +74,7 @@ pub struct UnconfirmedHandoff {
 pub struct Holdings {
     /// Parents precede their children.
     pub objects: Vec<Object>,
-    /// For each of them, the version at which it was created. That is 0 if an import created it, or if it isn't known.
+    /// For each of them, a number that tells it from its id's other objects, and that an import keeps. 0 if that isn't known.
     pub lives: Vec<Version>,
     /// Those of them that wouldn't stay where they are if all players left.
     pub put_back: Vec<(ObjectId, PutBack)>,

@@ -7,17 +7,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Account, Blob, Edit, Lasting, MAX_DATA_BYTES, MAX_GROUP_OBJECTS, Object, ObjectId, Provenance,
-    SavedAvatar, Version,
+    SavedAvatar, Stamp, Version,
 };
 
 /// Says that a service's change is an import's.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Proviso {
     /// A creation goes on with a life from a backup, unless another import has done that.
-    Missing(Provenance),
-    /// An avatar's update is made only if that has no rules, and leaves the values that are saved for its next login.
-    /// Of the values that it protects, only these outlast their rules.
-    Unruled(Lasting),
+    Missing(Version, Provenance),
+    /// An avatar's update is made only if that has no rules, and none have been lifted since the world was read at this
+    /// stamp. It leaves the values that are saved for the next login. Of the values that it protects, only these outlast their rules.
+    Unruled(Lasting, Stamp),
+    /// A layer is revoked only if it hasn't been granted or withdrawn since the world was read at this stamp.
+    Ungranted(Stamp),
     /// A deletion in an area is made only if nobody rides any of some objects.
     Unridden {
         /// All that it takes along. It puts down whatever else hangs there.
@@ -52,10 +54,11 @@ impl Proviso {
     /// Whether it is within the limits, and can go with `edit`.
     pub fn suits(&self, edit: &Edit) -> bool {
         match (self, edit) {
-            (Self::Missing(it), Edit::Create(..)) => {
+            (Self::Missing(_, it), Edit::Create(..)) => {
                 it.fell_from.iter().all(|it| it.validate().is_ok())
             }
-            (Self::Unruled(_), Edit::Update(patch)) => SavedAvatar::takes(patch),
+            (Self::Ungranted(_), _) => edit.lone_access().is_some(),
+            (Self::Unruled(..), Edit::Update(patch)) => SavedAvatar::takes(patch),
             (Self::Unridden { parts, vehicles }, Edit::DeleteInArea(_)) => {
                 vehicles.len() <= 1 + parts.len() && parts.len() < MAX_GROUP_OBJECTS
             }
@@ -69,8 +72,8 @@ impl Proviso {
     /// About what it adds to a change on the wire.
     pub fn size_bytes(&self) -> usize {
         match self {
-            Self::Missing(it) => it.fell_from.as_ref().map_or(0, |it| it.as_str().len()),
-            Self::Unruled(_) => 0,
+            Self::Missing(_, it) => it.fell_from.as_ref().map_or(0, |it| it.as_str().len()),
+            Self::Unruled(..) | Self::Ungranted(_) => 0,
             Self::Unridden { parts, vehicles } => {
                 size_of_val(&parts[..]) + size_of_val(&vehicles[..])
             }

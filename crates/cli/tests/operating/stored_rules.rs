@@ -437,3 +437,45 @@ fn an_avatar_that_has_no_room_is_named_and_all_else_is_loaded() {
         client.read(ObjectId(1)).await.unwrap();
     });
 }
+
+#[test]
+fn an_import_undoes_no_grant_and_no_release_that_is_made_while_it_runs() {
+    let (old, new) = (Stage::new(1), Stage::new(1));
+    let (source, client) = (old.connect(), new.connect());
+    (1..=3).for_each(|round| old.runtime.block_on(decree(&source, round)));
+    let file = old.runtime.block_on(Export::take(&source, |_| ())).unwrap();
+    new.runtime.block_on(async {
+        client.set_access(ADA, Access::Grant(Layer(1))).await.unwrap();
+        let import = Import::plan(&client, &file).await.unwrap();
+        for access in [Access::Grant(Layer(2)), Access::Withdraw(Layer(3))] {
+            client.set_access(ADA, access).await.unwrap();
+        }
+        let release = for_avatar(ExtrasPatch::default(), Some(Reserved::NONE));
+        client.update(ADA, release).await.unwrap();
+        import.carry_out(&client, |_| ()).await.unwrap();
+    });
+    let Backup { revoked, rules, .. } = export(&new);
+    assert_eq!(Vec::from_iter(revoked[&ADA].iter()), [Layer(1)]);
+    assert!(rules.iter().all(|it| matches!(it, SavedRule::Ruling(_))));
+}
+
+#[test]
+fn a_world_that_was_imported_still_tells_an_object_from_its_lookalike() {
+    let (mut old, mut new, [chest, chair]) = (Stage::new(1), Stage::new(1), [7, 8].map(ObjectId));
+    let (source, client) = (old.connect(), new.connect());
+    let [early, late] = ["early", "late"].map(|it| old.folder.path().join(it));
+    for id in [chest, chair] {
+        old.runtime.block_on(source.create(id, at(20), b"")).unwrap();
+    }
+    old.run(&format!("export {}", early.display())).unwrap();
+    old.runtime.block_on(async {
+        source.delete(chest).await.unwrap();
+        source.create(chest, at(70), b"").await.unwrap();
+        source.move_to(chair, at(70).place).await.unwrap();
+    });
+    old.run(&format!("export {}", late.display())).unwrap();
+    new.run(&format!("import {}", late.display())).unwrap();
+    new.run(&format!("import {} --area 0,0,30000,30000 --replace", early.display())).unwrap();
+    let poses = [chest, chair].map(|id| new.runtime.block_on(client.read(id)).unwrap().pose);
+    assert_eq!(poses, [at(70), at(20)]);
+}

@@ -1,6 +1,6 @@
 //! Between the world's types and the schema's, for the conditions of an import's changes.
 
-use meridian_world::{Account, Edit, Likeness, ObjectId, Provenance, Proviso, Version};
+use meridian_world::{Account, Edit, Likeness, ObjectId, Provenance, Proviso, Stamp, Version};
 
 use crate::{
     Malformed,
@@ -10,8 +10,13 @@ use crate::{
 impl From<&Proviso> for wire::Proviso {
     fn from(proviso: &Proviso) -> Self {
         let kind = match proviso {
-            Proviso::Missing(it) => Kind::Missing(it.into()),
-            &Proviso::Unruled(lasting) => Kind::Unruled(lasting.into()),
+            Proviso::Missing(life, past) => {
+                Kind::Missing(proviso::Missing { life: life.0, provenance: Some(past.into()) })
+            }
+            &Proviso::Unruled(lasting, Stamp(read_at)) => {
+                Kind::Unruled(proviso::Unruled { lasting: Some(lasting.into()), read_at })
+            }
+            Proviso::Ungranted(read_at) => Kind::Ungranted(read_at.0),
             Proviso::Unridden { parts, vehicles } => {
                 let [parts, vehicles] =
                     [parts, vehicles].map(|it| it.iter().map(|id| id.0).collect());
@@ -32,8 +37,13 @@ impl wire::Proviso {
     /// What it says of a change that makes this `edit`.
     pub(crate) fn of(self, edit: &Edit) -> Result<Proviso, Malformed> {
         let proviso = match self.kind.ok_or("a proviso is empty, or of an unknown kind")? {
-            Kind::Missing(it) => Proviso::Missing(it.into()),
-            Kind::Unruled(lasting) => Proviso::Unruled(lasting.into()),
+            Kind::Missing(it) => {
+                Proviso::Missing(Version(it.life), it.provenance.unwrap_or_default().into())
+            }
+            Kind::Unruled(it) => {
+                Proviso::Unruled(it.lasting.unwrap_or_default().into(), Stamp(it.read_at))
+            }
+            Kind::Ungranted(read_at) => Proviso::Ungranted(Stamp(read_at)),
             Kind::Unridden(it) => {
                 let [parts, vehicles] =
                     [it.parts, it.vehicles].map(|it| it.into_iter().map(ObjectId).collect());

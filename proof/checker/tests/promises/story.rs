@@ -281,7 +281,7 @@ impl Story {
         self.frames.iter_mut().find(|frame| frame.at_ms == at_ms).unwrap()
     }
 
-    pub fn record(&self, recorder: &Recorder) {
+    fn record_changes(&self, recorder: &Recorder) {
         let mut log = recorder.changes();
         for (&session, &round_trip_ms) in &self.round_trips_ms {
             log.round_trip(session, ms(0), Duration::from_millis(round_trip_ms));
@@ -308,7 +308,10 @@ impl Story {
             .for_each(|&(session, at_ms)| log.turned_away(session, ms(at_ms), "busy"));
         self.superseded.iter().for_each(|&(session, at_ms)| log.superseded(session, ms(at_ms)));
         self.quits.iter().for_each(|&(session, at_ms)| log.quit(session, ms(at_ms)));
+    }
 
+    pub fn record(&self, recorder: &Recorder) {
+        self.record_changes(recorder);
         let mut states = None;
         for (at_ms, id, version, object) in &self.commits {
             states.get_or_insert_with(|| recorder.states()).commit(
