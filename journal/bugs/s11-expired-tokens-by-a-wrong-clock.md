@@ -15,3 +15,5 @@ Two kinds of server still go by their own clock, since they have no other: one t
 **The cost.** A server whose clock disagrees with its only peer waits 3 s at its start. Its admin port answers 503 until then.
 
 **What a tester broke.** After a power cut, two servers of three broke a tie between their clocks after 3 s, and took 1970. While no region runs, a tie now waits for the missing servers (`after_a_power_cut_a_tie_between_two_clocks_waits_for_the_third`, in the simulator).
+
+**What CI found.** The admin port read the middle one of the servers' clocks, and a peer's reading is behind by its time on the way. So a token that had expired milliseconds before was let in, and `no_other_token_sees_the_status_drains_or_recovers` failed now and then. The port now uses the server's own clock while that is right, as the front does, and the raw reading is private to its crate. `an_expired_token_is_refused_though_the_others_clocks_seem_a_little_behind` failed before that.

@@ -1,6 +1,6 @@
 # S18. A healed split makes a superseded session's changes
 
-**State:** fixed, but for two cases after a reconnect.
+**State:** fixed.
 
 **Found by** a model tester of earlier fixes, on real processes.
 
@@ -22,6 +22,8 @@ That costs the first such changes after a reconnect one round trip to the region
 
 A second tester found that a logout overtook the waiting changes, which were then never made. It now waits behind them: `its_logout_does_not_overtake_a_change_that_waits_for_the_region`. Our first repair also kept an ousted session open for a second, for changes that would never go on, and the first script showed again in one try of three. We suspect a redirect in that second, since a Hello with a transfer waits for nothing.
 
-**What is left.** The old session's changes are still made if the second session has logged out since, because the region then answers as it does after the old session's own logout. They are also made after 2 s of silence, since a stopped region must not hold up the others. Both need the avatar's region to remember whom it has superseded, or the other regions to know.
+**What replaced all that.** A tester still had the old session's changes made after the second one's logout, and after 2 s of the region's silence. The special cases for splits, pauses and reconnects are now [one lease](s15-a-split-keeps-an-old-session.md), which a transfer carries along. A record remembers its last session, so a touch says `SUPERSEDED` even once that has gone. The test is `nor_when_it_connects_again_after_the_other_session_has_logged_out`.
+
+Renewing the lease at half its length changed the course of three kept seeds, which then missed deadlines. It is now renewed by the regular touches, or in its last 100 ms.
 
 **A further cost.** A superseded session that resends changes which were made before the takeover is closed without their answers. The protocol allows that after a final Close. A third tester found this, and no broken promise.

@@ -234,6 +234,9 @@ fn put(record: &mut Record, state: State, attempt: Attempt, now: Uptime, rules: 
                 silence: Silence::from(now),
             };
             let login = matches!(edit, Edit::Login(..)).then_some(login);
+            if login.is_some() && rules.are_since_12() {
+                record.last_session = Some(Box::new(attempt.writer));
+            }
             *body = Some(Body { pose, data: data.unwrap_or_default(), login });
         }
     }

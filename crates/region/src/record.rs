@@ -58,6 +58,9 @@ pub(crate) struct Record {
     /// That was an import's doing. For an avatar, through all its logins: an import has delivered what was saved for it.
     #[serde(with = "since_12")]
     pub is_imported: bool,
+    /// The last session to log in as it, which has superseded the others even once it has gone.
+    #[serde(with = "since_12")]
+    pub last_session: Option<Box<WriterId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -403,7 +406,9 @@ impl Record {
 
     /// Notes that `writer` is still there, if this is still its avatar.
     pub fn touch(&mut self, writer: WriterId, now: Uptime) -> Result<(), Refusal> {
-        let body = self.body.as_mut().ok_or(Refusal::UnknownId)?;
+        let has_successor = self.last_session.as_ref().is_some_and(|it| **it != writer);
+        let absence = if has_successor { Refusal::Superseded } else { Refusal::UnknownId };
+        let body = self.body.as_mut().ok_or(absence)?;
         let login = body.login.as_mut().filter(|login| login.writer == writer);
         let login = login.ok_or(Refusal::Superseded)?;
         (login.rounds.silent, login.silence) = (0, Silence::from(now));

@@ -8,19 +8,14 @@ use meridian_world::{
     Change, Edit, Land, Moment, ObjectId, Outcome, Place, Refusal, RegionId, Version, timing,
 };
 
-use crate::farewell::Farewell;
+use crate::{farewell::Farewell, held_changes::Fence, lease::Lease};
 
 /// After a move has been refused, the client's moves count only once accepted, for this long. So
 /// a player can't have its view carried to and fro by teleports that it isn't allowed.
 const DISTRUST: Duration = Duration::from_secs(5);
 /// How long a session that has lost its avatar may wait for its last answers.
 const LAST_ANSWERS: Duration = Duration::from_secs(1);
-/// For this long after its region last spoke, the session may act as if the avatar were still its own.
-const LEASE: Duration = Duration::from_secs(2);
-const _: () = assert!(
-    timing::MAX_TOUCH_INTERVAL.as_millis() + 2 * timing::TICK.as_millis() < LEASE.as_millis()
-);
-/// By this long after that, the client has been told which regions have stopped, and has had its first refusals.
+/// By this long after its region last spoke, the client has been told which regions have stopped, and has had its first refusals.
 const LONGEST_SILENCE: Duration = Duration::from_secs(9);
 
 pub(crate) struct Avatar {
@@ -50,17 +45,14 @@ pub(crate) struct Avatar {
     touched_at: Option<Moment>,
     /// The newest version heard of when the last touch was sent.
     touched_version: Version,
-    is_touch_awaited: bool,
     /// When the connection began.
     known_since: Moment,
     /// When its region last showed that no other session has taken it.
     confirmed_at: Option<Moment>,
-    /// The session has been away, and no touch has shown since that it was not superseded meanwhile.
-    /// The answer to a change can't show that, since it may be an old one.
-    is_resumed: bool,
+    pub lease: Lease,
     login: Login,
-    /// How long the client has to log in.
-    login_time: Duration,
+    /// The client has brought a set, so it has been logged in.
+    has_brought_set: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -113,17 +105,16 @@ impl Avatar {
             touched_at: None,
             touched_version: Version(0),
             login: Login::Awaited { absent_since: None, was_refused: false },
-            is_touch_awaited: false,
             known_since: now,
             confirmed_at: None,
-            is_resumed: false,
-            login_time: timing::LOGIN_TIME,
+            lease: Lease::new(now),
+            has_brought_set: false,
         }
     }
 
     /// The client has brought a set. If its avatar is gone, that set stands still until it is told.
     pub fn note_brought_set(&mut self) {
-        self.login_time = timing::LOGIN_TIME_WITH_A_SET;
+        self.has_brought_set = true;
     }
 
     /// The client begins to use this connection.
@@ -178,24 +169,15 @@ impl Avatar {
         matches!(self.login, Login::Ousted { .. })
     }
 
-    /// Whether another session may have taken it unnoticed.
-    pub fn is_in_doubt(&self, now: Moment) -> bool {
-        self.confirmed_at.is_none_or(|then| now - then > LEASE)
+    /// Which changes to other objects must wait, since another session may have taken it unnoticed.
+    pub fn fence(&self) -> Option<Fence> {
+        self.may_have_logged_in().then_some(Fence { avatar: self.id, from: self.lease.ends() })
     }
 
-    /// The session has been without a connection.
-    pub fn note_resumption(&mut self) {
-        self.is_resumed = true;
-    }
-
-    /// Whether another session has taken it while this one was away, or its region still has time to say so.
-    pub fn is_resumption_in_doubt(&self, now: Moment) -> bool {
-        self.is_resumed && (now - self.known_since <= LEASE || self.is_taken_over())
-    }
-
-    /// Whether only a touch can settle that, and none is on its way.
-    pub fn needs_touch_to_resume(&self, now: Moment) -> bool {
-        self.is_resumption_in_doubt(now) && !self.is_touch_awaited && !self.is_ousted()
+    fn may_have_logged_in(&self) -> bool {
+        !matches!(self.login, Login::Awaited { .. })
+            || self.unanswered_logins > 0
+            || self.lease.is_resumed()
     }
 
     /// Whether its region has said that another session has it.
@@ -215,6 +197,10 @@ impl Avatar {
 
     /// The client has submitted a legal change to it.
     pub fn note_change(&mut self, now: Moment, sequence: u64, change: &Change) {
+        if !self.may_have_logged_in() {
+            self.lease.renew(now);
+        }
+        self.lease.note_change(now, sequence);
         // A session that has lost its avatar can't stay by sending one doomed login after another.
         let is_too_late = matches!(self.login, Login::Lost { since, .. } if now - since.max(self.resends_until) > LAST_ANSWERS);
         if change.edit.is_deletion() && !is_too_late {
@@ -247,6 +233,7 @@ impl Avatar {
         outcome: Outcome,
         region: Option<(RegionId, &Land)>,
     ) {
+        self.lease.note_answer(sequence, outcome.is_ok());
         self.answered = self.answered.max(sequence);
         self.unanswered = self.unanswered.saturating_sub(change.edit.takes_a_version().into());
         let is_login = matches!(change.edit, Edit::Login(..));
@@ -296,8 +283,9 @@ impl Avatar {
 
     /// A region has answered a touch. `None` means that it knows nothing of this session.
     pub fn note_touch(&mut self, now: Moment, answer: Option<Result<Place, Refusal>>) {
-        self.is_touch_awaited = false;
-        self.is_resumed &= answer == Some(Err(Refusal::Superseded));
+        // A region forgets in time whom it has superseded.
+        let is_forgotten = answer.is_none() && self.has_brought_set;
+        self.lease.note_touch(answer != Some(Err(Refusal::Superseded)) && !is_forgotten);
         match (answer, &mut self.login) {
             (None, Login::Awaited { absent_since, .. })
             | (Some(Err(_)), Login::Awaited { absent_since, was_refused: true }) => {
@@ -313,11 +301,6 @@ impl Avatar {
             }
             (None, _) => self.note_verdict(now, Some(Refusal::UnknownId)),
         }
-    }
-
-    /// A touch has found the avatar's region stopped.
-    pub fn note_vain_touch(&mut self) {
-        self.is_touch_awaited = false;
     }
 
     /// A view has seen it. Returns whether that is news.
@@ -357,6 +340,8 @@ impl Avatar {
         now: Moment,
         waiting: impl FnOnce() -> (usize, usize),
     ) -> Result<(), Farewell> {
+        let login_time =
+            if self.has_brought_set { timing::LOGIN_TIME_WITH_A_SET } else { timing::LOGIN_TIME };
         let (why, since) = match self.login {
             // A login that is on its way may yet be made, and would leave an avatar with no client.
             _ if self.unanswered_logins > 0 => return Ok(()),
@@ -367,8 +352,8 @@ impl Avatar {
             // The avatar may be gone by the client's own logout, whose answer must come first.
             _ if now < self.resends_until || self.unanswered_logout.is_some() => return Ok(()),
             Login::Lost { why, since } => (why, since.max(self.resends_until)),
-            Login::Awaited { absent_since: Some(since), .. } if now - since > self.login_time => {
-                (Refusal::UnknownId, since + self.login_time)
+            Login::Awaited { absent_since: Some(since), .. } if now - since > login_time => {
+                (Refusal::UnknownId, since + login_time)
             }
             _ => return Ok(()),
         };
@@ -396,17 +381,17 @@ impl Avatar {
     /// or be refused for other reasons, and then never show that the avatar has been taken over.
     pub fn is_touch_overdue(&self, now: Moment) -> bool {
         let is_overdue = |then| now - then >= timing::MAX_TOUCH_INTERVAL + timing::TICK;
-        !self.is_touch_awaited && is_overdue(self.touched_at.unwrap_or(self.known_since))
+        !self.lease.is_touch_awaited() && is_overdue(self.touched_at.unwrap_or(self.known_since))
     }
 
     pub fn note_touch_sent(&mut self, now: Moment) {
         (self.touched_at, self.touched_version) = (Some(now), self.version);
-        self.is_touch_awaited = true;
+        self.lease.note_touch_sent(now);
     }
 
     /// Its view has seen another session's login. Only the region can say whether that is the newer.
     pub fn doubt_ownership(&mut self) {
-        if matches!(self.login, Login::Owned) && !self.is_touch_awaited {
+        if matches!(self.login, Login::Owned) && !self.lease.is_touch_awaited() {
             self.hasten_touch();
         }
     }

@@ -14,6 +14,7 @@ use crate::{
     avatar::Avatar,
     context::Shared,
     farewell::Farewell,
+    lease::Lease,
     merges::Credit,
     pacer::{Pacer, Reporting},
     redirects::Transfer,
@@ -89,8 +90,9 @@ pub(crate) fn welcome(
         shared.attendance.arrive(writer);
         let round_trip = RoundTrip::new(cx.now, cx.now - greeted_at);
         let mut avatar = Avatar::new(cx.now, avatar, near);
-        if ticket.bearer.is_some() && transfer.is_none() {
-            avatar.note_resumption();
+        if ticket.bearer.is_some() {
+            let left = transfer.map(|it| it.lease_left(cx.timestamp()));
+            avatar.lease = Lease::resumed(cx.now + left.unwrap_or_default());
         }
         let mut pacer = Pacer::new(reporting(features), cx.now - greeted_at);
         pacer.greet(notice);

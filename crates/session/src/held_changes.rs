@@ -4,14 +4,14 @@
 //! to the same object wait behind it, and so do those that name it as a parent. Each keeps
 //! the timestamp of its own Submit.
 //!
-//! While a session on a cut-off server may have been superseded, all its changes wait here too, but for those to its avatar, whose region knows.
+//! Changes that the session's [lease](crate::lease) doesn't cover wait here too, but for those to its avatar, whose region knows.
 
 use std::time::Duration;
 
 use meridian_access::Needed;
 use meridian_region::Replaced;
 use meridian_world::{
-    Change, Edit, HashSet, Layers, Moment, ObjectId, Proviso, Refusal, Stamp, Viewpoint, timing,
+    Change, Edit, HashSet, Layers, Moment, ObjectId, Proviso, Refusal, Stamp, Viewpoint,
 };
 
 use crate::view_link::Address;
@@ -37,10 +37,18 @@ pub(crate) struct Envelope {
     pub is_resent: bool,
 }
 
+/// Changes that came `from` then on wait for word that the `avatar` is still the session's.
+#[derive(Clone, Copy)]
+pub(crate) struct Fence {
+    pub avatar: ObjectId,
+    pub from: Moment,
+}
+
 /// The player's window bounds it.
 #[derive(Default)]
 pub(crate) struct HeldChanges {
-    queue: Vec<(Accepted, Check)>,
+    /// Each with when it came.
+    queue: Vec<(Accepted, Moment, Check)>,
     /// The last timestamp that the connection named.
     timestamp: Option<Stamp>,
     asked: Option<Address>,
@@ -52,29 +60,21 @@ pub(crate) struct HeldChanges {
 }
 
 enum Check {
-    Waiting {
-        needed: Needed,
-        since: Moment,
-    },
-    /// It needs only word that the avatar is still its session's.
-    Doubted {
-        since: Moment,
-    },
-    Done {
-        veto: Option<Refusal>,
-    },
+    Waiting(Needed),
+    Done { veto: Option<Refusal> },
 }
 
 impl HeldChanges {
     /// Whether `change` must follow one that is waiting.
     pub fn blocks(&self, change: &Change) -> bool {
-        self.queue.iter().any(|(held, _)| depends_on(change).any(|id| id == held.change.id))
+        self.queue.iter().any(|(held, ..)| depends_on(change).any(|id| id == held.change.id))
     }
 
-    /// Whether `change` must wait for word of a `doubted_avatar`. A logout would end the session, so it goes last.
-    pub fn must_await(&self, doubted_avatar: Option<ObjectId>, change: &Change) -> bool {
-        doubted_avatar
-            .is_some_and(|it| it != change.id || change.edit.is_deletion() && !self.is_empty())
+    /// Whether a `change` that `came` then must wait at the `fence`. A logout would end the session, so it goes last.
+    pub fn is_fenced(&self, fence: Option<Fence>, came: Moment, change: &Change) -> bool {
+        fence.filter(|it| came >= it.from).is_some_and(|it| {
+            it.avatar != change.id || change.edit.is_deletion() && !self.is_empty()
+        })
     }
 
     pub fn len(&self) -> usize {
@@ -85,9 +85,9 @@ impl HeldChanges {
         self.queue.is_empty()
     }
 
-    /// Whether the oldest change waits for nothing but word of the avatar.
-    pub fn has_doubted(&self) -> bool {
-        matches!(self.queue.first(), Some((_, Check::Doubted { .. } | Check::Done { .. })))
+    /// Whether the oldest change has waited for nothing but the `fence`, and is now past it.
+    pub fn has_passed(&self, fence: Option<Fence>) -> bool {
+        matches!(self.queue.first(), Some((_, came, Check::Done { .. })) if fence.is_none_or(|it| *came < it.from))
     }
 
     pub fn layers(&self) -> &Layers {
@@ -130,15 +130,14 @@ impl HeldChanges {
     }
 
     pub fn push(&mut self, now: Moment, change: Accepted, needed: Option<Needed>) {
-        let waiting = needed.map(|needed| Check::Waiting { needed, since: now });
-        self.queue.push((change, waiting.unwrap_or(Check::Done { veto: None })));
+        self.queue.push((change, now, needed.map_or(Check::Done { veto: None }, Check::Waiting)));
     }
 
     /// The objects to ask the view about, each with when its change came.
     pub fn questions(&self) -> impl Iterator<Item = (ObjectId, Moment)> {
-        self.queue.iter().filter_map(|(_, check)| match check {
-            Check::Waiting { needed, since } => Some((needed.object, *since)),
-            Check::Doubted { .. } | Check::Done { .. } => None,
+        self.queue.iter().filter_map(|(_, since, check)| match check {
+            Check::Waiting(needed) => Some((needed.object, *since)),
+            Check::Done { .. } => None,
         })
     }
 
@@ -147,10 +146,10 @@ impl HeldChanges {
         if let Some(Viewpoint { layers, .. }) = from {
             (self.layers, self.has_no_layers) = (layers.clone(), layers.is_empty());
         }
-        for (_, check) in &mut self.queue {
-            if let Check::Waiting { needed, since } = *check
+        for (_, since, check) in &mut self.queue {
+            if let Check::Waiting(needed) = *check
                 && needed.object == id
-                && (from.is_some() || since <= asked)
+                && (from.is_some() || *since <= asked)
             {
                 if from.is_none() && needed.refusal.is_none() {
                     // Its view doesn't have its avatar, so it sees nothing.
@@ -161,11 +160,10 @@ impl HeldChanges {
         }
     }
 
-    /// Gives up the changes that have waited too long to hear whose the avatar is.
-    pub fn refuse_long_doubted(&mut self, now: Moment) {
-        for (_, check) in &mut self.queue {
-            if matches!(*check, Check::Doubted { since } if now - since > timing::REGION_STOPPED_AFTER)
-            {
+    /// Gives up the changes that wait at the `fence`, since the avatar's region has stopped.
+    pub fn refuse_fenced(&mut self, fence: Fence) {
+        for (_, came, check) in &mut self.queue {
+            if *came >= fence.from && matches!(check, Check::Done { veto: None }) {
                 *check = Check::Done { veto: Some(Refusal::Unavailable) };
             }
         }
@@ -177,31 +175,25 @@ impl HeldChanges {
         &mut self,
         now: Moment,
         mut is_blind: bool,
-        doubted_avatar: Option<ObjectId>,
+        fence: Option<Fence>,
     ) -> Vec<(Accepted, Option<Refusal>)> {
         if is_blind {
             self.layers = Layers::NONE;
         }
         let (mut released, mut blocked) = (Vec::new(), HashSet::default());
-        for (accepted, mut check) in std::mem::take(&mut self.queue) {
-            let is_doubted = self.must_await(doubted_avatar, &accepted.change);
-            if let Check::Waiting { needed, .. } = check
+        for (accepted, since, mut check) in std::mem::take(&mut self.queue) {
+            let is_fenced = self.is_fenced(fence, since, &accepted.change);
+            if let Check::Waiting(needed) = check
                 && is_blind
-                && is_doubted
+                && is_fenced
             {
                 check = Check::Done { veto: needed.refusal };
             }
-            if is_doubted && matches!(check, Check::Done { veto: None }) {
-                check = Check::Doubted { since: now };
-            }
             let verdict = match check {
+                Check::Done { veto: None } if is_fenced => None,
                 Check::Done { veto } => Some(veto),
-                Check::Doubted { .. } if !is_doubted => Some(None),
-                Check::Doubted { .. } => None,
-                Check::Waiting { needed, .. } if is_blind => Some(needed.refusal),
-                Check::Waiting { since, .. } => {
-                    (now - since > PATIENCE).then_some(Some(Refusal::Unavailable))
-                }
+                Check::Waiting(needed) if is_blind => Some(needed.refusal),
+                Check::Waiting(_) => (now - since > PATIENCE).then_some(Some(Refusal::Unavailable)),
             };
             is_blind &= !matches!(accepted.change.edit, Edit::Login(..));
             match verdict.filter(|_| !depends_on(&accepted.change).any(|id| blocked.contains(&id)))
@@ -209,7 +201,7 @@ impl HeldChanges {
                 Some(veto) => released.push((accepted, veto)),
                 None => {
                     blocked.insert(accepted.change.id);
-                    self.queue.push((accepted, check));
+                    self.queue.push((accepted, since, check));
                 }
             }
         }

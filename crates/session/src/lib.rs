@@ -15,6 +15,7 @@ mod counters;
 mod farewell;
 mod greeter;
 mod held_changes;
+mod lease;
 mod line;
 mod long_watch;
 mod merges;

@@ -7,7 +7,7 @@ use meridian_protocol::wire::Redirect;
 use meridian_world::{Moment, ServerId, Stamp, timing};
 use serde::{Deserialize, Serialize};
 
-use crate::{Context, context::Shared, view_link::ViewLink, viewing::Viewing};
+use crate::{Context, context::Shared, lease, view_link::ViewLink, viewing::Viewing};
 
 /// A view is followed once it has stayed on one server this long.
 const SETTLED_AFTER: Duration = Duration::from_millis(500);
@@ -32,11 +32,23 @@ pub(crate) struct Transfer {
     pub view: (ServerId, u64),
     /// By the cluster's clock.
     offered: Stamp,
+    /// What was then left of the session's lease.
+    lease_ms: u16,
 }
 
 impl Transfer {
     pub fn has_expired(&self, clock: Stamp) -> bool {
-        Duration::from_micros(clock.0.saturating_sub(self.offered.0)) > TRANSFER_LIFE
+        self.age(clock) > TRANSFER_LIFE
+    }
+
+    pub fn lease_left(&self, clock: Stamp) -> Duration {
+        Duration::from_millis(self.lease_ms.into())
+            .min(lease::LENGTH)
+            .saturating_sub(self.age(clock))
+    }
+
+    fn age(&self, clock: Stamp) -> Duration {
+        Duration::from_micros(clock.0.saturating_sub(self.offered.0))
     }
 }
 
@@ -121,7 +133,7 @@ impl Redirects {
             Some(viewing) => match viewing.silent_server() {
                 Some(server) => self.avoid_broken_link(server, lot, cx),
                 None if stays => None,
-                None => self.review_viewer(viewing.link(), lot, cx, shared),
+                None => self.review_viewer(viewing, lot, cx, shared),
             },
             None if cx.balancer.is_draining() => self.leave(cx.balancer.refuges(), lot, cx),
             None if stays || cx.now < self.stays_until => None,
@@ -142,12 +154,12 @@ impl Redirects {
 
     fn review_viewer(
         &mut self,
-        link: &ViewLink,
+        viewing: &Viewing,
         lot: u64,
         cx: &mut Context,
         &Shared { me, ref signer, .. }: &Shared,
     ) -> Option<Redirect> {
-        let (server, id) = match link {
+        let (server, id) = match viewing.link() {
             ViewLink::Live(live) if live.at.0 == me || cx.now - live.since < SETTLED_AFTER => {
                 return None;
             }
@@ -162,7 +174,8 @@ impl Redirects {
         };
         let (view, clock) = ((me, id.number), cx.timestamp());
         let last = self.transfer.filter(|it| it.view == view && !it.has_expired(clock));
-        let transfer = last.unwrap_or(Transfer { server, view, offered: clock });
+        let lease_ms = (viewing.avatar.lease.ends() - cx.now).as_millis() as u16;
+        let transfer = last.unwrap_or(Transfer { server, view, offered: clock, lease_ms });
         // A server that is behind is about to pass the view on, and a handshake would only add to its work.
         let is_well = |it: &Presence| it.health == Health::Healthy && it.load < Load::FULL;
         let is_healthy = cx.balancer.presence_of(server).is_some_and(is_well);

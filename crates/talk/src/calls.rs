@@ -21,16 +21,30 @@ use crate::{
 const LIST_LIFE: Duration = Duration::from_millis(1500);
 /// A call waits so long for any service to listen, which is enough for one to change server.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// Once a call has been returned, none is placed for this long, so that those behind it are back too.
+const RETURN_TIME: Duration = Duration::from_millis(60);
 const MAX_UNPLACED: usize = 8192;
 
 #[derive(Default)]
 pub(crate) struct Calls {
     /// Each server's services, with whether they take new calls, and when it listed them.
     lists: BTreeMap<ServerId, (Vec<(ConnectionId, bool)>, Moment)>,
-    /// Empty whenever a service takes calls.
+    /// Oldest first.
     unplaced: VecDeque<Call>,
     /// By their rising numbers.
     placed: BTreeMap<u64, Placed>,
+    /// Those that have just missed their service. They go before the unplaced ones, at `resumes_at`.
+    returned: BTreeMap<u64, Call>,
+    resumes_at: Moment,
+    /// For each connection that may have a placed call.
+    routes: BTreeMap<ConnectionId, Route>,
+}
+
+/// Where a connection's latest calls have gone, from the `first` number to the `last`.
+struct Route {
+    service: Address,
+    first: u64,
+    last: u64,
 }
 
 pub(crate) struct Call {
@@ -54,9 +68,15 @@ impl Calls {
             services.iter().filter(|(_, is_open)| *is_open).map(move |&(id, _)| (server, id))
         });
         let lots = FixedState::with_seed(FixedState::default().hash_one(&call.caller));
-        match services.max_by_key(|service| lots.hash_one(service)) {
+        match services
+            .max_by_key(|service| lots.hash_one(service))
+            .filter(|_| self.returned.is_empty())
+        {
             Some(service) => {
                 let (Call { id, made_at, caller, payload }, number) = (call, mail.fresh_number());
+                let route = self.routes.get(&id.0).filter(|it| it.service == service);
+                let first = route.map_or(number, |it| it.first);
+                self.routes.insert(id.0, Route { service, first, last: number });
                 self.placed.insert(number, Placed { id, made_at, service });
                 mail.post(service.0, Content::Call { service: service.1, number, caller, payload });
             }
@@ -69,6 +89,30 @@ impl Calls {
         if let Some(call) = self.placed.remove(&number) {
             mail.settle(call.id, result);
         }
+    }
+
+    /// The service had gone before this call reached it.
+    pub fn handle_return(&mut self, now: Moment, number: u64, caller: Caller, payload: Vec<u8>) {
+        if let Some(Placed { id, made_at, .. }) = self.placed.remove(&number) {
+            self.returned.insert(number, Call { id, made_at, caller, payload });
+            self.resumes_at = now + RETURN_TIME;
+        }
+    }
+
+    /// Places the returned calls again, but for those that a later one may have overtaken.
+    fn resume(&mut self, now: Moment, mail: &mut Mail) {
+        let returned = std::mem::take(&mut self.returned);
+        let may_go = Vec::from_iter(returned.iter().map(|(&number, call)| {
+            let is_back = |it: &Route| it.first <= number && returned.contains_key(&it.last);
+            self.routes.get(&call.id.0).is_some_and(is_back) && now - call.made_at <= PATIENCE
+        }));
+        for (call, may_go) in returned.into_values().zip(may_go) {
+            match may_go {
+                true => self.place(call, mail),
+                false => mail.settle(call.id, Err(Failure::NoListener)),
+            }
+        }
+        std::mem::take(&mut self.unplaced).into_iter().for_each(|call| self.place(call, mail));
     }
 
     /// These are all of `server`'s services now.
@@ -100,6 +144,11 @@ impl Calls {
         for server in Vec::from_iter(lost) {
             self.handle_list(now, (server, Vec::new()), mail);
         }
+        if now >= self.resumes_at && !self.returned.is_empty() {
+            self.resume(now, mail);
+        }
+        let oldest = self.placed.keys().take(1).chain(self.returned.keys().take(1)).min();
+        self.routes.retain(|_, it| oldest.is_some_and(|&oldest| it.last >= oldest));
         while let Some(call) = self.unplaced.pop_front_if(|it| now - it.made_at > PATIENCE) {
             mail.settle(call.id, Err(Failure::NoListener));
         }

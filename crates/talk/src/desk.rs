@@ -72,11 +72,16 @@ impl Desk {
         lines: &mut impl Lines,
         mail: &mut Mail,
     ) -> Result<(), Failure> {
-        let service = self.services.get_mut(&id).ok_or(Failure::NoListener)?;
-        match lines.state(id) {
-            LineState::Open if service.open_calls < MAX_OPEN_CALLS => service.open_calls += 1,
-            LineState::Open | LineState::BackedUp => return Err(Failure::Congested),
-            LineState::Gone => return Err(Failure::NoListener),
+        match (self.services.get_mut(&id), lines.state(id)) {
+            (Some(it), LineState::Open) if it.open_calls < MAX_OPEN_CALLS => it.open_calls += 1,
+            (Some(_), LineState::Open | LineState::BackedUp) => return Err(Failure::Congested),
+            (None, LineState::Open | LineState::BackedUp) => return Err(Failure::NoListener),
+            (service, LineState::Gone) => {
+                self.has_news |= service.is_some_and(|it| std::mem::take(&mut it.takes_calls));
+                let caller = Caller { account, avatar };
+                mail.post(from.0, Content::Returned { number: from.1, caller, payload });
+                return Ok(());
+            }
         }
         let (call, avatar) = (mail.fresh_number(), avatar.unwrap_or_default().0);
         self.open.insert(call, OpenCall { service: id, given_at: now, from });

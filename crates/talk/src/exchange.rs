@@ -128,6 +128,9 @@ impl Exchange {
                     mail.post(from, Content::Reply { number, result: Err(failure) });
                 }
             }
+            Content::Returned { number, caller, payload } => {
+                calls.handle_return(now, number, caller, payload)
+            }
             Content::Reply { number, result } => calls.handle_reply(number, result, mail),
             Content::Seek { search, players: sought } => {
                 let players = sought.into_iter().filter_map(|it| players.find(now, it)).collect();

@@ -56,6 +56,12 @@ pub(crate) enum Content {
         number: u64,
         result: Result<Vec<u8>, Failure>,
     },
+    /// A call whose service's connection had gone or moved, so that nobody has had it.
+    Returned {
+        number: u64,
+        caller: Caller,
+        payload: Vec<u8>,
+    },
     /// Answered by [`Content::Found`].
     Seek {
         search: u64,

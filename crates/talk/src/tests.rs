@@ -224,6 +224,38 @@ fn a_service_that_withdraws_finishes_its_calls_and_no_other_can_answer_them() {
 }
 
 #[test]
+fn calls_that_just_miss_a_service_that_has_moved_follow_it_in_order() {
+    let mut cluster = calm();
+    let (old, ada) = (cluster.hire(0), cluster.connect(1, "ada"));
+    cluster.run(5);
+    cluster.servers[0].1.0.remove(&old.1);
+    let made = [(); 8].map(|()| {
+        cluster.run(1);
+        cluster.call(ada, "ada")
+    });
+    let new = cluster.hire(2);
+    cluster.run(15);
+    assert_eq!(cluster.failures(ada), []);
+    assert_eq!(Vec::from_iter(cluster.serve(new).iter().map(|it| number_in(&it.payload))), made);
+}
+
+#[test]
+fn one_that_a_later_call_has_overtaken_fails_instead() {
+    let mut cluster = calm();
+    let (old, ada) = (cluster.hire(0), cluster.connect(1, "ada"));
+    cluster.run(5);
+    cluster.servers[0].1.0.remove(&old.1);
+    cluster.offer(old, false);
+    let new = cluster.hire(2);
+    cluster.call(ada, "ada");
+    cluster.run(2);
+    let later = cluster.call(ada, "ada");
+    cluster.run(15);
+    assert_eq!(cluster.failures(ada), [Failure::NoListener]);
+    assert_eq!(Vec::from_iter(cluster.serve(new).iter().map(|it| number_in(&it.payload))), [later]);
+}
+
+#[test]
 fn a_pool_shares_the_callers_and_each_keeps_to_its_service_on_any_server() {
     let mut cluster = calm();
     let services = [0, 1, 1, 2].map(|at| cluster.hire(at));

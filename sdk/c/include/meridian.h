@@ -3,7 +3,7 @@
 //
 // - No function waits for the network or calls you back. Call meridian_poll from the game's loop.
 // - No function unwinds. In a build with `--profile engine` none aborts either: a bug in the library
-//   ends that client with MERIDIAN_STATUS_PANICKED.
+//   ends that client with MERIDIAN_STATUS_PANICKED. Only running out of memory aborts.
 // - What you pass in stays yours. It is copied before the call returns.
 // - What you are given stays the library's. It is valid until the next meridian_poll or meridian_close
 //   of that client, unless its comment says otherwise. Never free it.

@@ -34,23 +34,23 @@ fn on_the_small_side_it_changes_nothing_else_until_it_hears_the_region_again() {
     let mut map = (*town.fronts[0].parts.map).clone();
     map.members.insert(ServerId(2), map.members[&ServerId(1)].clone());
     town.fronts[0].handle_map(town.now, map.into());
-    check_fence(town, "it has deleted the chest");
+    check_fence(town);
 }
 
 #[test]
-#[should_panic(expected = "known issue S15")]
 fn nor_does_it_on_a_server_that_has_half_of_the_cluster_in_reach() {
-    check_fence(&mut Town::quiet(), "known issue S15");
+    check_fence(&mut Town::quiet());
 }
 
-fn check_fence(town: &mut Town, complaint: &str) {
+fn check_fence(town: &mut Town) {
     let (ada, chest) = far_from_her_avatar(town, &[]);
     town.step_apart(105);
     town.submit(ada, chest, Edit::Delete);
     town.step_apart(400);
-    assert_eq!(town.answers(ada), [Err(Refusal::Unavailable)], "{complaint}");
+    assert_eq!(town.answers(ada), [Err(Refusal::Unavailable)]);
+    town.run(100);
     town.submit(ada, chest, Edit::Delete);
-    town.run(200);
+    town.run(100);
     assert!(matches!(town.answers(ada)[..], [Ok(_)]));
 }
 
@@ -90,6 +90,7 @@ fn nor_when_its_server_is_back_from_a_split_or_a_pause_and_the_region_has_yet_to
 }
 
 /// Ada's laptop is away while her phone makes `edits` to her avatar. It returns, and deletes her chest.
+/// The avatar's region is then out of its reach for 3 s.
 fn is_chest_deleted_on_return(edits: fn(Pose) -> Vec<Edit>) -> bool {
     let town = &mut Town::quiet();
     let (laptop, chest) = far_from_her_avatar(town, &[]);
@@ -101,7 +102,7 @@ fn is_chest_deleted_on_return(edits: fn(Pose) -> Vec<Edit>) -> bool {
     town.run(50);
     town.submit(laptop, chest, Edit::Delete);
     town.guests[laptop].is_asleep = false;
-    town.step_apart(40);
+    town.step_apart(150);
     town.run(100);
     town.submit(SERVICE, chest, Edit::Delete);
     town.run(50);
@@ -115,10 +116,9 @@ fn nor_when_it_connects_again_until_the_region_says_that_the_avatar_is_still_its
 }
 
 #[test]
-#[should_panic(expected = "known issue S18")]
 fn nor_when_it_connects_again_after_the_other_session_has_logged_out() {
     let visit = |pose| vec![Edit::Login(pose, Data::default()), Edit::Delete];
-    assert!(!is_chest_deleted_on_return(visit), "known issue S18");
+    assert!(!is_chest_deleted_on_return(visit));
 }
 
 #[test]

@@ -126,8 +126,11 @@ fn what_only_the_last_server_could_hear_of_is_kept_until_the_next_one_hears_too(
     let (x_m, y_m) = if owners[1] == owners[0] { (90, 105) } else { (105, 90) };
     let patch = Patch { place: Some(pose(x_m, y_m, 1).place), ..Patch::default() };
     let step_over = Change { id: ADA, edit: Edit::Update(patch), expected: None };
-    town.guests[PLAYER].session.submit(step_over).unwrap();
+    town.guests[PLAYER].session.submit(step_over.clone()).unwrap();
     run(&mut town, 1000);
+    // So her lease covers the creation.
+    town.guests[PLAYER].session.submit(step_over).unwrap();
+    town.run(10);
 
     town.step_apart(50);
     let land = town.guests[PLAYER].session.world().unwrap().land;

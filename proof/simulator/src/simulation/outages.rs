@@ -174,7 +174,12 @@ impl Simulation<'_> {
         own: &[Submitted],
         what: &str,
     ) -> Option<String> {
-        let (outages, needed) = (&self.clients.outages, self.regions_needed(refused, own));
+        let (outages, mut needed) = (&self.clients.outages, self.regions_needed(refused, own));
+        // A change needs word that the session still has its avatar, as a change to that would bring. A read doesn't.
+        if let Some((id, _)) = self.scenario.roles[client].avatar.filter(|_| refused.sequence > 0) {
+            let change = Change { id, edit: Edit::Update(Default::default()), expected: None };
+            needed.extend(self.regions_needed(&Submitted { change, ..*refused }, own));
+        }
         let had_stopped = |&region: &RegionId| {
             outages.last_stopped.get(&(client, region)).is_some_and(|&at| at + GLANCE >= refused.at)
         };
