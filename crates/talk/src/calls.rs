@@ -106,13 +106,14 @@ impl Calls {
             let is_back = |it: &Route| it.first <= number && returned.contains_key(&it.last);
             self.routes.get(&call.id.0).is_some_and(is_back) && now - call.made_at <= PATIENCE
         }));
+        let later = std::mem::take(&mut self.unplaced);
         for (call, may_go) in returned.into_values().zip(may_go) {
             match may_go {
                 true => self.place(call, mail),
                 false => mail.settle(call.id, Err(Failure::NoListener)),
             }
         }
-        std::mem::take(&mut self.unplaced).into_iter().for_each(|call| self.place(call, mail));
+        later.into_iter().for_each(|call| self.place(call, mail));
     }
 
     /// These are all of `server`'s services now.
