@@ -10,6 +10,8 @@
 
 **Fix.** As it closes, each SDK names the last call that it has read, and the server [returns the later ones](w53-drain-fails-a-subscribers-calls.md). Having `close` wait a second would not have helped a game that polls.
 
+**What failed.** The script still showed. The server took the shop off its list at once, so callers' servers gave up the calls that had yet to reach it. It now stays listed, as closed, for 1.6 s.
+
 **Test.** `a_service_that_closes_interrupts_only_the_calls_that_it_has_read`, in `talk/src/tests.rs`, and the last story of both SDKs' `parting` tests. They need the new field, so only the tester's script was seen to fail first.
 
 **Cost.** One field in the protocol.

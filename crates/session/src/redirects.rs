@@ -20,6 +20,8 @@ const LAST_PATIENCE: Duration = Duration::from_secs(160);
 const TRANSFER_LIFE: Duration = Duration::from_secs(3);
 /// A client that ought to leave is reminded this often, each time of other servers.
 const REMINDER: Duration = Duration::from_secs(1);
+/// A client that answers no ping is taken to have read a Redirect after this long.
+const LONGEST_UNREAD: Duration = Duration::from_secs(60);
 /// The most servers in one Redirect.
 const MAX_URLS: usize = 3;
 
@@ -65,6 +67,8 @@ pub(crate) struct Redirects {
     is_pinned: bool,
     /// Until then it may close the connection unread, on a Redirect that had no transfer.
     leaves_until: Moment,
+    /// The number of the last ping that went with one.
+    ping: u32,
     /// Whether a message waits for that time to pass.
     has_deferred_message: bool,
 }
@@ -80,6 +84,7 @@ impl Redirects {
             sent_to: None,
             is_pinned: false,
             leaves_until: Moment(0),
+            ping: 0,
             has_deferred_message: false,
         }
     }
@@ -93,6 +98,18 @@ impl Redirects {
     pub fn defers_message(&mut self, now: Moment) -> bool {
         self.has_deferred_message |= now < self.leaves_until;
         now < self.leaves_until
+    }
+
+    /// The ping for a Redirect's notice. Nothing else shows how far behind a client without an avatar is.
+    pub fn ping(&mut self, now: Moment) -> u32 {
+        (self.ping, self.leaves_until) = (self.ping + 1, now + LONGEST_UNREAD);
+        self.ping
+    }
+
+    pub fn handle_pong(&mut self, now: Moment, ping: u32) {
+        if ping == self.ping {
+            self.leaves_until = self.leaves_until.min(now + FIRST_PATIENCE);
+        }
     }
 
     /// The Redirect that is due, if any. A client that only writes brings so many `changes`.

@@ -66,8 +66,16 @@ impl Desk {
         self.services.get(&id).is_some_and(|it| it.open_calls > 0)
     }
 
+    /// One that has said farewell stays listed until its silence, or the calls on their way to it would be taken for lost.
+    pub fn handle_disconnect(&mut self, id: ConnectionId, mail: &mut Mail) {
+        let leaving = self.services.get(&id).filter(|it| it.is_leaving);
+        let rest = leaving.map(|it| (id, Service { takes_calls: false, open_calls: 0, ..*it }));
+        self.dismiss(id, mail);
+        self.services.extend(rest);
+    }
+
     /// Interrupts a service's calls, and gives it no more until it offers again.
-    pub fn dismiss(&mut self, id: ConnectionId, mail: &mut Mail) {
+    fn dismiss(&mut self, id: ConnectionId, mail: &mut Mail) {
         if self.services.remove(&id).is_some() {
             self.has_news = true;
             for (_, call) in self.open.extract_if(.., |_, it| it.service == id) {

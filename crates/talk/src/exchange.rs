@@ -66,7 +66,7 @@ impl Exchange {
     /// A client has gone.
     pub fn handle_disconnect(&mut self, id: ConnectionId) {
         self.players.remove(id);
-        self.desk.dismiss(id, &mut self.mail);
+        self.desk.handle_disconnect(id, &mut self.mail);
     }
 
     /// Whether a service has calls to answer on this connection.

@@ -271,12 +271,12 @@ fn a_service_that_closes_interrupts_only_the_calls_that_it_has_read() {
         wire::Offer { takes_calls: false, last_call },
     );
     cluster.disconnect(old);
-    let new = cluster.hire(2);
+    let (new, on_its_way) = (cluster.hire(2), cluster.call(ada, "ada"));
     cluster.run(10);
     assert_eq!(cluster.failures(ada), [Failure::Interrupted]);
     assert_eq!(
         Vec::from_iter(cluster.serve(new).iter().map(|it| number_in(&it.payload))),
-        [unread]
+        [unread, on_its_way]
     );
 }
 

@@ -115,9 +115,7 @@ fn a_drain_loses_no_message_whether_the_player_moves_or_cannot() {
                 town.guests[SERVICE].session.send_message("ada".into(), &[number]).unwrap();
             }
             if step == 150 {
-                let mut map = Map::clone(&town.fronts[0].parts.map);
-                map.members.get_mut(&ServerId(0)).unwrap().standing = Standing::Draining;
-                town.fronts[0].handle_map(town.now, map.into());
+                drain_first_server(&mut town);
             }
             town.step();
             // She is far away: what follows a Redirect is still on its way when she hangs up.
@@ -134,4 +132,24 @@ fn a_drain_loses_no_message_whether_the_player_moves_or_cannot() {
         assert_eq!(town.guests[ada].session.url(), Some(stays_on.map_or("1", |_| "0")));
         assert_eq!(messages, Vec::from_iter(0..=255));
     }
+}
+
+fn drain_first_server(town: &mut Town) {
+    let mut map = Map::clone(&town.fronts[0].parts.map);
+    map.members.get_mut(&ServerId(0)).unwrap().standing = Standing::Draining;
+    town.fronts[0].handle_map(town.now, map.into());
+}
+
+#[test]
+fn no_message_is_put_behind_a_redirect_that_the_player_has_yet_to_read() {
+    let mut town = Town::quiet();
+    let ada = town.invite(Grant::new("ada", Role::Player));
+    town.run(150);
+    town.guests[ada].is_asleep = true;
+    drain_first_server(&mut town);
+    town.run(150);
+    town.guests[SERVICE].session.send_message("ada".into(), b"").unwrap();
+    town.run(600);
+    let outcome = |it| if let Event::Talked { result, .. } = it { Some(result) } else { None };
+    assert!(events(&mut town, SERVICE).into_iter().find_map(outcome).unwrap().is_err());
 }
