@@ -58,6 +58,9 @@ pub(crate) struct Record {
     /// One more than its [life](Self::life), or 0 if it was created before format 12.
     #[serde(with = "since_12")]
     pub life_mark: u64,
+    /// The last session to log in as it, which has superseded the others even once it has gone.
+    #[serde(with = "since_12")]
+    pub last_session: Option<Box<WriterId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -436,7 +439,9 @@ impl Record {
 
     /// Notes that `writer` is still there, if this is still its avatar.
     pub fn touch(&mut self, writer: WriterId, now: Uptime) -> Result<(), Refusal> {
-        let body = self.body.as_mut().ok_or(Refusal::UnknownId)?;
+        let has_successor = self.last_session.as_ref().is_some_and(|it| **it != writer);
+        let absence = if has_successor { Refusal::Superseded } else { Refusal::UnknownId };
+        let body = self.body.as_mut().ok_or(absence)?;
         let login = body.login.as_mut().filter(|login| login.writer == writer);
         let login = login.ok_or(Refusal::Superseded)?;
         (login.rounds.silent, login.silence) = (0, Silence::from(now));

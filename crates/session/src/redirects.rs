@@ -7,7 +7,7 @@ use meridian_protocol::wire::Redirect;
 use meridian_world::{Moment, ServerId, Stamp, timing};
 use serde::{Deserialize, Serialize};
 
-use crate::{Context, context::Shared, view_link::ViewLink, viewing::Viewing};
+use crate::{Context, context::Shared, lease, view_link::ViewLink, viewing::Viewing};
 
 /// A view is followed once it has stayed on one server this long.
 const SETTLED_AFTER: Duration = Duration::from_millis(500);
@@ -20,6 +20,8 @@ const LAST_PATIENCE: Duration = Duration::from_secs(160);
 const TRANSFER_LIFE: Duration = Duration::from_secs(3);
 /// A client that ought to leave is reminded this often, each time of other servers.
 const REMINDER: Duration = Duration::from_secs(1);
+/// A client that answers no ping is taken to have read a Redirect after this long.
+const LONGEST_UNREAD: Duration = Duration::from_secs(60);
 /// The most servers in one Redirect.
 const MAX_URLS: usize = 3;
 
@@ -32,11 +34,23 @@ pub(crate) struct Transfer {
     pub view: (ServerId, u64),
     /// By the cluster's clock.
     offered: Stamp,
+    /// What was then left of the session's lease.
+    lease_ms: u16,
 }
 
 impl Transfer {
     pub fn has_expired(&self, clock: Stamp) -> bool {
-        Duration::from_micros(clock.0.saturating_sub(self.offered.0)) > TRANSFER_LIFE
+        self.age(clock) > TRANSFER_LIFE
+    }
+
+    pub fn lease_left(&self, clock: Stamp) -> Duration {
+        Duration::from_millis(self.lease_ms.into())
+            .min(lease::LENGTH)
+            .saturating_sub(self.age(clock))
+    }
+
+    fn age(&self, clock: Stamp) -> Duration {
+        Duration::from_micros(clock.0.saturating_sub(self.offered.0))
     }
 }
 
@@ -53,6 +67,8 @@ pub(crate) struct Redirects {
     is_pinned: bool,
     /// Until then it may close the connection unread, on a Redirect that had no transfer.
     leaves_until: Moment,
+    /// The number of the last ping that went with one.
+    ping: u32,
     /// Whether a message waits for that time to pass.
     has_deferred_message: bool,
 }
@@ -68,6 +84,7 @@ impl Redirects {
             sent_to: None,
             is_pinned: false,
             leaves_until: Moment(0),
+            ping: 0,
             has_deferred_message: false,
         }
     }
@@ -81,6 +98,18 @@ impl Redirects {
     pub fn defers_message(&mut self, now: Moment) -> bool {
         self.has_deferred_message |= now < self.leaves_until;
         now < self.leaves_until
+    }
+
+    /// The ping for a Redirect's notice. Nothing else shows how far behind a client without an avatar is.
+    pub fn ping(&mut self, now: Moment) -> u32 {
+        (self.ping, self.leaves_until) = (self.ping + 1, now + LONGEST_UNREAD);
+        self.ping
+    }
+
+    pub fn handle_pong(&mut self, now: Moment, ping: u32) {
+        if ping == self.ping {
+            self.leaves_until = self.leaves_until.min(now + FIRST_PATIENCE);
+        }
     }
 
     /// The Redirect that is due, if any. A client that only writes brings so many `changes`.
@@ -121,7 +150,7 @@ impl Redirects {
             Some(viewing) => match viewing.silent_server() {
                 Some(server) => self.avoid_broken_link(server, lot, cx),
                 None if stays => None,
-                None => self.review_viewer(viewing.link(), lot, cx, shared),
+                None => self.review_viewer(viewing, lot, cx, shared),
             },
             None if cx.balancer.is_draining() => self.leave(cx.balancer.refuges(), lot, cx),
             None if stays || cx.now < self.stays_until => None,
@@ -142,12 +171,12 @@ impl Redirects {
 
     fn review_viewer(
         &mut self,
-        link: &ViewLink,
+        viewing: &Viewing,
         lot: u64,
         cx: &mut Context,
         &Shared { me, ref signer, .. }: &Shared,
     ) -> Option<Redirect> {
-        let (server, id) = match link {
+        let (server, id) = match viewing.link() {
             ViewLink::Live(live) if live.at.0 == me || cx.now - live.since < SETTLED_AFTER => {
                 return None;
             }
@@ -162,7 +191,8 @@ impl Redirects {
         };
         let (view, clock) = ((me, id.number), cx.timestamp());
         let last = self.transfer.filter(|it| it.view == view && !it.has_expired(clock));
-        let transfer = last.unwrap_or(Transfer { server, view, offered: clock });
+        let lease_ms = (viewing.avatar.lease.ends() - cx.now).as_millis() as u16;
+        let transfer = last.unwrap_or(Transfer { server, view, offered: clock, lease_ms });
         // A server that is behind is about to pass the view on, and a handshake would only add to its work.
         let is_well = |it: &Presence| it.health == Health::Healthy && it.load < Load::FULL;
         let is_healthy = cx.balancer.presence_of(server).is_some_and(is_well);
