@@ -221,7 +221,9 @@ impl<'a> Closed<'a> {
     }
 
     fn has_a_part(&self, at: &mut Instant, id: ObjectId, stance: Stance) -> bool {
-        at.below(id).into_iter().any(|child| {
+        // Versions from one commit can be put together in a cycle that never was.
+        let above = at.upward(id);
+        at.below(id).into_iter().filter(|it| !above.contains(it)).any(|child| {
             let pose = at.state(child, |it| {
                 (it.parent == id.0 && !it.is_avatar).then_some((it.place, it.rotation))
             });
