@@ -6,9 +6,9 @@
 
 **How it showed.** On a machine that was an hour behind, the command said "banned for 30m", and lifted the ban in force.
 
-**Cause.** It added the length to its own clock. The TypeScript SDK also sent 0 for any time that its own clock had passed.
+**Cause.** It added the length to its own clock.
 
-**Fix.** The Welcome has the agreed time of day, and the command counts from that. TypeScript sends the time that it was given.
+**Fix.** The Welcome has the agreed time of day, and the command counts from that.
 
 **Test.** `a_bans_length_counts_from_the_clusters_time_and_not_the_commands`, in `cli/tests/security.rs`.
 

@@ -82,7 +82,7 @@ export class Dealings {
       request.reject(error ?? new TalkError("INTERRUPTED"));
     this.inFlight.clear();
     if (!this.#hasOffered) return this.connection.close();
-    this.connection.send(requests.lastOffer(this.#lastCall));
+    if (error) this.connection.send(requests.lastOffer(this.#lastCall));
     await this.connection.closeGently();
   }
 
