@@ -364,7 +364,9 @@ impl<'a> Survey<'a> {
             |name: &str| self.alive.get(name).is_some_and(|it| it.has_seen_world_run);
         let is_vouched_for = ledger.is_vouched_for(has_seen_world_run)
             || ledger.are_all_heard(|name| self.alive.contains_key(name));
-        self.all_regions_run() || (is_vouched_for && ledger.unheard.is_subset(&ledger.given_up))
+        let is_outdated = |it: &&Report| it.is_just_back && !it.health.owned.is_empty();
+        let all_run = self.all_regions_run() && !self.alive.values().any(is_outdated);
+        all_run || (is_vouched_for && ledger.unheard.is_subset(&ledger.given_up))
     }
 
     /// A server at a new address, unless most are still at theirs. The whole cluster has then moved,

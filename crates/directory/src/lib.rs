@@ -24,6 +24,7 @@ mod membership;
 mod note;
 mod old_history;
 mod order;
+mod passed_over;
 mod reach;
 mod recovery;
 mod report;

@@ -24,6 +24,8 @@ use crate::{
     Directory, Error, Health, KeptCopy, Ledger, Listing, Permit, Profile, Report,
     cache::Cache,
     generation::Generation,
+    passed_over,
+    report::HALTED,
     reporter::{Claim, Reporter},
     store::Revision,
 };
@@ -60,6 +62,9 @@ impl Member {
         }
         let (data, state, (changed, editing)) = (data.to_owned(), state.into(), Default::default());
         let member = Self { directory, data, name, folder, state, changed, editing };
+        if let Some(halt) = passed_over::load(&member.data)? {
+            member.halt(halt);
+        }
         match member.level() {
             Ok(_) => {}
             Err(Error::Unreachable { .. }) => member.state.lock().go_without_directory(),
@@ -103,7 +108,6 @@ impl Member {
         if state.examined_at.is_none() {
             state.report.start_ms = (now - Moment(0)).as_millis() as u64;
         }
-        state.report.has_seen_world_run |= health.is_ready;
         (state.report.health, state.examined_at) = (health, Some(now));
     }
 
@@ -156,6 +160,11 @@ impl Member {
 
     /// Has the server stop taking part, after which it only says why.
     pub fn halt(&self, why: Halt) {
+        if let Halt::PassedOver { server, identity } = why
+            && let Err(error) = passed_over::save(&self.data, server, identity)
+        {
+            tracing::warn!("{error}");
+        }
         let mut state = self.state.lock();
         if !state.is_halted() {
             (state.refusal, state.is_urgent) = (Some(Error::Halted(why.clone())), true);
@@ -213,6 +222,7 @@ impl Member {
 
     /// Writes the next report if this process has the name, and otherwise tries to get it.
     pub fn report(&self, now: Moment, reporter: &mut Reporter) {
+        self.state.lock().note_absence(reporter.is_just_back(now));
         let Some(report) = self.state.lock().current_report(now) else { return };
         let outcome = self.try_to_report(now, &report, reporter);
         let problem = outcome.err().and_then(|error| self.refuse_if_fatal(error));
@@ -362,13 +372,13 @@ impl Member {
                 return Ok(None);
             }
         }
+        let is_recovery_judged = self.settle_passing_over(theirs)?;
         let mut state = self.state.lock();
         match &state.life {
             Life::Halted(Halt::Forked { .. } | Halt::ForgottenRestart { .. })
             | Life::Cleared(_)
             | Life::Over => {}
-            Life::Halted(Halt::PassedOver { identity, .. })
-                if !theirs.history.includes(*identity) => {}
+            Life::Halted(Halt::PassedOver { .. }) if !is_recovery_judged => {}
             Life::Halted(why) => state.life = Life::Cleared(why.clone()),
             _ if state.contradicts_orders(theirs) => {
                 tracing::warn!(
@@ -390,6 +400,20 @@ impl Member {
             }
         }
         Ok(None)
+    }
+
+    /// Forgets a peer's recovery once this directory has judged it: it lists the recovery, or has
+    /// turned that peer away. Says whether it has.
+    fn settle_passing_over(&self, ledger: &Ledger) -> Result<bool, Error> {
+        let Some(Halt::PassedOver { server, identity }) = self.halted() else { return Ok(false) };
+        let name = ledger.listings.get(&server).map(|it| format!("{}{HALTED}", it.profile.name));
+        let report = name.map(|name| self.directory.read_report(&name)).transpose()?;
+        let is_judged = ledger.history.includes(identity)
+            || report.and_then(|(it, _)| it).is_some_and(|it| it.seen.identity == identity);
+        if is_judged {
+            passed_over::forget(&self.data)?;
+        }
+        Ok(is_judged)
     }
 
     fn go_without_ledger(&self) {

@@ -101,7 +101,8 @@ impl Membership {
 
     /// Leaves the note that `make` returns for this server's next process, if the directory can be reached.
     pub fn leave_note<T: Serialize>(&self, make: impl FnOnce() -> T) {
-        if self.is_directory_reachable()
+        // One report that has failed may only mean that the directory is electing a leader.
+        if self.shared.member.is_confirmed()
             && let Err(error) = self.shared.directory.leave_note(&self.shared.name, make)
         {
             tracing::warn!("this server will have to catch up before it votes again: {error}");

@@ -1,22 +1,31 @@
 //! What a server's process leaves for its next one when it stops in order, or a coordinator for the next.
 //!
 //! A note lies in the directory and not in the data folder, because a folder can be copied. Taking it
-//! is a guarded write, so only one process is given it. The directory can be copied too, so a note counts
-//! only if the directory has run without a break ever since. A note may be lost.
+//! is a guarded write, so only one process is given it. A note may be lost.
+//!
+//! The directory can be copied too, so no disk is believed. A note names the members of the directory
+//! that ran when it was left, and most of those *witnesses* must each show the taker its own receipt.
+//! Any two majorities share a witness, and one that has run ever since shows only one receipt. One that
+//! has restarted counts too if another has seen no election meanwhile, since only that can undo a write.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     Directory, Error, document,
-    store::{Commit, Revision},
+    store::{Commit, Revision, Witness},
 };
 
 const NOTES: &str = "notes/";
+/// Begins the receipt that takes a note's place.
+const TAKEN: &str = "taken by ";
+/// Requests time out while a directory elects a leader. So many in a row outlast that.
+const TRIES: usize = 3;
 
 #[derive(Serialize, Deserialize)]
 struct Note<T> {
-    /// As the store named its run before this was written.
-    runs: Vec<String>,
+    witnesses: Vec<Witness>,
     contents: T,
 }
 
@@ -27,24 +36,35 @@ impl Directory {
         name: &str,
         make: impl FnOnce() -> T,
     ) -> Result<(), Error> {
-        let runs = self.store.runs().into_iter().flatten().collect();
-        let guard = self.read_key(&key(name))?.map_or(Revision::ABSENT, |entry| entry.revision);
-        self.write_note(name, document::encode(&Note { runs, contents: make() }), guard).map(drop)
+        let guard =
+            insist(|| self.read_key(&key(name)))?.map_or(Revision::ABSENT, |it| it.revision);
+        let ask =
+            |_| self.store.witnesses(&key(name)).map(|it| Vec::from_iter(it.iter().map(|it| it.0)));
+        let witnesses = (0..TRIES).map_while(ask).find(|it| !it.is_empty()).unwrap_or_default();
+        let note = document::encode(&Note { witnesses, contents: make() });
+        // Each try has the same guard, and the key stays for good, so that none can land behind a taker.
+        insist(|| self.write_note(name, note.clone(), guard)).map(drop)
     }
 
     pub(crate) fn take_note<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, Error> {
-        let Some(entry) = self.read_key(&key(name))?.filter(|entry| !entry.value.is_empty()) else {
+        let entry = insist(|| self.read_key(&key(name)))?;
+        let Some(entry) = entry.filter(|it| !it.value.is_empty() && !it.value.starts_with(TAKEN))
+        else {
             return Ok(None);
         };
-        // The key stays, or a repeat of the write that left the note could find its guard true again.
-        if !self.write_note(name, String::new(), entry.revision)? {
+        let receipt = format!("{TAKEN}{}", rand::random::<u64>());
+        let take = || {
+            Ok(self.write_note(name, receipt.clone(), entry.revision)?
+                || self.read_key(&key(name))?.is_some_and(|it| it.value == receipt))
+        };
+        if !insist(take)? {
             return Ok(None);
         }
-        let note = self.open_note(&entry.value);
+        let note = (0..TRIES).find_map(|_| self.open_note(name, &entry.value, &receipt));
         if note.is_none() {
             tracing::info!(
-                "this server will catch up before it votes again, since the directory can't show \
-                 that it has had no restart or election since this server stopped"
+                "this server will catch up before it votes again, since too few of the directory's \
+                 members have run ever since this server stopped"
             );
         }
         Ok(note)
@@ -52,15 +72,22 @@ impl Directory {
 
     /// Reads a note, and leaves it there.
     pub(crate) fn read_note<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, Error> {
-        Ok(self.read_key(&key(name))?.and_then(|entry| self.open_note(&entry.value)))
+        Ok(self.read_key(&key(name))?.and_then(|it| self.open_note(name, &it.value, &it.value)))
     }
 
-    fn open_note<T: DeserializeOwned>(&self, text: &str) -> Option<T> {
-        let is_of_this_run = |note: &Note<T>| {
-            self.store.runs().is_none_or(|mut runs| runs.any(|run| note.runs.contains(&run)))
-        };
+    /// What the note `text` says, if its witnesses show that its key has the `value`.
+    fn open_note<T: DeserializeOwned>(&self, name: &str, text: &str, value: &str) -> Option<T> {
         // One that another release left can't be read.
-        Some(document::decode("a note", text).ok().filter(is_of_this_run)?.contents)
+        let Note { witnesses, contents } = document::decode("a note", text).ok()?;
+        let Some(answers) = self.store.witnesses(&key(name)) else { return Some(contents) };
+        let mut agreeing = Vec::new();
+        for (witness, _) in answers.iter().filter(|(_, shown)| shown == value) {
+            agreeing.push(witness);
+            if are_enough(&witnesses, &agreeing) {
+                return Some(contents);
+            }
+        }
+        None
     }
 
     fn write_note(&self, name: &str, value: String, guard: Revision) -> Result<bool, Error> {
@@ -68,6 +95,20 @@ impl Directory {
         let commit = Commit { guards, key: key(name), value, is_durable: false };
         Ok(self.store.commit(commit)?.is_some())
     }
+}
+
+/// Whether the witnesses that answer `now` can speak for those of a note.
+fn are_enough(then: &[Witness], now: &[Witness]) -> bool {
+    let before =
+        |it: &Witness| then.iter().find(|old| old.member == it.member && old.run == it.run);
+    let is_same_term = now.iter().any(|it| before(it).is_some_and(|old| old.term == it.term));
+    let named = BTreeSet::from_iter(then.iter().map(|it| it.member));
+    let believed = now.iter().filter(|it| is_same_term || before(it).is_some());
+    2 * BTreeSet::from_iter(believed.map(|it| it.member)).intersection(&named).count() > named.len()
+}
+
+fn insist<T>(request: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
+    (1..TRIES).find_map(|_| request().ok()).map_or_else(&request, Ok)
 }
 
 fn key(name: &str) -> String {
@@ -80,6 +121,30 @@ mod tests {
 
     use super::*;
     use crate::store::Embedded;
+
+    /// Each letter is a member, in upper case if it has restarted.
+    #[test]
+    fn most_witnesses_must_have_run_ever_since_unless_one_has_and_saw_no_election() {
+        let witnesses = |letters: &str, term| {
+            let member = |it: char| it.to_ascii_lowercase().into();
+            Vec::from_iter(letters.chars().map(|it| Witness {
+                member: member(it),
+                run: it.into(),
+                term,
+            }))
+        };
+        for (now, verdicts) in [
+            ("bc", [true, true]),
+            ("aB", [true, false]),
+            ("aBC", [true, false]),
+            ("ABC", [false, false]),
+            ("aa", [false, false]),
+            ("ad", [false, false]),
+        ] {
+            let found = [1, 2].map(|term| are_enough(&witnesses("abc", 1), &witnesses(now, term)));
+            assert_eq!(found, verdicts, "{now}");
+        }
+    }
 
     #[test]
     fn one_of_many_processes_is_given_a_note_and_a_restart_brings_none_back() {

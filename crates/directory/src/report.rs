@@ -48,7 +48,10 @@ pub struct Report {
     /// How much of its uptime that has taken.
     #[serde(default)]
     pub(crate) start_ms: u64,
-    /// Whether this process has ever been ready, or founded the world.
+    /// Whether it was paused or without its directory so lately that its health may be from before.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_just_back: bool,
+    /// Whether it has been ready, or founded the world, since it was last away like that.
     #[serde(default)]
     pub(crate) has_seen_world_run: bool,
     /// How far the ledgers went that it has seen.
@@ -90,6 +93,7 @@ impl Report {
             uptime_ms: 0,
             is_starting: false,
             start_ms: 0,
+            is_just_back: false,
             has_seen_world_run: false,
             seen: Progress::default(),
             steady_ms: 0,

@@ -18,6 +18,8 @@ use crate::{
 
 /// A process that hasn't reported for this long has lost its right to the name.
 const SILENT_AFTER: Duration = Duration::from_secs(3);
+/// A process that wakes has found out within this time which of its regions and peers are gone.
+const AWAKE_AFTER: Duration = Duration::from_secs(5);
 /// A dead process's last write may still be on its way, so one new report proves nothing.
 const SIGNS_OF_LIFE: u32 = 2;
 
@@ -132,6 +134,12 @@ impl Reporter {
             Some(other) => Err(Error::NameTaken { name: other.profile.name, pid: other.pid }),
             None => Ok(now - rival.changed_at >= SILENT_AFTER),
         }
+    }
+
+    /// Whether its reports have had a break that has only just ended, if at all.
+    pub fn is_just_back(&self, now: Moment) -> bool {
+        let steady = self.steady_for(now);
+        now - Moment(0) >= steady + SILENT_AFTER && steady < AWAKE_AFTER
     }
 
     fn steady_for(&self, now: Moment) -> Duration {

@@ -10,7 +10,7 @@ mod etcd;
 mod last_reports;
 mod remote;
 
-use std::time::Duration;
+use std::{sync::mpsc::Receiver, time::Duration};
 
 pub(crate) use embedded::Embedded;
 pub(crate) use etcd::Etcd;
@@ -61,6 +61,16 @@ pub(crate) struct Commit {
     pub is_durable: bool,
 }
 
+/// One member of a store, as it answered a read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Witness {
+    pub member: u64,
+    /// While this stays the same, the member has forgotten nothing that it has ever shown.
+    pub run: String,
+    /// No write is undone within a term, unless the whole store is restored.
+    pub term: u64,
+}
+
 /// A linearizable table. After an error, a commit may or may not have been made.
 pub(crate) trait Store: Send + Sync {
     /// Every key that starts with `prefix`.
@@ -72,9 +82,9 @@ pub(crate) trait Store: Send + Sync {
     /// Waits a few seconds at most for `key` to leave the revision `seen`, and says whether it did.
     fn wait(&self, key: &str, seen: Revision) -> Result<bool, Error>;
 
-    /// Names for the present run of a store that keeps every write over a restart, and so can be put
-    /// back with them. While any one name holds, the store has forgotten nothing. `None` for the others.
-    fn runs(&self) -> Option<Box<dyn Iterator<Item = String> + '_>> {
+    /// The value of `key` at each member that answers, for a store that keeps every write over a
+    /// restart, and so can be put back with them. `None` for the others.
+    fn witnesses(&self, _key: &str) -> Option<Receiver<(Witness, String)>> {
         None
     }
 

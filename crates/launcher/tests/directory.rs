@@ -2,6 +2,8 @@
 
 use std::{
     fs,
+    io::{Read, Write},
+    net::TcpStream,
     process::Command,
     sync::Arc,
     thread,
@@ -41,6 +43,23 @@ impl Stage {
         let [name, peer_address, client_url, admin_url, domain] = [name; 5].map(str::to_owned);
         let profile = Profile { name, peer_address, client_url, admin_url, domain };
         Membership::join(self.directory.client(), &data, profile, rand::random())
+    }
+
+    /// Waits until every member follows a leader. `None` for the embedded directory.
+    fn etcd_leader(&self) -> Option<usize> {
+        let address = self.directory.address();
+        let members = address.strip_prefix("etcd://")?.split(',');
+        let shows = |member: &str, metric: &str| {
+            let (Ok(mut tcp), mut metrics) = (TcpStream::connect(member), String::new()) else {
+                return false;
+            };
+            _ = tcp.write_all(b"GET /metrics HTTP/1.0\r\n\r\n");
+            _ = tcp.read_to_string(&mut metrics);
+            metrics.contains(metric)
+        };
+        eventually(|| members.clone().all(|it| shows(it, "etcd_server_has_leader 1")));
+        let mut members = members.enumerate().cycle();
+        members.find_map(|(index, it)| shows(it, "etcd_server_is_leader 1").then_some(index))
     }
 
     fn start_empty_directory(&mut self) {
@@ -200,6 +219,21 @@ fn a_directory_that_is_put_back_gives_out_no_note_again() {
         fs::remove_dir_all(&folder).unwrap();
         fs::rename(copy, folder).unwrap();
         assert_eq!(start_and_take(), None);
+    });
+}
+
+#[test]
+fn a_note_outlasts_the_death_of_etcds_leader_just_before_or_after_it_is_left() {
+    on_both(|stage, servers| {
+        for dies_first in [false, true] {
+            let Some(leader) = stage.etcd_leader() else { return };
+            eventually(|| servers[0].is_directory_reachable());
+            dies_first.then(|| stage.directory.kill(leader));
+            servers[0].leave_note(|| 7);
+            stage.directory.kill(leader);
+            assert_eq!([(); 2].map(|()| servers[0].note_taker::<u32>()()), [Some(7), None]);
+            stage.directory.restart(leader).unwrap();
+        }
     });
 }
 

@@ -45,7 +45,8 @@ pub enum Halt {
     #[error(
         "server {server} has been through a forced recovery that this directory doesn't list, which \
          may have given this server's copies up. Start this server with that one's --directory. If \
-         that one is a drill at a live server's address, stop the drill, and restart this server"
+         that one is from a drill, stop it, delete the file `passed-over` from this server's data \
+         folder, and restart this server"
     )]
     PassedOver { server: ServerId, identity: Identity },
     #[error(

@@ -21,7 +21,7 @@ use std::{
     io::{self, ErrorKind::ConnectionRefused},
     mem,
     net::TcpListener,
-    sync::mpsc::sync_channel,
+    sync::{Arc, Mutex, mpsc::sync_channel},
     time::Duration,
 };
 
@@ -74,6 +74,8 @@ pub struct Peers {
     inlet: Inlet,
     tls: (ServerTls, ClientTls),
     gate: Gate,
+    /// The last peer of a later recovery that any lane has found. The hosts' lane acts for all.
+    later_peer: Arc<Mutex<Option<Greeting>>>,
     routes: BTreeMap<ServerId, String>,
     peers: HashMap<ServerId, Peer>,
     links: Slab<Link>,
@@ -143,7 +145,9 @@ impl Peers {
             ways.push((lane, way));
         }
         let credentials = (self.tls.clone(), Greeting { lane, ..self.gate.own().clone() });
-        Self::with(Inlet::Handed(handed), credentials, self.routes.clone(), map, registry)
+        let lane =
+            Self::with(Inlet::Handed(handed), credentials, self.routes.clone(), map, registry)?;
+        Ok(Self { later_peer: self.later_peer.clone(), ..lane })
     }
 
     fn with(
@@ -158,6 +162,7 @@ impl Peers {
             inlet,
             tls,
             gate: Gate::new(greeting),
+            later_peer: Arc::default(),
             routes,
             peers: HashMap::default(),
             links: Slab::new(),
@@ -197,7 +202,15 @@ impl Peers {
 
     /// Why this server must halt, by what its peers have said.
     pub fn poll_halt(&mut self, now: Moment) -> Option<Halt> {
+        if let Some(theirs) = self.later_peer.lock().expect("no holder panics").take() {
+            self.gate.compare_recoveries(now, &theirs);
+        }
         self.gate.poll_halt(now)
+    }
+
+    /// Whether it will halt unless its directory speaks first. Its host must say nothing meanwhile.
+    pub fn is_in_doubt(&self) -> bool {
+        self.gate.is_in_doubt()
     }
 
     /// A sign that the map in this server's data folder is an old one: a caller that it lacks, and

@@ -90,9 +90,17 @@ impl State {
         seen.next_id = seen.next_id.max(now.next_id);
         seen.revision = seen.revision.max(now.revision);
         self.report.has_seen_world_run |=
-            cache.ledger.is_founder(cache.id, self.report.incarnation);
+            self.cache.is_none() && cache.ledger.is_founder(cache.id, self.report.incarnation);
         self.report.belongs_to = Some((cache.ledger.cluster, cache.id));
         self.cache = Some(cache);
+    }
+
+    /// The world may have gone on while this process was away, and the directory been put back since.
+    pub fn note_absence(&mut self, is_just_back: bool) {
+        let report = &mut self.report;
+        report.is_just_back = is_just_back;
+        report.has_seen_world_run =
+            !is_just_back && (report.has_seen_world_run || report.health.is_ready);
     }
 
     pub fn set_contact(&mut self, contact: Contact) {

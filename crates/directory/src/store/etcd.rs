@@ -3,7 +3,11 @@
 use std::{
     io::{BufRead, BufReader, ErrorKind, Read},
     path::PathBuf,
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    sync::{
+        atomic::{AtomicUsize, Ordering::Relaxed},
+        mpsc::{Receiver, channel},
+    },
+    thread,
     time::Duration,
 };
 
@@ -14,7 +18,7 @@ use ureq::{
     tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConfig},
 };
 
-use super::{Commit, Entry, MAX_ANSWER_BYTES, PATIENCE, Revision, Store, WAIT};
+use super::{Commit, Entry, MAX_ANSWER_BYTES, PATIENCE, Revision, Store, WAIT, Witness};
 use crate::{Error, error::IS_IT_RUNNING};
 
 const CHECK_CERTIFICATES: &str = "it accepts connections, so check the certificates: an etcd with \
@@ -24,6 +28,8 @@ const CHECK_SPACE: &str = "it is full or overloaded; if `etcdctl alarm list` sho
     and defragment it, and disarm the alarm";
 /// etcd takes 1.5 MiB at most. A report or an order that lists thousands of regions is longer, but repeats itself.
 const COMPRESS_FROM_BYTES: usize = 1 << 20;
+const RUN_METRICS: [&str; 3] =
+    ["process_start_time_seconds", "etcd_server_id", "etcd_network_snapshot_receive_success"];
 const ZSTD_MAGIC: [u8; 4] = [0x28, 0xB5, 0x2F, 0xFD];
 
 /// The PEM files for an etcd that is reached over TLS.
@@ -108,15 +114,6 @@ impl Etcd {
         answer.limit(MAX_ANSWER_BYTES).read_json().map_err(|error| self.unreachable(error))
     }
 
-    /// A member's id, and when its process started. Only its metrics say that.
-    fn process_at(&self, url: &str) -> Option<String> {
-        let get = self.agent.get(format!("{url}/metrics"));
-        let answer = get.config().timeout_global(Some(PATIENCE)).build().call().ok()?;
-        let metrics = answer.into_body().read_to_string().ok()?;
-        let value = |name| metrics.lines().find_map(|line| line.strip_prefix(name));
-        Some([value("etcd_server_id")?, value("process_start_time_seconds")?].concat())
-    }
-
     fn unreachable(&self, problem: impl ToString) -> Error {
         let (address, problem) = (self.urls.join(", "), problem.to_string());
         Error::Unreachable { address, problem, advice: IS_IT_RUNNING }
@@ -169,20 +166,36 @@ impl Store for Etcd {
         Ok(messages.any(|message| message["result"]["events"].is_array()))
     }
 
-    /// A member that is put back can undo a write only through an election, which changes the term.
-    /// A restore begins the terms again, but needs new processes.
-    fn runs(&self) -> Option<Box<dyn Iterator<Item = String> + '_>> {
-        let answer = self.ask("kv/range", &json!({"key": self.key("")})).ok();
-        let term = answer.and_then(|answer| number(&answer["header"]["raft_term"]));
-        // From the member that has just answered.
-        let urls = self.urls.iter().cycle().skip(self.turn.load(Relaxed) % self.urls.len());
-        let run = move |url: &String| Some(format!("{} {}", term?, self.process_at(url)?));
-        Some(Box::new(urls.take(self.urls.len()).filter_map(run)))
+    /// All are asked at once, so that a silent one keeps no other's answer waiting.
+    fn witnesses(&self, key: &str) -> Option<Receiver<(Witness, String)>> {
+        let (sender, answers) = channel();
+        for url in self.urls.iter().cloned() {
+            let (agent, key, sender) = (self.agent.clone(), self.key(key), sender.clone());
+            thread::spawn(move || testify(&agent, &url, &key).map(|it| sender.send(it).is_ok()));
+        }
+        Some(answers)
     }
 
     fn compact(&self, before: Revision) -> Result<(), Error> {
         self.ask("kv/compaction", &json!({"revision": before.0})).map(drop)
     }
+}
+
+/// Reads a key at one member. Only its metrics say when its process started, and whether a leader has
+/// since replaced its state with a snapshot.
+fn testify(agent: &Agent, url: &str, key: &str) -> Option<(Witness, String)> {
+    let post = agent.post(format!("{url}/v3/kv/range")).config().timeout_global(Some(PATIENCE));
+    let answer: Value =
+        post.build().send_json(json!({"key": key})).ok()?.body_mut().read_json().ok()?;
+    let [member, term] = ["member_id", "raft_term"].map(|name| number(&answer["header"][name]));
+    let get = agent.get(format!("{url}/metrics")).config().timeout_global(Some(PATIENCE));
+    let metrics = get.build().call().ok()?.into_body().read_to_string().ok()?;
+    let values =
+        |name| String::from_iter(metrics.lines().filter_map(|line| line.strip_prefix(name)));
+    let run = RUN_METRICS.map(values);
+    let witness = Witness { member: member?, run: run.concat(), term: term? };
+    (!run[..2].contains(&String::new()))
+        .then(|| (witness, text(&answer["kvs"][0]["value"]).unwrap_or_default()))
 }
 
 fn is_never_sent(error: &ureq::Error) -> bool {

@@ -6,9 +6,10 @@
 //! that another server has dialled waits until a dial to that address has found the same process.
 //!
 //! A peer's word never changes a map. At most it halts a server: one that lacks its directory, or one
-//! whose directory lacks a forced recovery.
+//! whose directory lacks a forced recovery. Where the directory is given time to speak first, the server
+//! stands still meanwhile.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use meridian_placement::{Contact, DataFolder, Halt, Identity, Map};
 use meridian_world::{HashMap, Moment, ServerId};
@@ -18,6 +19,9 @@ use super::greeting::Greeting;
 
 /// Servers read a new identity from their directory at slightly different times.
 pub const CATCH_UP_TIME: Duration = Duration::from_secs(5);
+
+/// A server that is about to halt stays at its address for so long, if it knows of a recovery that its peers don't.
+const TIME_TO_BE_FOUND: Duration = Duration::from_secs(1);
 
 /// Why a server of the same world gets no link.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
@@ -40,10 +44,8 @@ pub struct Gate {
     folder_doubt: Option<Moment>,
     /// The same for a server whose directory is empty, with the peer whose directory is not.
     directory_doubt: Option<(Moment, ServerId)>,
-    /// The same, with a peer that knows of a later forced recovery than this server's directory has told of.
-    recovery_doubt: Option<(Moment, ServerId, Identity)>,
-    /// When this process first found a peer.
-    first_met: Option<Moment>,
+    /// The same for each identity with a later forced recovery than this server's directory has told of.
+    recovery_doubts: BTreeMap<Identity, (Moment, ServerId)>,
 }
 
 #[derive(Default)]
@@ -52,6 +54,8 @@ struct Listed {
     folder: Option<DataFolder>,
     /// The process that last answered at that address.
     incarnation: Option<u64>,
+    /// Whether this process has ever found it with the same identity.
+    was_ally: bool,
 }
 
 impl Gate {
@@ -61,8 +65,7 @@ impl Gate {
             listed: HashMap::default(),
             folder_doubt: None,
             directory_doubt: None,
-            recovery_doubt: None,
-            first_met: None,
+            recovery_doubts: BTreeMap::new(),
         }
     }
 
@@ -83,7 +86,7 @@ impl Gate {
         if is_news {
             (self.folder_doubt, self.directory_doubt) = (None, None);
         }
-        self.recovery_doubt.take_if(|(.., identity)| map.history.includes(*identity));
+        self.recovery_doubts.retain(|identity, _| !map.history.includes(*identity));
         is_news
     }
 
@@ -107,6 +110,7 @@ impl Gate {
     pub fn note_found(&mut self, theirs: &Greeting) {
         if let Some(listed) = self.listed.get_mut(&theirs.from) {
             listed.incarnation = Some(theirs.incarnation);
+            listed.was_ally |= theirs.identity == self.own.identity;
         }
     }
 
@@ -138,23 +142,24 @@ impl Gate {
         }
     }
 
-    /// Two directories have each confirmed a server. The peer may be a drill's, but nothing tells that
-    /// from a cluster that has gone on without this server. So the side with the earlier recovery stops.
-    fn compare_recoveries(&mut self, now: Moment, theirs: &Greeting) {
-        let (own, first_met) = (&self.own, *self.first_met.get_or_insert(now));
-        if own.contact.was_confirmed()
-            && theirs.contact.was_confirmed()
+    /// The peer may be a drill's, but nothing tells that from a cluster that has gone on without this
+    /// server. So the side with the earlier recovery stops, whatever its own directory has said.
+    pub fn compare_recoveries(&mut self, now: Moment, theirs: &Greeting) {
+        let own = &self.own;
+        // A process that knew the peer before that recovery was not off for it, as given-up ones must be.
+        let was_ally = self.listed.get(&theirs.from).is_some_and(|it| it.was_ally);
+        let is_credible = theirs.contact.was_confirmed()
+            || own.contact.was_confirmed() && !was_ally && theirs.last_recovery > own.last_recovery;
+        if is_credible
             && theirs.identity != own.identity
             && theirs.last_recovery > 0
             && (theirs.last_recovery, theirs.identity) > (own.last_recovery, own.identity)
         {
-            // A server that has been running may only be slower to read the same directory. One that
-            // is returning must not restart its regions meanwhile.
-            let has_been_running = now - first_met >= CATCH_UP_TIME;
+            // It may only be slower to read the same directory.
             let may_catch_up = theirs.last_recovery == own.last_recovery
-                || has_been_running && theirs.identity.has_origin_of(own.identity);
+                || own.contact.was_confirmed() && theirs.identity.has_origin_of(own.identity);
             let wait = if may_catch_up { CATCH_UP_TIME } else { Duration::ZERO };
-            self.recovery_doubt.get_or_insert((now + wait, theirs.from, theirs.identity));
+            self.recovery_doubts.entry(theirs.identity).or_insert((now + wait, theirs.from));
         }
     }
 
@@ -175,13 +180,23 @@ impl Gate {
         if self.heeds(theirs) {
             let is_restore_near = matches!(self.own.contact, Contact::Lost | Contact::Empty)
                 && theirs.contact == Contact::Confirmed;
-            let wait = if is_restore_near { CATCH_UP_TIME } else { Duration::ZERO };
+            let wait = match theirs.last_recovery < self.own.last_recovery {
+                _ if is_restore_near => CATCH_UP_TIME,
+                true => TIME_TO_BE_FOUND,
+                false => Duration::ZERO,
+            };
             self.folder_doubt.get_or_insert(now + wait);
         }
     }
 
+    /// Whether this server's copies may have been given up, so that it must answer for none.
+    pub fn is_in_doubt(&self) -> bool {
+        !self.recovery_doubts.is_empty() || self.folder_doubt.is_some()
+    }
+
     pub fn poll_halt(&mut self, now: Moment) -> Option<Halt> {
-        if let Some((_, server, identity)) = self.recovery_doubt.take_if(|(due, ..)| *due <= now) {
+        let mut doubts = self.recovery_doubts.iter();
+        if let Some((&identity, &(_, server))) = doubts.find(|(_, (due, _))| *due <= now) {
             return Some(Halt::PassedOver { server, identity });
         } else if self.directory_doubt.take_if(|(due, _)| *due <= now).is_some() {
             return Some(Halt::OtherDirectory);

@@ -31,6 +31,9 @@ impl Peers {
             return Ok(());
         }
         self.gate.compare_identities(now, &theirs);
+        if theirs.last_recovery > self.gate.own().last_recovery {
+            *self.later_peer.lock().expect("no holder panics") = Some(theirs.clone());
+        }
         self.answer_callers(now, &theirs);
         if let Stage::Probing { .. } = stage {
             self.remove(key);
@@ -55,6 +58,9 @@ impl Peers {
             (Control::Update(identity, last_recovery, contact), _) => {
                 (theirs.identity, theirs.last_recovery, theirs.contact) =
                     (identity, last_recovery, contact);
+                if let Stage::Open(_) = stage {
+                    self.gate.compare_recoveries(now, theirs);
+                }
             }
             (Control::Welcome, Stage::Opening { dialled: Some(id), .. }) => {
                 self.gate.admit(theirs)?;
@@ -95,6 +101,9 @@ impl Peers {
         if let Err(refusal) = self.gate.admit(theirs) {
             if !self.peers.contains_key(&id) && !self.gate.own().contact.was_confirmed() {
                 self.unlisted = Some((id, theirs.revision));
+            }
+            if theirs.last_recovery > self.gate.own().last_recovery {
+                self.probe(now, id);
             }
             self.refuse(key, refusal);
         } else if !self.gate.was_found(theirs) {

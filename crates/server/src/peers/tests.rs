@@ -80,7 +80,8 @@ impl End {
 
     /// Why it would halt, now or after waiting for its directory.
     fn halt(&mut self) -> Option<Halt> {
-        self.peers.poll_halt(self.clock.now() + gate::CATCH_UP_TIME)
+        let now = self.clock.now();
+        self.peers.poll_halt(now).or_else(|| self.peers.poll_halt(now + gate::CATCH_UP_TIME))
     }
 
     fn is_refused(&self) -> bool {
@@ -336,12 +337,12 @@ fn with_recovery(map: &Map, contact: Contact) -> Map {
 }
 
 #[test]
-fn a_later_identity_gets_no_link_and_halts_only_a_server_that_is_no_surer_of_its_own() {
+fn a_later_recovery_gets_no_link_and_halts_a_server_that_may_have_been_off_for_it() {
     use Contact::{Confirmed, Lost, Unanswered};
     for (own, theirs, halts) in [
         (Confirmed, Confirmed, [true, false]),
-        (Confirmed, Unanswered, [false, true]),
-        (Lost, Unanswered, [false, true]),
+        (Confirmed, Unanswered, [true, true]),
+        (Lost, Unanswered, [true, true]),
         (Lost, Lost, [true, false]),
         (Unanswered, Lost, [true, false]),
         (Unanswered, Unanswered, [true, false]),
@@ -357,6 +358,40 @@ fn a_later_identity_gets_no_link_and_halts_only_a_server_that_is_no_surer_of_its
         });
         assert!(a.received.is_empty() && b.received.is_empty());
         assert_eq!([a.halt().is_some(), b.halt().is_some()], halts, "{own:?}, {theirs:?}");
+    }
+}
+
+#[test]
+fn a_tested_folder_without_a_directory_halts_alone_among_servers_that_knew_the_true_one() {
+    for contact in [Contact::Confirmed, Contact::Lost] {
+        let (listeners, map) = cluster("127.0.0.1");
+        let map = Map { contact, ..map };
+        let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &map));
+        exchange(&mut a, &mut b, b"before");
+        b = End::new(1, SECRET, &listeners, &with_recovery(&map, Contact::Unanswered));
+        run(&mut a, &mut b, |a, b| {
+            [a, b].map(|end| {
+                end.send(b"follow me");
+                end.is_refused()
+            }) == [true; 2]
+        });
+        assert!(a.halt().is_none() && !a.peers.is_in_doubt());
+        assert!(b.halt().is_some() && b.received.is_empty());
+    }
+}
+
+#[test]
+fn a_later_recovery_is_noticed_whichever_end_dials_and_on_any_lane() {
+    for dialler in 0..3 {
+        let (listeners, map) = cluster("127.0.0.1");
+        let maps = [map.clone(), with_recovery(&map, Contact::Confirmed)];
+        let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &maps[me]));
+        let mut front = a.front(&map);
+        run(&mut a, &mut b, |a, b| {
+            [&mut *a, b, &mut front][dialler].send(b"hello");
+            front.turn();
+            a.halt().is_some()
+        });
     }
 }
 
@@ -385,8 +420,9 @@ fn a_running_server_has_time_to_read_of_a_recovery_in_its_own_directory() {
         let (mut gate, now) = (Gate::new(greeting(0, &map)), Moment(0) + Duration::from_secs(60));
         gate.compare_identities(Moment(0), &greeting(1, &map));
         gate.compare_identities(now, &greeting(1, &later));
-        assert_eq!(gate.poll_halt(now), None);
+        assert_eq!((gate.poll_halt(now), gate.is_in_doubt()), (None, true));
         gate.handle_map(if does_read { &later } else { &map });
+        assert_eq!(gate.is_in_doubt(), !does_read);
         assert_eq!(gate.poll_halt(now + gate::CATCH_UP_TIME).is_none(), does_read);
     }
 }

@@ -24,7 +24,8 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub const TOWN: &str = "name = 'town'\nregions = [1, 1]\nregion_side_m = 1000\nthreshold = 0.02";
 
 pub struct Cluster {
-    _servers: Vec<Server>,
+    pub servers: Vec<Server>,
+    pub map: Arc<Map>,
     _data: TempDir,
     /// Where clients connect to each server. The first computes the views.
     addresses: Vec<String>,
@@ -57,7 +58,7 @@ impl Cluster {
         }
         let address = |id| map.members[id].client_url.replace("ws://", "");
         let addresses = map.placement[0].iter().map(address).collect();
-        Self { _servers: servers, _data: data, addresses }
+        Self { servers, map, _data: data, addresses }
     }
 
     /// A client that has been greeted by the server that computes the views, and has said nothing.

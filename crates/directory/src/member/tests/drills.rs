@@ -305,9 +305,36 @@ fn a_server_that_a_recovery_passed_over_waits_for_a_directory_that_lists_the_rec
         cluster.kill(&[0, 2]);
         cluster.process(1).member.halt(halt.clone());
         cluster.run(10);
-        assert_eq!(cluster.process(1).member.halted(), Some(halt));
+        assert_eq!(cluster.process(1).member.halted(), Some(halt.clone()));
+        for is_down in [true, false] {
+            cluster.set_directory_down(is_down);
+            cluster.start(1);
+            cluster.run(5);
+            assert_eq!(cluster.process(1).member.halted(), Some(halt.clone()));
+        }
         cluster.restore_directory(elsewhere.back_directory_up());
         cluster.run(10);
         assert_eq!(cluster.process(1).member.halted(), None);
     });
+}
+
+#[test]
+fn or_for_its_own_to_turn_the_recovered_folder_away_or_for_an_operator() {
+    for is_by_hand in [false, true] {
+        let cluster = &mut Cluster::found(1, 3);
+        let mut drill = drill_of(cluster, &[0], true);
+        drill.force_recovery(0, &[1, 2]);
+        let identity = drill.ledger().history.identity();
+        let halt = Halt::PassedOver { server: meridian_world::ServerId(0), identity };
+        cluster.process(1).member.halt(halt);
+        cluster.run(5);
+        if is_by_hand {
+            std::fs::remove_file(cluster.data(1).join("passed-over")).unwrap();
+        } else {
+            std::fs::copy(drill.cache_file(0), cluster.cache_file(0)).unwrap();
+        }
+        cluster.start(is_by_hand.into());
+        cluster.run(5);
+        assert_eq!(cluster.id_on(1), Some(1));
+    }
 }

@@ -374,6 +374,31 @@ fn a_stale_majority_that_runs_no_region_costs_no_server_its_id() {
     }
 }
 
+/// The same, but those three were frozen. For a moment after waking they say what they did before.
+#[test]
+fn nor_does_one_that_was_frozen() {
+    for (seed, did_own_all) in (0..20).zip([false, true].into_iter().cycle()) {
+        let mut cluster = Cluster::found(seed, 5);
+        did_own_all.then(|| cluster.own_all_regions(2));
+        cluster.run(10);
+        let backup = cluster.back_directory_up();
+        (2..5).for_each(|server| cluster.process(server).is_paused = true);
+        cluster.own_all_regions(0);
+        cluster.start(5);
+        cluster.run(10);
+        cluster.kill(&[0, 1, 5]);
+        cluster.restore_directory(backup);
+        (2..5).for_each(|server| cluster.process(server).is_paused = false);
+        cluster.start(6);
+        cluster.run(2);
+        (2..5).for_each(|server| cluster.process(server).health = Default::default());
+        cluster.run(60);
+        [0, 1, 5].into_iter().for_each(|server| cluster.start(server));
+        cluster.run(60);
+        assert_eq!([5, 6].map(|it| cluster.id_on(it)), [5, 6].map(Some), "seed {seed}");
+    }
+}
+
 /// Drains server 3, lets it be forgotten, and starts machine 13 under its name.
 fn reuse_a_name(cluster: &mut Cluster) {
     cluster.own_all_regions(0);
