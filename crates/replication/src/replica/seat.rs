@@ -65,12 +65,12 @@ pub(crate) struct Claim {
 /// What a replica knows of the seats that have been claimed in its group.
 #[derive(Default)]
 pub(super) struct Succession {
-    /// For each partner, the first claim to its latest seat.
+    /// For each partner, the first claim to its latest seat. A voter that was dropped may return under its id.
     claims: Vec<Claim>,
     /// The claim by which this process took a seat.
     own: Option<Claim>,
-    /// The partners that may not know of that.
-    untold: Voters,
+    /// The partners that have answered it.
+    told: Voters,
     next_telling: Moment,
 }
 
@@ -139,14 +139,15 @@ impl Replica {
 
     /// Repeats the claim to a seat that it has taken, until every partner would refuse a second.
     pub(super) fn tell_of_seat_when_due(&mut self, cx: &mut Context) {
-        let is_due = !self.succession.untold.is_empty() && cx.now >= self.succession.next_telling;
-        let Some(claim) = self.succession.own.filter(|_| is_due) else { return };
-        let mut untold = mem::take(&mut self.succession.untold);
-        untold.retain(|partner| claim.id == self.id() && self.voters().contains(partner));
-        for &partner in &untold {
+        let is_due =
+            |claim: &Claim| claim.id == self.id() && cx.now >= self.succession.next_telling;
+        let Some(claim) = self.succession.own.filter(is_due) else { return };
+        let mut told = mem::take(&mut self.succession.told);
+        told.retain(|partner| self.voters().contains(partner));
+        for &partner in self.voters().iter().filter(|id| **id != claim.id && !told.contains(id)) {
             self.send(cx, partner, Body::SeatClaim(claim));
         }
-        self.succession.untold = untold;
+        self.succession.told = told;
         self.succession.next_telling = cx.now + cx.config.heartbeat;
     }
 
@@ -156,7 +157,7 @@ impl Replica {
             if it.id == claim.id {
                 it.number >= claim.number
             } else {
-                self.voters().contains(&it.id)
+                it.id.server() != claim.id.server() || self.voters().contains(&it.id)
             }
         });
         if claims.iter().all(|it| it.id != claim.id) {
@@ -177,13 +178,12 @@ impl Replica {
             && let Some(held) = self.held_seat.take()
         {
             self.take_seat(cx, &held.seat);
-            let untold = self.voters().iter().copied().filter(|id| *id != claim.id).collect();
-            let next_telling = cx.now + cx.config.heartbeat;
+            let (told, next_telling) = (Voters::new(), cx.now + cx.config.heartbeat);
             self.succession =
-                Succession { claims: held.seat.claims, own: Some(claim), untold, next_telling };
+                Succession { claims: held.seat.claims, own: Some(claim), told, next_telling };
         }
-        if self.succession.own == Some(claim) {
-            self.succession.untold.retain(|partner| *partner != from);
+        if self.succession.own == Some(claim) && !self.succession.told.contains(&from) {
+            self.succession.told.push(from);
         }
     }
 

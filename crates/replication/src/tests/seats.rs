@@ -263,7 +263,7 @@ fn put_back_with_the_directory(seed: u64, is_always_given: bool) -> BTreeMap<&'s
 
 #[test]
 fn directories_and_folders_that_are_put_back_together_lose_nothing() {
-    check_seeds(&[], |seed| put_back_with_the_directory(seed, false));
+    check_seeds(&[61_034_873], |seed| put_back_with_the_directory(seed, false));
 }
 
 /// The usual random faults, among orderly stops. A stopped server's disk is often backed up.
