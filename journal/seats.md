@@ -63,6 +63,6 @@ The exception is that the first two of four can restart alone, so the last two d
 
 ## Limits
 
-- The directory must be up at the stop and at the start, and must have no restart or election in between. Otherwise the server rejoins as a stranger, as before.
+- The directory must be up at the stop and at the start, and most of its members must run in between. Otherwise the server rejoins as a stranger, as before.
 - Putting back both etcd and the server's folder, from copies made during that one stop, gave a seat twice. That was [a bug](bugs/l32-seat-given-twice.md), and no limit.
 - The simulator's orderly restarts (`--restarts`) leave seats, but don't first hand their regions over.

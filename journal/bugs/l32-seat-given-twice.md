@@ -10,8 +10,8 @@ State: fixed.
 
 **The fix.** No disk is believed. A seat needs the word of two processes that have run ever since the stop, and each gives it once.
 
-- *The directory.* An embedded one has always kept notes in memory. On etcd, a note names the Raft term and each member's process, and counts only while the term and one of those processes are the same (`directory/src/note.rs`).
-  The term alone won't do, since a restore begins the terms again. The processes alone won't either: a member that is put back and one that lags could elect a leader.
+- *The directory.* An embedded one has always kept notes in memory. On etcd, [most of the members' processes must be the same](h49-seat-is-void-after-etcds-election.md), or else the Raft term and one of them (`directory/src/note.rs`).
+  The term alone won't do, since a restore begins the terms again. One process alone won't either: a member that is put back and one that lags could elect a leader.
 - *A partner.* It remembers the first claim to each seat and answers no other. That memory passes on with its own seat. The successor repeats its claim until every partner has it (`replica/seat.rs`).
 
 | option | verdict |
@@ -32,5 +32,5 @@ A process whose memory is put back is beyond these rules anyway, since a running
 - `directories_and_folders_that_are_put_back_together_lose_nothing`, beside it, has random faults. Its directory gives the seat again whenever the servers have had one calm spell since, and otherwise gives none.
   Under the old rules, 51 of its first 1,000 seeds lost a committed entry.
 
-**The cost.** A seat is void if etcd restarts or elects a leader while the server is away, or if `/metrics` can't be read at etcd's client address. The server then rejoins as after a crash, which needs both its partners.
-A stop waits up to 2 s for each member of etcd that is silent. Two messages between servers have changed.
+**The cost.** A seat is void if most of etcd's members stop while the server is away, or if `/metrics` can't be read at etcd's client address. The server then rejoins as after a crash, which needs both its partners.
+A stop waits 2 s longer if a member of etcd is silent. Two messages between servers have changed.

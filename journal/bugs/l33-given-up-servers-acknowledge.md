@@ -7,7 +7,18 @@ State: fixed. Found by a model tester of the operator's tools, on real processes
 **The cause.** A server that its own directory had confirmed took any other identity for a drill's.
 
 **The fix.** A greeting has the number of the last forced recovery. A server halts if the process at a listed address has a later one, and has been confirmed by some directory (`Gate::compare_recoveries`).
-Only a directory that lists that recovery ends the halt. That covers a directory that was restored from a backup, too. A running server has 5 s to read of a recovery in its own directory, and one that has just started has none.
+Only a directory that lists that recovery, or has turned that peer away, ends the halt. That covers a directory that was restored from a backup, too.
+
+**What a tester broke.** A running server had 5 s to read of the recovery in its own directory, and went on acknowledging meanwhile. Reading the code then showed four more ways.
+
+| way | rule now |
+| --- | --- |
+| The 5 s, also with an empty directory | The host stands still until the directory speaks or the server halts. It sends no packet and no answer (`HostThread::run`). |
+| Only the fronts' link had met the peer, or only the peer had dialled. | Every lane tells the host's, and a caller with a later recovery is dialled back at once. |
+| The peer had started without its directory, and so halted in the given-up servers' stead. | Its word counts too, unless this very process knew that server before the recovery. Such a process was not off, as a given-up one must be. That keeps [H28](h28-tested-folder-stops-live-servers.md) closed. The peer stays at its address for a second, to be found. |
+| A halted server was restarted out of the others' reach. | The file `passed-over` in its folder keeps the halt. |
+
+To halt at once instead of standing still would restart most servers in every forced recovery.
 
 Servers that have all moved to new addresses can't be told from a drill, and their old peers can't reach them. That is [the case that can't be helped](l15-the-wrong-history-stands.md#what-cant-be-helped).
 
@@ -15,4 +26,7 @@ Servers that have all moved to new addresses can't be told from a drill, and the
 
 **The tests** are `a_recovery_under_another_directory_halts_a_server_whatever_its_own_says` in `server/src/peers/tests.rs`, and `a_server_that_a_recovery_passed_over_waits_for_a_directory_that_lists_the_recovery` in `directory/src/member/tests/drills.rs`.
 
-**The cost.** A drill that knows of a forced recovery, and answers at a live server's own address, halts the live servers until it is stopped and they are restarted. A server that starts just as a recovery is forced may restart itself once.
+The later rules have `server/tests/server/given_up.rs`, `a_later_recovery_is_noticed_whichever_end_dials_and_on_any_lane` and `a_later_recovery_gets_no_link_and_halts_a_server_that_may_have_been_off_for_it`.
+
+**The cost.** In a forced recovery, each server stands still from a peer's word of it until it has read and saved the new ledger.
+A drill that knows of a forced recovery, and answers at a live server's own address, halts the live servers until an operator deletes those files. So does a tested folder that can't reach the live directory, if the live servers have not met its original since they started.

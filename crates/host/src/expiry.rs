@@ -70,14 +70,23 @@ pub(crate) struct Reach {
     running_at: BTreeMap<ServerId, Moment>,
     /// When that was last noted, which is once a heartbeat.
     noted_at: Moment,
+    /// Whether any was running then.
+    has_a_front: bool,
     /// Whether those in reach now are most of the cluster.
     pub is_majority: bool,
 }
 
 impl Reach {
     pub fn note_running(&mut self, now: Moment, servers: impl Iterator<Item = ServerId>) {
+        let mut servers = servers.peekable();
+        self.has_a_front = servers.peek().is_some();
         self.running_at.extend(servers.map(|server| (server, now)));
         self.noted_at = now;
+    }
+
+    /// Whether a client could come back now. Hosts can run while every front stands still.
+    pub fn admits_clients(&self) -> bool {
+        self.is_majority && self.has_a_front
     }
 }
 
@@ -168,7 +177,7 @@ impl Expiry {
         let patience = self.longest_pause().max(timing::PEER_SILENCE);
         let round = self.current.as_mut()?;
         let awaited = round.awaited(now, reach, patience);
-        if round.silent.is_empty() || (awaited.is_empty() && reach.is_majority) {
+        if round.silent.is_empty() || (awaited.is_empty() && reach.admits_clients()) {
             let round = self.current.take()?;
             return self.count(round, reach).map(Chore::Propose);
         }

@@ -135,7 +135,7 @@ impl Ownership {
         if self.proposed_at.front().is_some_and(|&it| clock.real_now() - it > BACKED_UP) {
             return None;
         }
-        if reach.is_majority {
+        if reach.admits_clients() {
             self.stopwatch.poll(clock.now());
         }
         match self.expiry.poll(clock.now(), region, reach)? {

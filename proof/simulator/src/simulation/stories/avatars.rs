@@ -325,3 +325,27 @@ fn a_pause_of_all_servers_uses_up_none_of_the_grace() {
         assert!(!leavers.iter().any(|it| simulation.has_avatar(*it)), "luck {luck}");
     });
 }
+
+/// The hosts run on, or wake first, so the regions never stop.
+#[test]
+fn nor_does_a_time_in_which_no_server_attends_to_clients() {
+    (0..24).into_par_iter().for_each(|luck| {
+        let mut scenario = Scenario::with_short_grace(luck);
+        let from = after_opening(FAULT_AT_MS + 37 * luck);
+        let [stayer, leaver] = [0, 1].map(|region| scenario.add_idler(RegionId(region)));
+        scenario.healed = from + FAULT_LENGTH;
+        scenario.roles[1].cues.push((from, Cue::Vanish));
+        for server in 0..5 {
+            let stall = match luck % 2 {
+                0 => Fault::StalledFront { server },
+                _ => Fault::StalledViews { server },
+            };
+            scenario.faults.push((from..scenario.healed, stall));
+        }
+        let mut simulation = played_until(&scenario, scenario.healed + GRACE / 4);
+        assert!(simulation.settled(leaver).is_some(), "luck {luck}");
+        simulation.play_until(scenario.healed + 2 * GRACE);
+        assert!(simulation.settled(stayer).is_some(), "luck {luck}");
+        assert!(!simulation.has_avatar(leaver), "luck {luck}");
+    });
+}
