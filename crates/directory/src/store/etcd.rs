@@ -169,7 +169,7 @@ impl Store for Etcd {
     /// All are asked at once, so that a silent one keeps no other's answer waiting.
     fn witnesses(&self, key: &str) -> Option<Receiver<(Witness, String)>> {
         let (sender, answers) = channel();
-        for url in self.urls.iter().cloned() {
+        for url in self.urls.clone() {
             let (agent, key, sender) = (self.agent.clone(), self.key(key), sender.clone());
             thread::spawn(move || testify(&agent, &url, &key).map(|it| sender.send(it).is_ok()));
         }
