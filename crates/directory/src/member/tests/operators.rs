@@ -4,14 +4,22 @@
 //! Regions are a model of replication at its most cautious: one that has lost its majority restarts
 //! only once every server in the map runs.
 
-use std::{collections::BTreeSet, fs};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs, panic,
+};
 
 use meridian_placement::Servers;
 use meridian_world::{RegionId, ServerId};
 use rand::RngExt;
 
-use super::{cluster::Cluster, store::seeds_of_play};
-use crate::{Health, IfMissing, Order, Owned, Phase, Recovery, Risk, Status, Stopped};
+use super::{
+    cluster::Cluster,
+    store::{seeds_of_play, seeds_or},
+};
+use crate::{
+    Error, Health, IfMissing, Order, Owned, Phase, Recovery, Risk, Status, Stopped, store::Entry,
+};
 
 const MACHINES: usize = 7;
 
@@ -21,6 +29,9 @@ struct Play {
     /// The machines that were switched off with their disks.
     off: BTreeSet<usize>,
     may_need_recovery: bool,
+    is_bold: bool,
+    directory_backup: BTreeMap<String, Entry>,
+    folder_backups: BTreeMap<usize, Vec<u8>>,
 }
 
 struct Region {
@@ -34,7 +45,17 @@ impl Play {
         let cluster = Cluster::found(seed, 1 + seed as usize % 6);
         let region = |voters: &Servers| Region { voters: voters.clone(), is_running: true };
         let regions = cluster.ledger().plan().iter().map(region).collect();
-        Self { cluster, regions, off: BTreeSet::new(), may_need_recovery: false }
+        let (directory_backup, (off, folder_backups)) =
+            (cluster.back_directory_up(), Default::default());
+        Self {
+            cluster,
+            regions,
+            off,
+            may_need_recovery: false,
+            is_bold: false,
+            directory_backup,
+            folder_backups,
+        }
     }
 
     fn run(&mut self, seconds: u64) {
@@ -145,12 +166,84 @@ impl Play {
                 self.may_need_recovery |= !self.cluster.ledger().empty.is_empty();
                 self.cluster.restore_directory(Default::default());
                 self.run(5);
-                self.cluster.restore(IfMissing::Proceed).unwrap();
+                match self.is_bold {
+                    true => self.restore(),
+                    false => _ = self.cluster.restore(IfMissing::Proceed).unwrap(),
+                }
+                assert!(self.cluster.directory.ledger().is_ok());
             }
             _ => {}
         }
         let seconds = [1, 1, 3, 10, 40][self.cluster.rng.random_range(0..5)];
         self.run(seconds);
+    }
+
+    /// The guide's rarer actions, and the faults that an operator acts among.
+    fn act_boldly(&mut self) {
+        let machine = self.cluster.rng.random_range(0..MACHINES);
+        match self.cluster.rng.random_range(0..8) {
+            0 => {
+                self.directory_backup = self.cluster.back_directory_up();
+                let read = |it| Some((it, fs::read(self.cluster.cache_file(it)).ok()?));
+                self.folder_backups = (0..MACHINES).filter_map(read).collect();
+            }
+            1 | 2 => self.cluster.restore_directory(self.directory_backup.clone()),
+            3 if self.folder_backups.contains_key(&machine) => {
+                fs::create_dir_all(self.cluster.data(machine)).unwrap();
+                fs::write(self.cluster.cache_file(machine), &self.folder_backups[&machine])
+                    .unwrap();
+                self.start(machine);
+            }
+            4 => {
+                self.cluster.set_directory_down(true);
+                self.start(machine);
+                self.run(10);
+                self.cluster.set_directory_down(false);
+            }
+            5 => {
+                if let Some(frozen) = self.cluster.processes.remove(&machine) {
+                    self.run(40);
+                    self.cluster.processes.insert(machine, frozen);
+                }
+            }
+            _ => _ = self.mend(),
+        }
+        self.run(2);
+    }
+
+    /// Does what the status and the servers' last words say. Returns what was wrong, if anything.
+    fn mend(&mut self) -> Option<String> {
+        let status = match self.cluster.status() {
+            Ok(status) if is_whole(&status, self.cluster.processes.len()) => return None,
+            Ok(status) => status,
+            Err(error) => {
+                self.restore();
+                return Some(error.to_string());
+            }
+        };
+        let says = |words: &str| status.problems.iter().any(|it| it.contains(words));
+        let halted = Vec::from_iter((0..MACHINES).filter(|it| says(&format!("s{it} has halted"))));
+        if says("run `meridian restore-directory`") && self.cluster.rng.random() {
+            self.restore();
+        } else if says("start the server with an empty one") {
+            for machine in halted {
+                fs::remove_dir_all(self.cluster.data(machine)).unwrap();
+                self.start(machine);
+            }
+        } else {
+            self.do_as_told(&status);
+        }
+        Some(format!("{:?} {:?} {:?}", status.problems, self.cluster.exits, self.cluster.ledger()))
+    }
+
+    fn restore(&mut self) {
+        if let Err(Error::SeveralClusters(mut groups)) = self.cluster.restore(IfMissing::Proceed) {
+            groups.pop();
+            let others = Vec::from_iter(groups.concat().iter().map(|it| it[1..].parse().unwrap()));
+            self.stop(&others, false);
+            _ = self.cluster.restore(IfMissing::Proceed);
+            others.into_iter().for_each(|machine| self.start(machine));
+        }
     }
 
     fn do_as_told(&mut self, status: &Status) {
@@ -228,4 +321,24 @@ fn play(seed: u64) {
 #[test]
 fn after_any_of_the_guides_actions_the_cluster_becomes_whole_or_the_status_says_how() {
     seeds_of_play().for_each(play);
+}
+
+/// Nothing that is off is started unless the status names it.
+fn play_boldly(seed: u64) {
+    let mut play = Play { may_need_recovery: true, is_bold: true, ..Play::new(seed) };
+    play.run(1);
+    for _ in 0..25 {
+        if play.cluster.rng.random_bool(0.4) { play.act_boldly() } else { play.act() }
+    }
+    for round in 0.. {
+        play.run(35);
+        let Some(problems) = play.mend() else { break };
+        assert!(round < 12, "seed {seed}: {problems}");
+    }
+}
+
+#[test]
+fn so_it_does_among_old_directories_old_folders_outages_and_forced_recoveries() {
+    let fails = |seed: &u64| panic::catch_unwind(|| play_boldly(*seed)).is_err();
+    assert_eq!(Vec::from_iter(seeds_or(10).filter(fails)), [0; 0]);
 }

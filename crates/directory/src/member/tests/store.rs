@@ -1,6 +1,6 @@
 //! Any store, made so that it can be down, emptied, or put back to an earlier state.
 
-use std::{collections::BTreeMap, path::Path};
+use std::{collections::BTreeMap, ops::Range, path::Path};
 
 use parking_lot::Mutex;
 
@@ -16,13 +16,23 @@ const FIRST_ETCD_SEED: u64 = 2_000_000_000;
 
 /// So many seeds on a store in memory, and a few more on each real one, which is slower.
 pub fn seeds(count: u64) -> impl Iterator<Item = u64> {
-    let real = move |first| first..first + count.div_ceil(25);
-    (0..count).chain(real(FIRST_EMBEDDED_SEED)).chain(real(FIRST_ETCD_SEED))
+    seeds_in(0..count)
 }
 
-/// The seeds of a random play. `SEEDS=10000` gives more of them.
+fn seeds_in(range: Range<u64>) -> impl Iterator<Item = u64> {
+    let real = move |first| first + range.start / 25..first + range.end.div_ceil(25);
+    range.chain(real(FIRST_EMBEDDED_SEED)).chain(real(FIRST_ETCD_SEED))
+}
+
 pub fn seeds_of_play() -> impl Iterator<Item = u64> {
-    seeds(std::env::var("SEEDS").map_or(100, |seeds| seeds.parse().unwrap()))
+    seeds_or(100)
+}
+
+/// The seeds of a random play. `SEEDS=10000` gives more of them, and `SEEDS=10000..20000` others.
+pub fn seeds_or(count: u64) -> impl Iterator<Item = u64> {
+    let wanted = std::env::var("SEEDS").unwrap_or(count.to_string());
+    let (first, end) = wanted.split_once("..").unwrap_or(("0", &wanted));
+    seeds_in(first.parse().unwrap()..end.parse().unwrap())
 }
 
 pub struct Faulty {
