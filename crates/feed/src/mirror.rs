@@ -7,7 +7,8 @@ use std::{
 
 use meridian_region::{Found, WriterId};
 use meridian_world::{
-    Area, Land, Moment, ObjectId, Place, RegionId, ServerId, Stamp, World, timing,
+    Area, Land, MAX_GROUP_RADIUS_MM, MAX_SIZE_MM, Moment, ObjectId, Place, RegionId, ServerId,
+    Stamp, World, timing,
 };
 
 use crate::{
@@ -31,13 +32,12 @@ const SILENCE_A_PUBLISHER_BESIDE_A_STOP: Duration = Duration::from_millis(5);
 /// So many objects of one region may skip the line of its slices at a time.
 const MAX_URGENT: usize = 256;
 
-/// A mirror makes sure of the regions within so many of their sides of a viewer. Asking all would cost a large cluster too much.
-const CONFIRMED_SIDES: u64 = 4;
-
 /// One server's copy of all that can be seen from its interest.
 #[derive(Debug)]
 pub struct Mirror<K> {
     land: Land,
+    /// No root is farther from a viewer that sees any of its group.
+    longest_sight_mm: u64,
     revision: u64,
     next_subscription: u64,
     streams: BTreeMap<ServerId, Stream>,
@@ -103,6 +103,8 @@ impl<K: Copy> Mirror<K> {
     pub fn new(world: &World, seed: u64) -> Self {
         Self {
             land: world.land,
+            longest_sight_mm: u64::from(world.threshold.sight(MAX_SIZE_MM).radius_mm())
+                + u64::from(MAX_GROUP_RADIUS_MM),
             revision: 0,
             next_subscription: short_name(seed),
             streams: BTreeMap::new(),
@@ -470,15 +472,13 @@ impl<K: Copy> Mirror<K> {
         region.is_some_and(|region| self.leases.require(moment, region))
     }
 
-    /// Whether the mirror is sure to have all that the running regions around `place` had acknowledged by a `moment`
-    /// of the steady clock. Those that have yet to say so are asked.
+    /// Whether the mirror is sure to have all that could be seen from `place` and had been acknowledged by a `moment`
+    /// of the steady clock. The regions that have yet to say so are asked. A silent one may be running elsewhere.
     pub fn confirm_around(&mut self, moment: Moment, place: Place) -> bool {
-        let reach_mm = (CONFIRMED_SIDES * u64::from(self.land.region_side_mm)).min(u32::MAX.into());
         let mut is_sure = true;
         for (region, feed) in self.land.regions().zip(&self.feeds) {
-            let is_near =
-                self.land.area_of(region).gap_squared(Area::under(place)) <= reach_mm.pow(2);
-            if is_near && !feed.is_overdue {
+            let gap_squared = self.land.area_of(region).gap_squared(Area::under(place));
+            if gap_squared <= self.longest_sight_mm.saturating_pow(2) {
                 is_sure &= self.echoes.require(moment, region) && !feed.is_partial;
             }
         }

@@ -792,7 +792,9 @@ impl Host {
             }
             ToPublisher::Echo { regions, asked_at } => {
                 for region in regions {
-                    if self.owned.get(&region).is_some_and(|owned| owned.is_open) {
+                    if self.owned.get(&region).is_some_and(|owned| owned.is_open)
+                        && self.replicas.is_in_touch(region)
+                    {
                         self.publisher.echo(server, &self.regions[&region], asked_at);
                     }
                 }

@@ -94,6 +94,9 @@ fn set_out(commit: &mut Commit<impl Effects>, attempt: Attempt, target: RegionId
         let others = std::mem::take(&mut links.other_obstacles);
         return Answer::ChildrenOverdue([obstacle.1].into_iter().chain(others).collect());
     }
+    if attempt.edit().parent().is_some() && hold::awaits_a_visitor(commit, id, target) {
+        return Answer::Elsewhere(commit.here);
+    }
     // Before format 5 an attached object took its whole group along.
     if commit.rules.are_since_5() && commit.forest[id].parent().is_some() {
         if hold::is_an_ancestors_turn(commit, id) {

@@ -5,7 +5,7 @@
 
 use std::{ops::RangeInclusive, time::Duration};
 
-use meridian_world::{Edit, ObjectId, Stamp, timing};
+use meridian_world::{Edit, ObjectId, RegionId, Stamp, timing};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -45,6 +45,20 @@ pub(crate) fn summon(commit: &mut Commit<impl Effects>, parent: ObjectId, for_ms
         let root = commit.forest.root_of(parent).id;
         commit.forest[root].links_mut().stay = Some(Lease { since: commit.uptime, for_ms });
     }
+}
+
+/// Whether an object must put off its visit to `target`, since its group has been summoned.
+///
+/// Groups in a ring would wait for each other. So only a visit to a region with a higher number waits.
+pub(crate) fn awaits_a_visitor(
+    commit: &Commit<impl Effects>,
+    id: ObjectId,
+    target: RegionId,
+) -> bool {
+    let stay = commit.forest.root_of(id).record.links.as_ref().and_then(|it| it.stay);
+    commit.rules.are_since_12()
+        && commit.here < target
+        && stay.is_some_and(|it| it.holds(commit.uptime))
 }
 
 /// An attachment to `parent` has been made or refused.

@@ -371,6 +371,24 @@ fn a_summoned_parent_stays_in_its_region_until_its_child_has_come_or_the_time_is
 }
 
 #[test]
+fn nor_does_its_group_go_to_a_parent_of_its_own_unless_that_is_in_a_lower_region() {
+    for (region, waits) in [(RegionId(B.0 + 1), true), (RegionId(B.0 - 1), false)] {
+        for goer in [0, 1] {
+            let (mut stage, ids) = harbour();
+            stage.edit(900, create_in(region)).unwrap();
+            serve(&mut stage.regions, 2, Operation::Summon { id: ObjectId(ids[1]), for_ms: 100 });
+            let change = Change { id: ObjectId(ids[goer]), edit: attach(900), expected: None };
+            let attachment = Submission { lead: Lead::In(region), ..Submission::new(change, 9000) };
+            let answer = serve(&mut stage.regions, 2, Operation::Change(attachment));
+            assert_eq!(
+                answer,
+                if waits { Answer::Elsewhere(B) } else { Answer::Forwarded(region) }
+            );
+        }
+    }
+}
+
+#[test]
 fn its_root_is_free_to_go_once_it_has_left_the_group() {
     let (mut stage, [bus, cargo, _]) = harbour();
     serve(&mut stage.regions, 2, Operation::Summon { id: ObjectId(cargo), for_ms: 100 });

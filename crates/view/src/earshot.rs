@@ -95,11 +95,13 @@ impl Earshot<'_> {
         };
         // Nobody has come with an object that was created after the event, under its emitter's id.
         let is_emitter = self.objects.created(key) <= logged.event.origin.version;
-        let has_followed = || {
-            self.may_have_been_near(logged) || self.has_boarded_from_in_range(key, &logged.event)
+        let was_near = || {
+            self.has_ridden_in_range(&logged.event)
+                || self.may_have_been_near(logged)
+                || self.has_boarded_from_in_range(key, &logged.event)
         };
-        let was_near = || self.has_ridden_in_range(&logged.event) || is_emitter && has_followed();
-        (is_in_sight && was_near() && !self.enters(key, &logged.event)).then_some(distance)
+        (is_in_sight && is_emitter && was_near() && !self.enters(key, &logged.event))
+            .then_some(distance)
     }
 
     /// Whether the mirror's state may be from before the event, which another region's feed has brought.

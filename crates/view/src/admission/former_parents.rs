@@ -3,9 +3,10 @@
 //! A client places a child by the parent that it holds. If that parent has a new life, or has parted with the child
 //! and moved, sending it would show the child where it has never been. So the parent is held back, as a deleted one is,
 //! and so are its ancestors. Whatever is known to hang from those waits with them. If that is the viewer's avatar,
-//! so do its frames. The wait ends with the child's news, or once the child is [lost](super::lost_children).
+//! so do its frames. But a stopped region must not stop those, so the viewer's own group goes on once the child is
+//! [lost](super::lost_children). The child has no cause to leave, and stays as the client has it.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use meridian_index::Eye;
 use meridian_protocol::frame::Carry;
@@ -14,8 +15,8 @@ use meridian_world::{HashSet, MAX_GROUP_DEPTH, ObjectId};
 use super::{Admission, Gate, MustReopen, lack};
 use crate::{Key, Step};
 
-/// Where each brought parent is that must stay as the client has it, with its key and the children that it waits for.
-type Bearers = BTreeMap<(usize, Key), Vec<ObjectId>>;
+/// Where each brought parent is that must stay as the client has it, with its key.
+type Bearers = BTreeSet<(usize, Key)>;
 
 impl Admission {
     /// Undoes [`Self::hold_back_parents`].
@@ -34,12 +35,15 @@ impl Admission {
         gate: &Gate,
     ) -> bool {
         self.key_of(parent, gate).is_none_or(|key| {
-            let is_respawned = match self.position_of(parent) {
-                Some(at) => self.brought[at].has_new_life(key, &self.held, gate),
-                None => gate.objects.respawned(key) > looked,
-            };
-            !is_respawned && gate.groups.keeps(parent, child)
+            !self.is_respawned((parent, key), looked, gate) && gate.groups.keeps(parent, child)
         })
+    }
+
+    fn is_respawned(&self, (id, key): (ObjectId, Key), looked: Step, gate: &Gate) -> bool {
+        match self.position_of(id) {
+            Some(at) => self.brought[at].has_new_life(key, &self.held, gate),
+            None => gate.objects.respawned(key) > looked,
+        }
     }
 
     fn key_of(&self, id: ObjectId, gate: &Gate) -> Option<Key> {
@@ -68,12 +72,12 @@ impl Admission {
                 waiting.push(child.id);
             }
         }
-        self.give_up_parted_children(&mut waiting, eye, looked, gate)?;
+        waiting.retain(|&child| !self.is_taken_along(child, looked, gate));
         // A child that is held up needs its own former parent, which may have gone on too.
         let mut held_back = HashSet::default();
         loop {
             let count = held_back.len();
-            for (at, key) in self.bearers(&waiting, eye, looked, gate)?.into_keys() {
+            for (at, key) in self.bearers(&waiting, eye, looked, gate)? {
                 let parent = &mut self.brought[at];
                 match parent.has_new_life(key, &self.held, gate) {
                     true => parent.is_outlived = true,
@@ -96,30 +100,16 @@ impl Admission {
         }
     }
 
-    /// Gives up the lost children that alone hold back something in view, and takes them off the `waiting` list.
-    fn give_up_parted_children(
-        &mut self,
-        waiting: &mut Vec<ObjectId>,
-        eye: &Eye,
-        looked: Step,
-        gate: &mut Gate,
-    ) -> Result<(), MustReopen> {
-        let mut lost = HashSet::default();
-        for ((_, key), children) in self.bearers(waiting, eye, looked, gate)? {
-            // A feed that is behind the client may only have yet to list the child.
-            if gate.passes(gate.objects.entry(key).source, self.floor)
-                && !gate.reasons_for(key).is_empty()
-                && children.iter().all(|&it| self.is_lost(it, gate))
-            {
-                lost.extend(children);
-            }
-        }
-        for child in waiting.extract_if(.., |it| lost.contains(it)) {
-            if let Some(at) = self.position_of(child) {
-                self.brought[at].is_settled = true;
-            }
-        }
-        Ok(())
+    /// Whether a lost child hangs from the viewer's avatar or from what that rides, in the lives that the client has.
+    fn is_taken_along(&self, child: ObjectId, looked: Step, gate: &Gate) -> bool {
+        let parent_of = |id: &ObjectId| self.groups.as_ref()?.parent_of(*id);
+        let ancestors = || {
+            let ids = std::iter::successors(parent_of(&child), parent_of).take(MAX_GROUP_DEPTH);
+            ids.filter_map(|id| Some((id, self.key_of(id, gate)?)))
+        };
+        self.is_lost(child, gate)
+            && ancestors().any(|(_, key)| gate.index.upward(gate.avatar).any(|it| it == key))
+            && !ancestors().any(|ancestor| self.is_respawned(ancestor, looked, gate))
     }
 
     /// All that would take one of the `waiting` children to a wrong place, if it were sent.
@@ -155,7 +145,7 @@ impl Admission {
                         break;
                     }
                     Some(at) if !is_intact && self.lacks_state_of(at, key, gate) => {
-                        bearers.entry((at, key)).or_default().push(first);
+                        bearers.insert((at, key));
                     }
                     None if !is_intact && gate.index.upward(key).any(has_changed) => {
                         return Err(MustReopen);

@@ -57,12 +57,39 @@ fn its_former_ancestors_wait_for_its_news_and_nothing_else_does() {
 }
 
 #[test]
-fn if_a_stopped_region_has_that_news_they_go_on_without_it() {
+fn they_wait_even_if_a_stopped_region_has_that_news() {
     for parent in [BUS, SEAT] {
-        let (mut stage, mut client, _) = scene(parent, false);
+        let (mut stage, mut client, bus) = scene(parent, false);
         stage.view.set_cut_off(true);
+        pass(&mut stage, &mut client, 40);
+        assert_eq!((client.ids().len(), client.set.get(ObjectId(BUS))), (5, Some(&bus)));
+
+        [SEAT, BUS].into_iter().for_each(|id| stage.remove(id));
         pass(&mut stage, &mut client, 10);
-        assert_eq!(client.ids(), [AVATAR, BUS, SEAT, SHIP]);
+        assert_eq!(client.ids(), [AVATAR, SHIP]);
+    }
+}
+
+#[test]
+fn but_a_stopped_region_stops_no_riders_frames() {
+    let mut stage = Stage::new();
+    stage.put(BUS, east(0));
+    [AVATAR, CRATE].into_iter().for_each(|id| hang(&mut stage, id, BUS, 0));
+    let mut client = watch(&mut stage, AVATAR);
+    stage.tick_clock();
+    stage.tell_of_trip(stage.live[&CRATE].1.clone());
+    stage.tick_clock();
+    stage.parted.insert(CRATE);
+    stage.tell_of_ties(BUS);
+    stage.put(BUS, east(1));
+    pass(&mut stage, &mut client, 40);
+    assert_eq!(client.set.get(ObjectId(BUS)).unwrap().pose.place, east(0));
+
+    stage.view.set_cut_off(true);
+    for metres in 2..10 {
+        stage.put(BUS, east(metres));
+        pass(&mut stage, &mut client, 1);
+        assert_eq!(client.ids(), [AVATAR, BUS, CRATE]);
         assert_current(&stage, &client, BUS);
     }
 }

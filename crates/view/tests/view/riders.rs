@@ -131,6 +131,15 @@ fn and_though_it_takes_a_threshold_by_which_it_would_not_have_seen_the_speaker()
 }
 
 #[test]
+fn a_new_life_of_the_speaker_brings_no_whisper_from_afar() {
+    let respawn = |stage: &mut Stage| {
+        stage.remove(FRIEND);
+        crate::events::hang(stage, FRIEND, VAN, 0);
+    };
+    assert_eq!(heard_in_spite_of(300, respawn), 0);
+}
+
+#[test]
 fn a_viewer_that_was_in_range_hears_a_whisper_though_it_boards_and_squints_as_the_van_jumps() {
     for (metres, heard) in [(60, 1), (95, 0)] {
         let ((mut stage, _), mut set) = (ride(Layer::PUBLIC), Set::default());

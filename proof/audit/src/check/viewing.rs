@@ -180,9 +180,7 @@ impl<'a> Viewing<'a> {
             self.broken(Promise::WrongState, at_us, evidence);
         }
         let leaves = told.iter().filter(|it| it.0.is_leave() && !set.contains_key(&it.1));
-        let sent = told.iter().filter(|it| !it.0.is_leave()).map(|it| it.1).collect();
-        let lost =
-            self.lost_children([&leaves.map(|it| it.1).collect(), &sent], eye.as_ref(), at_us);
+        let lost = self.lost_children(&leaves.map(|it| it.1).collect(), eye.as_ref(), at_us);
         for &(event, id, version, parent) in &told {
             // A lost child needs no cause in sight.
             let eye = eye.as_ref().filter(|_| !lost.contains(&id));
@@ -306,29 +304,15 @@ impl<'a> Viewing<'a> {
     }
 
     /// Those of one frame's `leaves` that go with a parent which they have come off, while a stopped region may have their
-    /// news. So does all that hangs from them. The parent must be deleted or hidden. It may stay instead if the frame has `sent` it or an ancestor.
-    fn lost_children(
-        &self,
-        [leaves, sent]: [&HashSet<u64>; 2],
-        eye: Option<&Eye>,
-        at_us: u64,
-    ) -> HashSet<u64> {
+    /// news. So does all that hangs from them. The parent must be deleted or hidden.
+    fn lost_children(&self, leaves: &HashSet<u64>, eye: Option<&Eye>, at_us: u64) -> HashSet<u64> {
         let parent_of =
             |id: &u64| Some(self.traces.get(id)?.parent).filter(|it| leaves.contains(it));
         let is_lost = |id: &u64| {
             let mut line = std::iter::successors(Some(*id), parent_of).take(MAX_ANCESTORS);
             let is_gone =
                 |parent| eye.is_none_or(|it| self.was_deleted_or_hidden(parent, it, at_us));
-            let above = |id: &u64| Some(self.traces.get(id)?.parent);
-            let has_gone_on = |id| {
-                std::iter::successors(above(&id), above)
-                    .take(MAX_ANCESTORS)
-                    .any(|it| sent.contains(&it))
-            };
-            line.any(|id| {
-                (parent_of(&id).is_some_and(is_gone) || has_gone_on(id))
-                    && self.has_parted(id, at_us)
-            })
+            line.any(|id| parent_of(&id).is_some_and(is_gone) && self.has_parted(id, at_us))
         };
         leaves
             .iter()

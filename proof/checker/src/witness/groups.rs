@@ -15,8 +15,6 @@ pub(crate) struct Held {
     pub parent: u64,
     /// Unless the truth has no such state.
     pub state: Option<State>,
-    /// It came in an update, so a new view may be told only of an earlier version.
-    pub is_updated: bool,
 }
 
 /// It is kept only in a run with attachments.
@@ -117,6 +115,10 @@ impl HeldGroups {
         self.upward(id).any(|it| it.parent == ancestor.0)
     }
 
+    pub fn root_of(&self, id: ObjectId) -> ObjectId {
+        self.upward(id).map(|it| it.parent).filter(|&it| it != 0).last().map_or(id, ObjectId)
+    }
+
     /// Whether the set has the parent that `state` names, if it names one.
     pub fn has_parent_of(&self, state: &State) -> bool {
         state.parent == 0 || self.held.contains_key(&ObjectId(state.parent))
@@ -145,18 +147,6 @@ impl HeldGroups {
         let ancestors = std::iter::successors(parent_of(&id), parent_of).take(MAX_DEPTH);
         let sent = ancestors.filter(|it| self.before.contains_key(it));
         sent.filter_map(|it| Some((it, self.held.get(&it)?.version)))
-    }
-
-    /// Whether the set has `id`, and a new view may take the client to lack its state or an ancestor's.
-    pub fn may_be_repeated(&self, id: ObjectId) -> bool {
-        self.upward(id).any(|it| it.is_updated)
-    }
-
-    /// The parent that `id` had in the set, if `id` has left in the last frame and is still out.
-    pub fn parent_left_behind(&self, id: ObjectId) -> Option<ObjectId> {
-        let before =
-            self.before.get(&id)?.filter(|it| it.parent != 0 && !self.held.contains_key(&id));
-        before.map(|it| ObjectId(it.parent))
     }
 
     /// Whether the last frame has named `id`, which the set didn't have before.

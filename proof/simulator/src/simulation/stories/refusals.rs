@@ -29,9 +29,13 @@ fn a_boarding_waits_for_a_late_feed_and_is_refused_only_if_the_bus_is_out_of_sig
 }
 
 #[test]
-#[should_panic(expected = "known issue W34")]
 fn so_does_that_of_a_giant_which_is_many_regions_away() {
-    assert_eq!(refused_boardings(5, 100_000, 300), 0, "known issue W34");
+    assert_eq!(refused_boardings(5, 100_000, 300), 0);
+}
+
+#[test]
+fn and_so_it_does_however_long_that_feed_has_been_silent() {
+    assert_eq!(refused_boardings(1, 9000, 6000), 0);
 }
 
 /// A player boards a new bus so long after its creation. The bus is so many `regions` away, and that feed has stalled.
@@ -51,9 +55,10 @@ fn refused_boardings(regions: usize, size_mm: u32, delay_ms: u64) -> u64 {
     scenario.roles = vec![builder, ada];
     let stall =
         Fault::Cut { from: vec![publisher], to: vec![door], is_both_ways: false, is_held: true };
-    (scenario.healed, scenario.quiet) = (after_opening(2700), after_opening(4000));
+    let healed_ms = 2400 + delay_ms.max(300);
+    (scenario.healed, scenario.quiet) = (after_opening(healed_ms), after_opening(healed_ms + 1300));
     scenario.faults.push((after_opening(2000)..scenario.healed, stall));
-    refusals_by(&scenario, 3500)
+    refusals_by(&scenario, healed_ms + 800)
 }
 
 #[test]
