@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
-use meridian_region::{Departure, Emitted, Transition, WriterId};
+use meridian_region::{Departure, Emitted, Pauses, Transition, WriterId};
 use meridian_world::{Bounds, Data, Land, Layer, Moment, ObjectId, Pose, RegionId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
@@ -137,6 +137,8 @@ pub(crate) struct Page {
     pub parts: Vec<Bytes>,
     /// For each source asked about, how many of its handoffs have been admitted.
     pub admitted: Vec<(RegionId, u64)>,
+    /// The region's, on the first page of a snapshot.
+    pub pauses: Pauses,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -331,7 +333,8 @@ impl<'a> Event<'a> {
 impl Page {
     pub fn new(region: RegionId, stamp: Stamp, kind: PageKind, events: impl Into<Bytes>) -> Self {
         let parts = Vec::from_iter(Some(events.into()).filter(|it| !it.is_empty()));
-        Self { region, stamp, kind, revision: 0, is_partial: false, parts, admitted: Vec::new() }
+        let (admitted, pauses) = Default::default();
+        Self { region, stamp, kind, revision: 0, is_partial: false, parts, admitted, pauses }
     }
 
     pub fn reader(&self, land: Land) -> EventReader<'_> {

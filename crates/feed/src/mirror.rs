@@ -17,6 +17,7 @@ use crate::{
     leases::Leases,
     merge::Merge,
     message::{Page, PageKind, short_name},
+    past::{Fate, Past},
     priority,
     stream::{Arrival, Stream},
 };
@@ -46,6 +47,7 @@ pub struct Mirror<K> {
     merge: Merge<K>,
     leases: Leases,
     echoes: Echoes,
+    past: Past,
     /// Stamps that viewers are waiting for regions to pass.
     awaited: BTreeMap<RegionId, Ask>,
     /// Revisions for which regions have told all, but of which something may still be withheld.
@@ -113,6 +115,7 @@ impl<K: Copy> Mirror<K> {
             merge: Merge::new(world),
             leases: Leases::default(),
             echoes: Echoes::default(),
+            past: Past::default(),
             awaited: BTreeMap::new(),
             told: BTreeMap::new(),
             gaps: 0,
@@ -327,6 +330,7 @@ impl<K: Copy> Mirror<K> {
         if is_news && !page.is_partial {
             self.told.insert(page.region, page.revision);
         }
+        self.past.note(now, page);
         self.merge.apply(now, page, scene)
     }
 
@@ -553,6 +557,17 @@ impl<K: Copy> Mirror<K> {
     /// A stamp as high as anything that the mirror has shown: the floor for a viewer who leaves.
     pub fn horizon(&self) -> Stamp {
         self.merge.horizon
+    }
+
+    /// The stamp of the newest entry that it has had. The horizon may be above that, after a read.
+    pub fn newest_entry(&self) -> Stamp {
+        self.past.newest_entry
+    }
+
+    /// What has become of an `entry` that some mirror once had.
+    pub fn fate_of(&self, now: Moment, entry: Stamp) -> Fate {
+        let are_stopped = self.feeds.iter().map(|it| it.is_stopped);
+        self.past.fate_of(now, entry, self.land.regions().zip(are_stopped))
     }
 
     /// How many objects are mirrored.

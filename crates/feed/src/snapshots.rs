@@ -99,6 +99,9 @@ impl Snapshots {
         let snapshot = PageKind::Snapshot { lineage: region.lineage() };
         let kind = if old.is_none() { snapshot } else { PageKind::Changes };
         let mut page = Page::new(region.id(), region.stamp(), kind, owned);
+        if old.is_none() {
+            page.pauses = region.pauses().clone();
+        }
         page.parts.extend((!departed.is_empty()).then(|| departed.into()));
         page
     }

@@ -65,7 +65,7 @@ impl Ownership {
             is_open: false,
             commit_watch: CommitWatch::default(),
             lineage: 0,
-            drafts: Drafts::starting_with(&[]),
+            drafts: Drafts::starting_with(&Command::TakeOver.encode()),
             proposed_at: VecDeque::new(),
             courier: Courier::default(),
             tallies_due: world.land.regions().collect(),

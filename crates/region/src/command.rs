@@ -121,6 +121,8 @@ pub enum Command {
     PassRuling(std::sync::Arc<crate::RulingCopy>),
     /// Mark the region for a cut, or keep or drop that mark.
     Cut(CutId, CutStep),
+    /// Note the [pause](crate::Pauses) before this entry. A new owner begins with it.
+    TakeOver,
 }
 
 impl Command {
@@ -182,7 +184,7 @@ impl Command {
             Self::CheckAbsence(_) | Self::AgeBans(_) => true,
             // No server sends these to another.
             Self::Elapse { .. } | Self::OldRollCall(_) | Self::OldConfirm { .. } => false,
-            Self::Cut(..) => false,
+            Self::Cut(..) | Self::TakeOver => false,
         }
     }
 }

@@ -349,7 +349,10 @@ impl<E: Effects> Commit<'_, E> {
             group.limit_strangers(self.rules);
         }
         group.limit_receipts();
-        RecentEvents::limit_group(group.0.iter_mut().map(|(_, record)| &mut record.events));
+        RecentEvents::limit_group(
+            group.0.iter_mut().map(|(_, record)| &mut record.events),
+            self.rules,
+        );
         for (_, record) in &mut group.0 {
             record.links_mut().handoffs += 1;
             #[cfg(feature = "planted-bugs")]

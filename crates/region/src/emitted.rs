@@ -33,6 +33,9 @@ pub struct Emitted {
     /// How the object's group stood.
     #[serde(with = "since_5")]
     pub origin: Origin,
+    /// Unless this is 0, it has no payload, and only counts so many like events for which its record had no room.
+    #[serde(with = "since_12")]
+    pub stands_for: u32,
 }
 
 /// An emitter and its group, at the moment of an emission.
@@ -88,6 +91,7 @@ impl Emitted {
             group: forest[id].has_load().then_some(bounds),
             payload: emission.payload.clone(),
             radius_mm: emission.radius_mm,
+            stands_for: 0,
             origin: Origin {
                 version: object.version,
                 line: Line::of(forest, id),

@@ -13,6 +13,8 @@ const MAX_KEPT: usize = 32;
 const MAX_KEPT_BYTES: usize = 8 << 10;
 /// A burst is kept whole if it weighs no more than this, which a group shares. That is many times what a viewer's budget lets through.
 const BURST_BYTES: usize = 1 << 20;
+/// The rest are only counted, in so many runs of like events at most.
+const MAX_RUNS: usize = 256;
 /// About what an event weighs beyond its payload, its riders and its states.
 const EVENT_BYTES: usize = 128;
 /// Beyond this, older events lose the states that they came from. A later state will do as well.
@@ -49,12 +51,12 @@ impl RecentEvents {
         }
         events.push(event);
         if is_due {
-            self.limit(if rules.are_since_12() { BURST_BYTES } else { 0 });
+            self.limit(if rules.are_since_12() { BURST_BYTES } else { 0 }, rules);
         }
     }
 
-    /// Drops the oldest events that are beyond both the object's own allowance and `burst_bytes`.
-    fn limit(&mut self, burst_bytes: usize) {
+    /// Keeps only a count of the oldest events that are beyond both the object's own allowance and `burst_bytes`.
+    fn limit(&mut self, burst_bytes: usize, rules: Rules) {
         let Some(events) = &mut self.0 else { return };
         let (mut bytes, mut weight) = (0, 0);
         let fitting = events.iter().rev().enumerate().take_while(|(newer, event)| {
@@ -62,7 +64,9 @@ impl RecentEvents {
             *newer < MAX_KEPT && bytes <= MAX_KEPT_BYTES || weight <= burst_bytes
         });
         let excess = events.len() - fitting.count();
-        events.drain(..excess);
+        let runs = events[..excess].chunk_by(are_alike).rev().map(count_of);
+        let runs = Vec::from_iter(runs.take(if rules.are_since_12() { MAX_RUNS } else { 0 }));
+        events.splice(..excess, runs.into_iter().rev());
     }
 
     #[inline]
@@ -71,7 +75,7 @@ impl RecentEvents {
     }
 
     /// Holds a group's events to what one object's may weigh, since one move hands them all off.
-    pub fn limit_group<'a>(lists: impl Iterator<Item = &'a mut Self>) {
+    pub fn limit_group<'a>(lists: impl Iterator<Item = &'a mut Self>, rules: Rules) {
         let weigh = |list: &Self| list.all().iter().map(weight_of).sum::<usize>();
         let mut lists = Vec::from_iter(lists.filter(|it| it.0.is_some()));
         // The lightest come first, and leave the rest of their shares to the others.
@@ -79,7 +83,7 @@ impl RecentEvents {
         let mut by_weight = Vec::from_iter(&mut lists);
         by_weight.sort_by_cached_key(|it| weigh(it));
         for (done, list) in by_weight.into_iter().enumerate() {
-            list.limit(room / (count - done));
+            list.limit(room / (count - done), rules);
             room = room.saturating_sub(weigh(list));
         }
         let mut all = Vec::from_iter(
@@ -104,4 +108,16 @@ impl RecentEvents {
 
 fn weight_of(event: &Emitted) -> usize {
     EVENT_BYTES + event.payload.len() + STATE_BYTES * event.origin.riders.len()
+}
+
+/// Whether each viewer hears both or neither.
+fn are_alike(one: &Emitted, next: &Emitted) -> bool {
+    let likeness =
+        |it: &Emitted| (it.order.stamp, it.origin.version, it.pose, it.layer, it.radius_mm);
+    likeness(one) == likeness(next) && one.origin.riders == next.origin.riders
+}
+
+fn count_of(run: &[Emitted]) -> Emitted {
+    let stands_for = run.iter().map(|it| it.stands_for.max(1)).fold(0, u32::saturating_add);
+    Emitted { payload: Default::default(), stands_for, ..run[run.len() - 1].without_states().0 }
 }

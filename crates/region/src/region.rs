@@ -6,7 +6,7 @@ use meridian_world::{
 use serde::Deserialize;
 
 use crate::{
-    AbsenceCheck, Affected, Command, Effects, Entry, HolderCheck, Shipment, Tally, Trace,
+    AbsenceCheck, Affected, Command, Effects, Entry, HolderCheck, Pauses, Shipment, Tally, Trace,
     Transition, WriterId, append,
     arrival::{Arrivals, Duplicates},
     batch_reader::BatchReader,
@@ -15,7 +15,7 @@ use crate::{
     exchange::Exchange,
     expiry::{Passers, Uptime},
     forest::Forest,
-    format::{MARK, OldRegion, Rules, Stored, before_4, since_4, since_10},
+    format::{MARK, OldRegion, Rules, Stored, before_4, since_4, since_10, since_12},
     format1, format2,
     horizon::Horizon,
     permit::Site,
@@ -41,6 +41,8 @@ pub struct Region {
     passers: Passers,
     #[serde(with = "since_10")]
     rulebook: Rulebook,
+    #[serde(with = "since_12")]
+    pauses: Pauses,
     /// The real state, for as long as the log has had only entries of formats 1 and 2.
     #[serde(skip)]
     old: Option<OldRegion>,
@@ -63,6 +65,7 @@ impl Region {
             uptime: Uptime::default(),
             passers: Passers::default(),
             rulebook: Rulebook::default(),
+            pauses: Pauses::default(),
             old: None,
             #[cfg(feature = "planted-bugs")]
             bug: None,
@@ -87,13 +90,14 @@ impl Region {
         effects: &mut impl Effects,
     ) {
         let (proposed, commands) = Entry::open(entry);
-        self.stamp = Entry::stamp_after(self.stamp, entry);
+        let before = self.stamp;
+        self.stamp = Entry::stamp_after(before, entry);
         self.forest.table().effort().add_bytes(entry.len());
         match (commands, self.old.take()) {
             (Stored::Live(rules, mut commands), old) => {
                 old.into_iter().for_each(|old| self.upgrade(old));
                 while !commands.is_empty() {
-                    commands = self.obey(rules, commands, gaps.as_deref_mut(), effects);
+                    commands = self.obey((rules, before), commands, gaps.as_deref_mut(), effects);
                 }
             }
             (Stored::Format2(commands), Some(old)) => {
@@ -109,6 +113,11 @@ impl Region {
         }
     }
 
+    /// The stamps that its log has lately passed over.
+    pub fn pauses(&self) -> &Pauses {
+        &self.pauses
+    }
+
     /// Whether it has any use for [`Command::AgeBans`].
     pub fn has_bans(&self) -> bool {
         self.rulebook.has_bans()
@@ -119,10 +128,10 @@ impl Region {
         self.forest.table().effort().take()
     }
 
-    /// Does the first of `commands`, and returns the rest.
+    /// Does the first of `commands`, and returns the rest. The entry `before` theirs had this stamp.
     fn obey<'a>(
         &mut self,
-        rules: Rules,
+        (rules, before): (Rules, Stamp),
         commands: &'a [u8],
         gaps: Option<&mut Gaps>,
         effects: &mut impl Effects,
@@ -152,6 +161,7 @@ impl Region {
                 .expect("an entry holds commands");
             match (command, gaps) {
                 (Command::Admit(it), Some(gaps)) => gaps.admit(it, Arrivals { commit, duplicates }),
+                (Command::TakeOver, _) => self.pauses.add([before, self.stamp]),
                 (command, _) => carry_out(command, commit, duplicates),
             }
             rest
@@ -201,7 +211,7 @@ impl Region {
     fn snapshot_tail(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
         append(&(&self.exchange, &self.horizon, &self.duplicates), &mut bytes);
-        append(&(self.uptime, &self.passers, &self.rulebook), &mut bytes);
+        append(&(self.uptime, &self.passers, &self.rulebook, &self.pauses), &mut bytes);
         bytes
     }
 
@@ -287,6 +297,7 @@ fn carry_out(command: Command, commit: &mut Commit<impl Effects>, duplicates: &m
             cut_step::age(commit.forest.marks_mut(), ms);
         }
         Command::Cut(cut, step) => step.take(cut, commit),
+        Command::TakeOver => {}
         Command::RollCall { roll, checks_holders } => {
             roll.count(commit);
             if checks_holders {

@@ -372,19 +372,17 @@ fn a_summoned_parent_stays_in_its_region_until_its_child_has_come_or_the_time_is
 
 #[test]
 fn nor_does_its_group_go_to_a_parent_of_its_own_unless_that_is_in_a_lower_region() {
-    for (region, waits) in [(RegionId(B.0 + 1), true), (RegionId(B.0 - 1), false)] {
-        for goer in [0, 1] {
-            let (mut stage, ids) = harbour();
-            stage.edit(900, create_in(region)).unwrap();
-            serve(&mut stage.regions, 2, Operation::Summon { id: ObjectId(ids[1]), for_ms: 100 });
-            let change = Change { id: ObjectId(ids[goer]), edit: attach(900), expected: None };
-            let attachment = Submission { lead: Lead::In(region), ..Submission::new(change, 9000) };
-            let answer = serve(&mut stage.regions, 2, Operation::Change(attachment));
-            assert_eq!(
-                answer,
-                if waits { Answer::Elsewhere(B) } else { Answer::Forwarded(region) }
-            );
-        }
+    for (here, there, goer) in [(A, B, 0), (A, B, 1), (B, A, 0), (B, A, 1)] {
+        let (mut stage, all @ [bus, cargo, ship]) = (Stage::new(), ids());
+        stage.edit(bus, create_in(here)).and(stage.edit(ship, create_in(there))).unwrap();
+        stage.hang(cargo, bus, 10).unwrap();
+        stage.sequence += 1;
+        let summons = Operation::Summon { id: ObjectId(cargo), for_ms: 100 };
+        let (writer, attachment) = stage.request(all[goer], attach(ship), Lead::In(there));
+        let entry = batch(writer, [summons, attachment]);
+        let answer = commit(&mut stage.regions[here.index()], &entry).answers.remove(1);
+        let waits = here < there;
+        assert_eq!(answer, if waits { Answer::Elsewhere(here) } else { Answer::Forwarded(there) });
     }
 }
 

@@ -159,6 +159,8 @@ pub enum FromView {
     Reopened(Heir),
     /// By the view's mirror, which may be behind, another session is logged in as the avatar.
     OtherLogin,
+    /// The client has been shown changes that the world no longer has, so the view will write no frame.
+    Undone,
     /// There is no such view here.
     Unknown,
 }

@@ -83,6 +83,7 @@ impl FrameWriter {
         let mirror = Mirrored {
             view: &state.view,
             horizon: state.mirror.horizon(),
+            newest_entry: state.mirror.newest_entry(),
             first_bookmark: state.first_bookmark(),
         };
         workers.share(due, &mut self.jobs, piece, |job, due| job.write(mirror, due));

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use meridian_feed::Fate;
 use meridian_region::WriterId;
 use meridian_relay::{Clearance, Ending, FrameHeader, Opening, Terms, ViewId};
-use meridian_view::{Config, HeldSet, Scratch, View, Viewer};
+use meridian_view::{Bookmark, Config, HeldSet, Scratch, View, Viewer};
 use meridian_world::{Moment, Place, ServerId, Stamp, Version, timing};
 
 use crate::{mirror_state::MirrorState, outbox::Premise};
@@ -21,6 +22,8 @@ pub(crate) struct HostedView {
     /// Older news of the avatar is no reason to end before the first frame.
     expected_version: Version,
     floor: Stamp,
+    /// The newest entry that the client's last frame came from, until the world is known to have that still.
+    doubted_entry: Option<Stamp>,
     frames: u64,
     credit: u64,
     /// When the session last polled, and how many frames had been written by then.
@@ -49,6 +52,7 @@ pub(crate) struct Mirrored<'a> {
     pub view: &'a View,
     /// The mirror has shown nothing above this.
     pub horizon: Stamp,
+    pub newest_entry: Stamp,
     pub first_bookmark: u32,
 }
 
@@ -99,6 +103,10 @@ impl HostedView {
             place: opening.place,
             expected_version: opening.version,
             floor: held.floor,
+            doubted_entry: held
+                .bookmark
+                .filter(|it| it.step & Bookmark::ON_ENTRY != 0)
+                .map(|_| held.floor),
             frames: 0,
             credit: 0,
             polled: (now, 0),
@@ -242,11 +250,19 @@ impl HostedView {
         self.frames < self.credit
     }
 
+    /// Whether the world has been put back to before the client's last frame.
+    pub fn is_undone(&self, MirrorState { mirror, clock, .. }: &MirrorState) -> bool {
+        self.doubted_entry.is_some_and(|it| mirror.fate_of(clock.now(), it) == Fate::Undone)
+    }
+
     /// Whether its client may be shown what the avatar sees.
     #[inline]
-    pub fn is_cleared(&self, state: &mut MirrorState) -> bool {
+    pub fn is_cleared(&mut self, state: &mut MirrorState) -> bool {
+        self.doubted_entry
+            .take_if(|it| state.mirror.fate_of(state.clock.now(), *it) == Fate::Stands);
         let viewer = (self.viewer.avatar(), Some(&self.viewer));
-        self.clearance.as_ref().is_none_or(|it| state.may_show(viewer, it))
+        self.doubted_entry.is_none()
+            && self.clearance.as_ref().is_none_or(|it| state.may_show(viewer, it))
     }
 
     /// What a lease has yet to confirm of the frame that it has just written.
@@ -280,7 +296,7 @@ impl HostedView {
     /// if there is nothing to say.
     pub fn send_frames(
         &mut self,
-        Mirrored { horizon, first_bookmark, .. }: Mirrored,
+        Mirrored { horizon, newest_entry, first_bookmark, .. }: Mirrored,
         (scratch, out): (&Scratch, &[u8]),
         mut send: impl FnMut(FrameHeader, &[u8]),
     ) {
@@ -298,8 +314,10 @@ impl HostedView {
                 (self.viewer.has_layers(), self.viewer.is_replayable());
             let set_size = self.viewer.set_size() as u32;
             let step = self.viewer.bookmark().filter(|_| frame.end == out.len());
+            let step = step.map(|it| first_bookmark.wrapping_add(it as u32) & !Bookmark::ON_ENTRY);
+            let flag = if floor == newest_entry { Bookmark::ON_ENTRY } else { 0 };
             let header = FrameHeader {
-                bookmark: step.map(|it| first_bookmark.wrapping_add(it as u32)),
+                bookmark: step.map(|it| it | flag),
                 number,
                 floor,
                 digest,

@@ -3,7 +3,7 @@
 use meridian_feed::{Delivery, Mirror, Observation};
 use meridian_region::Answer;
 use meridian_relay::Clearance;
-use meridian_view::{Config, DigestKey, HeldSet, Key, Reading, Step, View, Viewer};
+use meridian_view::{Bookmark, Config, DigestKey, HeldSet, Key, Reading, Step, View, Viewer};
 use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, TimeoutClock, World, timing};
 
 use crate::{
@@ -102,7 +102,8 @@ impl MirrorState {
     /// All that the mirror knows of a set from a `Watch`, if it has lately written that set's last frame.
     pub fn resume(&self, me: ServerId, avatar: ObjectId, held: &HeldSet) -> Option<HeldSet> {
         let (bookmark, now) = (held.bookmark.filter(|it| it.server == me)?, self.view.steps());
-        let age = self.first_bookmark.wrapping_add(now as u32).wrapping_sub(bookmark.step);
+        let age = self.first_bookmark.wrapping_add(now as u32).wrapping_sub(bookmark.step)
+            & !Bookmark::ON_ENTRY;
         self.view.resume(avatar, held, now.checked_sub(Step::from(age))?, self.mirror.horizon())
     }
 

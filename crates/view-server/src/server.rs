@@ -277,7 +277,9 @@ impl ViewServer {
             let Some(view) = self.views.in_slot(slot) else { continue };
             let (server, _) = view.session();
             view.set_rationed(is_overloaded);
-            if view.sees_other_login(&self.state) {
+            if view.is_undone(&self.state) {
+                self.outbox.push((view.session(), FromView::Undone));
+            } else if view.sees_other_login(&self.state) {
                 self.outbox.push((view.session(), FromView::OtherLogin));
             }
             if view.is_abandoned(now) || !review.routes.reaches(server) && !view.has_credit() {

@@ -166,7 +166,11 @@ impl Hearing {
                 continue;
             }
             let distance = distance_to(logged).filter(|_| !self.earlier.has(logged));
-            audible.chosen.extend(distance.map(|distance| (distance, number)));
+            match (distance, logged.event.stands_for) {
+                (None, _) => {}
+                (Some(distance), 0) => audible.chosen.push((distance, number)),
+                (Some(_), count) => audible.dropped += count as usize,
+            }
         }
         // From here on, the log itself turns away all that the list would.
         if self.earlier.heard.newest.iter().all(|(_, order)| order.stamp <= log.forgotten()) {
@@ -199,7 +203,7 @@ impl Hearing {
                 fits
             });
             let kept = fitting.count();
-            *dropped = chosen.len() - kept;
+            *dropped += chosen.len() - kept;
             chosen.truncate(kept);
             chosen.sort_unstable_by_key(|&(_, number)| number);
         }

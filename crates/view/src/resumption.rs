@@ -23,8 +23,13 @@ pub(crate) const MAX_UNNAMED: usize = 64;
 pub struct Bookmark {
     /// The mirror's.
     pub server: ServerId,
-    /// The frame's step, counted from a number that is random for each process.
+    /// The frame's step, counted from a number that is random for each process. The top bit is [`Self::ON_ENTRY`].
     pub step: u32,
+}
+
+impl Bookmark {
+    /// Set if the frame's floor is the stamp of a committed entry, and no mere reading of a clock.
+    pub const ON_ENTRY: u32 = 1 << 31;
 }
 
 /// What more there is to say of some frames, by the avatar and the frame's step.

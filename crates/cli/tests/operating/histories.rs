@@ -2,9 +2,10 @@
 
 use std::{fs, path::PathBuf, process::Command};
 
+use meridian_client::Client;
 use meridian_directory::{RegionStatus, Status};
 use meridian_launcher::ServerPlan;
-use meridian_world::{ObjectId, Place, Pose, RegionId, ServerId, Version};
+use meridian_world::{ObjectId, Patch, Place, Pose, RegionId, ServerId, Version};
 
 use crate::{
     monitoring::{get, scrape},
@@ -479,4 +480,38 @@ fn or_the_operator_says_so_once_and_the_others_catch_up() {
     stage.settle();
     assert_eq!(objects(&stage), [1, 2]);
     assert!(!path(&stage, FIRST_SERVER).join("true-folder").exists());
+}
+
+#[test]
+fn a_viewer_outlasts_a_restart_of_the_site_unless_that_has_undone_what_it_saw() {
+    let mut stage = Stage::new(3);
+    let (sign, folders) = (ObjectId(1), ["server-0", "server-1", "server-2"]);
+    let pose = Traffic::pose(sign, Version(1));
+    create(&stage, sign.0);
+    let ada = stage.runtime.block_on(Client::log_in(stage.config(), ObjectId(9), pose, b""));
+    let ada = ada.unwrap();
+    let paint = |stage: &Stage, text: &[u8]| {
+        let patch = Patch { data: Some(text.into()), ..Patch::default() };
+        stage.runtime.block_on(stage.connect().update(sign, patch)).unwrap();
+        let mut end = None;
+        eventually("Ada to see that, or to be closed", || {
+            end = stage.runtime.block_on(ada.read(sign)).err();
+            end.is_some()
+                || ada.with_set(|set| set.get(sign).is_some_and(|it| &it.data[..] == text))
+        });
+        end
+    };
+    assert!(paint(&stage, b"saved").is_none());
+    cut_power(&mut stage);
+    folders.into_iter().for_each(|folder| copy(&stage, folder));
+    start_with_empty_directory(&mut stage, &[0, 1, 2]);
+    stage.settle();
+    assert!(paint(&stage, b"undone").is_none());
+
+    cut_power(&mut stage);
+    folders.into_iter().for_each(|folder| swap(&stage, folder));
+    start_with_empty_directory(&mut stage, &[0, 1, 2]);
+    stage.settle();
+    let end = paint(&stage, b"the same version").expect("her set can't be mended");
+    assert_says(&end.to_string(), "put back");
 }

@@ -1,6 +1,6 @@
-//! A session that outlives a restore of its directory, or of its whole site.
+//! A session that outlives a restore of its directory.
 
-use meridian_placement::{Contact, Map};
+use meridian_placement::Map;
 use meridian_world::{Data, Edit, ObjectId, Patch};
 
 use super::script::{SERVICE, grant_of};
@@ -10,7 +10,6 @@ const ADA: ObjectId = ObjectId(200);
 const SIGN: ObjectId = ObjectId(50);
 const PLAYER: usize = 1;
 
-/// Each is like the last, so one can stand for another's backup.
 fn town_with_a_sign() -> Town {
     let mut town = Town::quiet();
     town.submit(SERVICE, SIGN, Edit::Create(pose(10, 10, 1000), Data::default()));
@@ -39,36 +38,6 @@ fn change_map(town: &mut Town, change: fn(&mut Map)) {
         front.handle_map(town.now, map.into());
     }
     town.run(1);
-}
-
-#[test]
-#[should_panic(expected = "known issue W47")]
-fn a_session_that_resumes_in_a_site_that_was_put_back_keeps_no_state_that_was_undone() {
-    for is_directory_restored in [false, true] {
-        let [mut live, mut backup] = [(); 2].map(|()| town_with_a_sign());
-        paint(&mut live, b"undone");
-        reconnect(&mut live);
-        backup.run(50);
-        backup.hang_up(PLAYER);
-        backup.guests.pop();
-        change_map(&mut backup, |map| map.contact = Contact::Empty);
-        if is_directory_restored {
-            change_map(&mut backup, |map| {
-                map.history.branch(8);
-                map.contact = Contact::Confirmed;
-            });
-        }
-        paint(&mut backup, b"the same version");
-
-        let mut player = live.guests.remove(PLAYER);
-        for id in std::mem::take(&mut player.lines).into_keys().map(meridian_client::ConnectionId) {
-            player.session.handle_closed(live.now, id, "the site is down");
-        }
-        backup.guests.push(player);
-        backup.run(50);
-        let set = backup.guests[PLAYER].session.set();
-        assert_eq!(&set.get(SIGN).unwrap().data[..], b"the same version", "known issue W47");
-    }
 }
 
 #[test]

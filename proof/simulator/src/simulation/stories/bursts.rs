@@ -12,9 +12,8 @@ fn a_player_gets_or_is_told_of_each_event_that_its_avatar_emits_just_before_a_te
 }
 
 #[test]
-#[should_panic(expected = "known issue W37")]
 fn and_so_it_is_if_they_come_to_over_a_mebibyte() {
-    [2000, 4000].into_iter().for_each(|count| check(count, 1000, "known issue W37"));
+    [2000, 4000].into_iter().for_each(|count| check(count, 1000, &format!("{count} events: ")));
 }
 
 fn check(count: u32, bytes: usize, story: &str) {
