@@ -160,6 +160,7 @@ fn an_object_that_comes_into_reach_brings_its_recent_events() {
     let order = EventOrder { stamp: Stamp(1), index: 0 };
     let payload = Blob::default();
     let event = Emitted {
+        stands_for: 0,
         order,
         pose: small,
         layer: Layer::PUBLIC,
@@ -200,6 +201,7 @@ fn a_small_riders_event_goes_to_every_mirror_that_has_its_group() {
         let (order, payload) = (EventOrder { stamp: Stamp(1), index: 0 }, Blob::default());
         let layer = Layer::PUBLIC;
         let event = Emitted {
+            stands_for: 0,
             order,
             pose: small,
             layer,

@@ -64,6 +64,7 @@ fn they_wait_even_if_a_stopped_region_has_that_news() {
         pass(&mut stage, &mut client, 40);
         assert_eq!((client.ids().len(), client.set.get(ObjectId(BUS))), (5, Some(&bus)));
 
+        stage.tick_clock();
         [SEAT, BUS].into_iter().for_each(|id| stage.remove(id));
         pass(&mut stage, &mut client, 10);
         assert_eq!(client.ids(), [AVATAR, SHIP]);
@@ -71,7 +72,18 @@ fn they_wait_even_if_a_stopped_region_has_that_news() {
 }
 
 #[test]
-fn but_a_stopped_region_stops_no_riders_frames() {
+fn but_a_former_parent_that_waits_keeps_no_deleted_ancestor_in_the_set() {
+    let (mut stage, mut client, _) = scene(SEAT, false);
+    stage.view.set_cut_off(true);
+    stage.tick_clock();
+    stage.edit(SEAT, |it| (it.pose.place, it.data) = (east(40), it.data.clone().with_parent(None)));
+    stage.remove(BUS);
+    pass(&mut stage, &mut client, 20);
+    assert_eq!(client.ids(), [AVATAR, SEAT, CRATE, SHIP]);
+}
+
+#[test]
+fn and_a_stopped_region_stops_no_riders_frames() {
     let mut stage = Stage::new();
     stage.put(BUS, east(0));
     [AVATAR, CRATE].into_iter().for_each(|id| hang(&mut stage, id, BUS, 0));
@@ -86,6 +98,7 @@ fn but_a_stopped_region_stops_no_riders_frames() {
     assert_eq!(client.set.get(ObjectId(BUS)).unwrap().pose.place, east(0));
 
     stage.view.set_cut_off(true);
+    pass(&mut stage, &mut client, 10);
     for metres in 2..10 {
         stage.put(BUS, east(metres));
         pass(&mut stage, &mut client, 1);

@@ -225,6 +225,7 @@ impl Stage {
         let pose_of = |object| world_pose(object, &self.world.land, get).unwrap();
         let (object, line) = (&self.live[&id].1, Vec::from_iter(line_of(ObjectId(id)).cloned()));
         let mut event = Emitted {
+            stands_for: 0,
             order: EventOrder { stamp: Stamp(stamp), index: 0 },
             pose: pose_of(object),
             layer: Layer::PUBLIC,
