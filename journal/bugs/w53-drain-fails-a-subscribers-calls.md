@@ -8,8 +8,10 @@
 
 **Cause.** A transfer mutes the old connection, and its server listed the service until the SDK's next offer.
 
-**Fix.** The server returns such a call, and stops listing the service. The caller's server places it again (`talk/src/calls.rs`). If a later call of the same connection may have overtaken it, it still fails, since calls keep their order.
+**Fix.** The server returns such a call, and stops listing the service. The caller's server places it again (`talk/src/calls.rs`). 
+
+**What failed.** We first paused all of a server's calls for 60 ms after a return. [The lanes](w54-drain-reorders-calls.md) replaced that.
 
 **Test.** `calls_that_just_miss_a_service_that_has_moved_follow_it_in_order`, in `talk/src/tests.rs`.
 
-**Cost.** A server's new calls wait for 60 ms after one has been returned.
+**Cost.** A caller's server keeps each call's payload until its answer.

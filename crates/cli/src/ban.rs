@@ -1,8 +1,9 @@
 //! `meridian ban`: keeps a player's account out of the world for a while, or lets it in again.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::Context;
+use meridian_client::Client;
 use meridian_world::{Ban, Ruling, SavedRule};
 
 use crate::connection::Connection;
@@ -31,10 +32,10 @@ pub struct Args {
 }
 
 pub fn run(Args { account, length, reason, connection, .. }: Args) -> anyhow::Result<()> {
-    let now_s = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
-    let Some(account) = account else { return list(&connection, now_s) };
-    let until_s = length.map_or(0, |length| length.as_secs().saturating_add(now_s + 1));
+    let Some(account) = account else { return list(&connection) };
     connection.run(async |client| {
+        let now_s = now_s(&client)?;
+        let until_s = length.map_or(0, |length| length.as_secs().saturating_add(now_s + 1));
         client
             .ban(&account, until_s, &reason)
             .await
@@ -51,8 +52,16 @@ pub fn run(Args { account, length, reason, connection, .. }: Args) -> anyhow::Re
     Ok(())
 }
 
-fn list(connection: &Connection, now_s: u64) -> anyhow::Result<()> {
-    let scan = connection.run(async |client| Ok(client.scan(Ban::FIRST_KEEPER).await?))?;
+/// This machine's clock may be wrong, and a ban until a time that has passed is a lifting.
+fn now_s(client: &Client) -> anyhow::Result<u64> {
+    client
+        .welcomed_at_s()
+        .context("the server didn't tell its time; use the command of its own release")
+}
+
+fn list(connection: &Connection) -> anyhow::Result<()> {
+    let (now_s, scan) = connection
+        .run(async |client| Ok((now_s(&client)?, client.scan(Ban::FIRST_KEEPER).await?)))?;
     for rule in scan.rules {
         if let SavedRule::Ruling(Ruling::Ban(Ban { account, until_s, reason })) = rule {
             let left =

@@ -1,4 +1,4 @@
-// Preloaded into a server, to set its wall clock 1.9 s back. That is still near enough to count as right.
+// Preloaded into a process, to set its wall clock back by LATE_MS, which the compiler is given.
 
 #define _GNU_SOURCE
 #include <sys/syscall.h>
@@ -8,8 +8,8 @@
 int clock_gettime(clockid_t clock, struct timespec *time) {
     int result = (int)syscall(SYS_clock_gettime, clock, time);
     if (result == 0 && clock == CLOCK_REALTIME) {
-        long nanoseconds = time->tv_nsec + 100000000;
-        time->tv_sec += nanoseconds / 1000000000 - 2;
+        long nanoseconds = time->tv_sec * 1000000000 + time->tv_nsec - LATE_MS * 1000000L;
+        time->tv_sec = nanoseconds / 1000000000;
         time->tv_nsec = nanoseconds % 1000000000;
     }
     return result;

@@ -193,13 +193,31 @@ fn no_other_token_sees_the_status_drains_or_recovers() {
     assert!(cluster.ledger().unwrap().listings.values().all(|it| it.phase != Phase::Draining));
 }
 
+/// A library that sets back the wall clock of the process that preloads it.
+fn late_clock(folder: &TempDir, by_ms: u32) -> String {
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/late_clock.c");
+    let library = folder.path().join("late_clock.so").display().to_string();
+    let arguments = ["-shared", "-fPIC", &format!("-DLATE_MS={by_ms}"), source, "-o", &library];
+    assert!(Command::new("cc").args(arguments).status().unwrap().success());
+    library
+}
+
+#[test]
+fn a_bans_length_counts_from_the_clusters_time_and_not_the_commands() {
+    let folder = TempDir::new().unwrap();
+    let cluster = secure_town(&folder, &[]);
+    let token = meridian(&folder, "token --token-key token.key --world town service olga").unwrap();
+    let ban = format!("ban --server {} --trust authority.pem --token {token}", cluster.urls()[0]);
+    let mut late = Command::new(MERIDIAN);
+    late.current_dir(&folder).env("LD_PRELOAD", late_clock(&folder, 3_600_000));
+    assert!(late.args(ban.split(' ')).args(["eve", "--for", "30m"]).status().unwrap().success());
+    assert!(meridian(&folder, &ban).unwrap().contains("eve"));
+}
+
 #[test]
 fn an_expired_token_is_refused_though_the_others_clocks_seem_a_little_behind() {
     let folder = TempDir::new().unwrap();
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/late_clock.c");
-    let library = folder.path().join("late_clock.so").display().to_string();
-    let compiled = Command::new("cc").args(["-shared", "-fPIC", source, "-o", &library]).status();
-    assert!(compiled.unwrap().success());
+    let library = late_clock(&folder, 1900);
     let mut plan = secure_plan(&folder);
     for server in &mut plan.servers[..2] {
         server.env.push(("LD_PRELOAD".into(), library.clone()));

@@ -22,9 +22,15 @@ pub(crate) struct Dealings {
     in_flight: BTreeSet<u64>,
     /// The calls that it has yet to answer, by their rising numbers, and when each came.
     owed: BTreeMap<u64, Moment>,
+    last_call: u64,
 }
 
 impl Dealings {
+    /// The number of the last call that has come, or 0.
+    pub fn last_call(&self) -> u64 {
+        self.last_call
+    }
+
     pub fn in_flight(&self) -> usize {
         self.in_flight.len()
     }
@@ -59,6 +65,7 @@ impl Dealings {
             }
             talk::Kind::Called(wire::Called { call: id, account, avatar, payload }) => {
                 self.owed.insert(id, now);
+                self.last_call = id;
                 let avatar = (avatar != 0).then_some(ObjectId(avatar));
                 Some(Event::Called(Box::new(Call { id, account, avatar, payload })))
             }

@@ -81,7 +81,7 @@ impl Talk {
 
     /// What to say on each new connection, and to each probe.
     pub fn offer(&self) -> Option<Kind> {
-        self.offer.map(|takes_calls| Kind::Offer(wire::Offer { takes_calls }))
+        self.offer.map(|takes_calls| Kind::Offer(wire::Offer { takes_calls, last_call: None }))
     }
 
     /// None is sent while it could overtake an earlier one, or keep the session on a server that is leaving.

@@ -81,6 +81,7 @@ pub(crate) fn welcome(
         window: who.window(),
         server: Some(shared.me.0),
         ruling_window: if who.is_player() { 0 } else { RULING_WINDOW as u32 },
+        time_of_day_s: cx.wall_clock.since_1970().as_secs(),
         copies: cx.map.copies() as u32,
         features: features.bits(),
         stride_mm: stride_mm.map_or(0, |it| it.max(1) as u32),

@@ -1,7 +1,7 @@
 //! The calls that one server's clients have made, from their choice of a service to their answers.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     hash::BuildHasher,
     time::Duration,
 };
@@ -21,30 +21,33 @@ use crate::{
 const LIST_LIFE: Duration = Duration::from_millis(1500);
 /// A call waits so long for any service to listen, which is enough for one to change server.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// Once a call has been returned, none is placed for this long, so that those behind it are back too.
-const RETURN_TIME: Duration = Duration::from_millis(60);
-const MAX_UNPLACED: usize = 8192;
+/// A call for another service waits so long for the answers to its connection's earlier calls. Those have been read by then.
+const LONGEST_TURN: Duration = Duration::from_secs(5);
+const MAX_WAITING: usize = 8192;
+
+/// Each server's services, with whether they take new calls, and when it listed them.
+type Lists = BTreeMap<ServerId, (Vec<(ConnectionId, bool)>, Moment)>;
 
 #[derive(Default)]
 pub(crate) struct Calls {
-    /// Each server's services, with whether they take new calls, and when it listed them.
-    lists: BTreeMap<ServerId, (Vec<(ConnectionId, bool)>, Moment)>,
-    /// Oldest first.
-    unplaced: VecDeque<Call>,
+    lists: Lists,
+    lanes: BTreeMap<ConnectionId, Lane>,
+    /// In all the lanes together.
+    waiting: usize,
     /// By their rising numbers.
     placed: BTreeMap<u64, Placed>,
-    /// Those that have just missed their service. They go before the unplaced ones, at `resumes_at`.
-    returned: BTreeMap<u64, Call>,
-    resumes_at: Moment,
-    /// For each connection that may have a placed call.
-    routes: BTreeMap<ConnectionId, Route>,
+    /// The same, by when they were made.
+    by_age: BTreeSet<(Moment, u64)>,
 }
 
-/// Where a connection's latest calls have gone, from the `first` number to the `last`.
-struct Route {
-    service: Address,
-    first: u64,
-    last: u64,
+/// One connection's unanswered calls. Two addresses may be one service's old and new connections, so the calls go to one at a time.
+#[derive(Default)]
+struct Lane {
+    /// By their turns, each with when it was made or returned.
+    waiting: BTreeMap<u64, (Call, Moment)>,
+    /// Where its latest call went, and when.
+    latest: Option<(Address, Moment)>,
+    placed: usize,
 }
 
 pub(crate) struct Call {
@@ -55,65 +58,88 @@ pub(crate) struct Call {
 }
 
 struct Placed {
-    id: RequestId,
-    made_at: Moment,
+    turn: u64,
+    call: Call,
     service: Address,
 }
 
+/// All of a caller's calls go to one service, which keeps them in order. When a service comes or
+/// goes, only its own share of the callers changes.
+fn service_for(caller: &Caller, lists: &Lists) -> Option<Address> {
+    let services = lists.iter().flat_map(|(&server, (services, _))| {
+        services.iter().filter(|(_, is_open)| *is_open).map(move |&(id, _)| (server, id))
+    });
+    let lots = FixedState::with_seed(FixedState::default().hash_one(caller));
+    services.max_by_key(|service| lots.hash_one(service))
+}
+
 impl Calls {
-    /// All of a caller's calls go to one service, which keeps them in order. When a service comes or
-    /// goes, only its own share of the callers changes.
     pub fn place(&mut self, call: Call, mail: &mut Mail) {
-        let services = self.lists.iter().flat_map(|(&server, (services, _))| {
-            services.iter().filter(|(_, is_open)| *is_open).map(move |&(id, _)| (server, id))
-        });
-        let lots = FixedState::with_seed(FixedState::default().hash_one(&call.caller));
-        match services
-            .max_by_key(|service| lots.hash_one(service))
-            .filter(|_| self.returned.is_empty())
-        {
-            Some(service) => {
-                let (Call { id, made_at, caller, payload }, number) = (call, mail.fresh_number());
-                let route = self.routes.get(&id.0).filter(|it| it.service == service);
-                let first = route.map_or(number, |it| it.first);
-                self.routes.insert(id.0, Route { service, first, last: number });
-                self.placed.insert(number, Placed { id, made_at, service });
-                mail.post(service.0, Content::Call { service: service.1, number, caller, payload });
+        if self.waiting >= MAX_WAITING && service_for(&call.caller, &self.lists).is_none() {
+            return mail.settle(call.id, Err(Failure::NoListener));
+        }
+        let (now, (from, _)) = (call.made_at, call.id);
+        self.queue(now, mail.fresh_number(), call);
+        self.advance(now, from, mail);
+    }
+
+    fn queue(&mut self, now: Moment, turn: u64, call: Call) {
+        self.waiting += 1;
+        self.lanes.entry(call.id.0).or_default().waiting.insert(turn, (call, now));
+    }
+
+    /// Places or gives up the calls of one connection that need wait no longer.
+    fn advance(&mut self, now: Moment, from: ConnectionId, mail: &mut Mail) {
+        let Some(lane) = self.lanes.get_mut(&from) else { return };
+        while let Some(first) = lane.waiting.first_entry() {
+            let service = service_for(&first.get().0.caller, &self.lists);
+            let may_overtake = |(latest, at): (Address, Moment)| {
+                lane.placed > 0 && Some(latest) != service && now - at <= LONGEST_TURN
+            };
+            match service {
+                None if now - first.get().1 <= PATIENCE => return,
+                None => mail.settle(first.remove().0.id, Err(Failure::NoListener)),
+                Some(_) if lane.latest.is_some_and(may_overtake) => return,
+                Some(service) => {
+                    let ((turn, (call, _)), number) = (first.remove_entry(), mail.fresh_number());
+                    let (caller, payload) = (call.caller.clone(), call.payload.clone());
+                    mail.post(
+                        service.0,
+                        Content::Call { service: service.1, number, caller, payload },
+                    );
+                    self.placed.insert(
+                        number,
+                        Placed { turn, call: Call { since: now, ..call }, service },
+                    );
+                    (lane.latest, lane.placed) = (Some((service, now)), lane.placed + 1);
+                }
             }
-            None if self.unplaced.len() < MAX_UNPLACED => self.unplaced.push_back(call),
-            None => mail.settle(call.id, Err(Failure::NoListener)),
+            self.waiting -= 1;
         }
     }
 
+    fn take_placed(&mut self, number: u64) -> Option<Placed> {
+        let placed = self.placed.remove(&number)?;
+        self.by_age.remove(&(placed.call.made_at, number));
+        self.lanes.get_mut(&placed.call.id.0).expect("it has a placed call").placed -= 1;
+        Some(placed)
+    }
+
     pub fn handle_reply(&mut self, number: u64, result: Result<Vec<u8>, Failure>, mail: &mut Mail) {
-        if let Some(call) = self.placed.remove(&number) {
+        if let Some(Placed { call, .. }) = self.take_placed(number) {
             mail.settle(call.id, result);
         }
     }
 
-    /// The service had gone before this call reached it.
-    pub fn handle_return(&mut self, now: Moment, number: u64, caller: Caller, payload: Vec<u8>) {
-        if let Some(Placed { id, made_at, .. }) = self.placed.remove(&number) {
-            self.returned.insert(number, Call { id, made_at, caller, payload });
-            self.resumes_at = now + RETURN_TIME;
+    /// The service has gone without reading this call. Another may have it, unless a later call has gone ahead.
+    pub fn handle_return(&mut self, now: Moment, number: u64, mail: &mut Mail) {
+        let Some(Placed { turn, call, service }) = self.take_placed(number) else { return };
+        let listed = self.lists.get_mut(&service.0).into_iter().flat_map(|it| &mut it.0);
+        listed.for_each(|(id, is_open)| *is_open &= *id != service.1);
+        match self.lanes[&call.id.0].latest {
+            Some((latest, _)) if latest == service => self.queue(now, turn, call),
+            _ => mail.settle(call.id, Err(Failure::NoListener)),
         }
-    }
-
-    /// Places the returned calls again, but for those that a later one may have overtaken.
-    fn resume(&mut self, now: Moment, mail: &mut Mail) {
-        let returned = std::mem::take(&mut self.returned);
-        let may_go = Vec::from_iter(returned.iter().map(|(&number, call)| {
-            let is_back = |it: &Route| it.first <= number && returned.contains_key(&it.last);
-            self.routes.get(&call.id.0).is_some_and(is_back) && now - call.made_at <= PATIENCE
-        }));
-        let later = std::mem::take(&mut self.unplaced);
-        for (call, may_go) in returned.into_values().zip(may_go) {
-            match may_go {
-                true => self.place(call, mail),
-                false => mail.settle(call.id, Err(Failure::NoListener)),
-            }
-        }
-        later.into_iter().for_each(|call| self.place(call, mail));
     }
 
     /// These are all of `server`'s services now.
@@ -125,15 +151,16 @@ impl Calls {
     ) {
         let is_gone = |id: ConnectionId| services.iter().all(|(listed, _)| *listed != id);
         if self.lists.remove(&server).is_some_and(|(old, _)| old.iter().any(|it| is_gone(it.0))) {
-            let is_orphan =
-                |_: &_, it: &mut Placed| it.service.0 == server && is_gone(it.service.1);
-            for (_, call) in self.placed.extract_if(.., is_orphan) {
-                mail.settle(call.id, Err(Failure::Interrupted));
+            let orphans = self
+                .placed
+                .iter()
+                .filter(|(_, it)| it.service.0 == server && is_gone(it.service.1));
+            for number in Vec::from_iter(orphans.map(|(number, _)| *number)) {
+                self.handle_reply(number, Err(Failure::Interrupted), mail);
             }
         }
         if !services.is_empty() {
             self.lists.insert(server, (services, now));
-            std::mem::take(&mut self.unplaced).into_iter().for_each(|call| self.place(call, mail));
         }
     }
 
@@ -145,18 +172,15 @@ impl Calls {
         for server in Vec::from_iter(lost) {
             self.handle_list(now, (server, Vec::new()), mail);
         }
-        if now >= self.resumes_at && !self.returned.is_empty() {
-            self.resume(now, mail);
-        }
-        let oldest = self.placed.keys().take(1).chain(self.returned.keys().take(1)).min();
-        self.routes.retain(|_, it| oldest.is_some_and(|&oldest| it.last >= oldest));
-        while let Some(call) = self.unplaced.pop_front_if(|it| now - it.made_at > PATIENCE) {
-            mail.settle(call.id, Err(Failure::NoListener));
-        }
-        while let Some(oldest) = self.placed.first_entry()
-            && now - oldest.get().made_at > CALL_LIFE
+        while let Some(&(made_at, number)) = self.by_age.first()
+            && now - made_at > CALL_LIFE
         {
-            mail.settle(oldest.remove().id, Err(Failure::Interrupted));
+            self.handle_reply(number, Err(Failure::Interrupted), mail);
+        }
+        self.lanes.retain(|_, it| it.placed > 0 || !it.waiting.is_empty());
+        let held_up = self.lanes.iter().filter(|(_, it)| !it.waiting.is_empty());
+        for from in Vec::from_iter(held_up.map(|(from, _)| *from)) {
+            self.advance(now, from, mail);
         }
     }
 }

@@ -29,6 +29,8 @@ pub(crate) struct Desk {
 
 struct Service {
     takes_calls: bool,
+    /// It has said that it reads no more.
+    is_leaving: bool,
     heard_at: Moment,
     open_calls: usize,
 }
@@ -45,8 +47,19 @@ impl Desk {
     pub fn handle_offer(&mut self, now: Moment, id: ConnectionId, takes_calls: bool) {
         let old = self.services.get(&id);
         self.has_news |= old.is_none_or(|it| it.takes_calls != takes_calls);
-        let open_calls = old.map_or(0, |it| it.open_calls);
-        self.services.insert(id, Service { takes_calls, heard_at: now, open_calls });
+        let (open_calls, is_leaving) = old.map_or((0, false), |it| (it.open_calls, it.is_leaving));
+        self.services.insert(id, Service { takes_calls, is_leaving, heard_at: now, open_calls });
+    }
+
+    /// A service is closing, and has read nothing after its `last_call`. So others may have the rest.
+    pub fn handle_farewell(&mut self, id: ConnectionId, last_call: u64, mail: &mut Mail) {
+        let Some(service) = self.services.get_mut(&id) else { return };
+        service.is_leaving = true;
+        for (_, call) in self.open.extract_if(.., |&call, it| it.service == id && call > last_call)
+        {
+            service.open_calls -= 1;
+            mail.post(call.from.0, Content::Returned(call.from.1));
+        }
     }
 
     pub fn has_open_calls(&self, id: ConnectionId) -> bool {
@@ -72,16 +85,17 @@ impl Desk {
         lines: &mut impl Lines,
         mail: &mut Mail,
     ) -> Result<(), Failure> {
-        match (self.services.get_mut(&id), lines.state(id)) {
-            (Some(it), LineState::Open) if it.open_calls < MAX_OPEN_CALLS => it.open_calls += 1,
-            (Some(_), LineState::Open | LineState::BackedUp) => return Err(Failure::Congested),
-            (None, LineState::Open | LineState::BackedUp) => return Err(Failure::NoListener),
+        let service = self.services.get_mut(&id);
+        let is_leaving = service.as_ref().is_some_and(|it| it.is_leaving);
+        match (service, if is_leaving { LineState::Gone } else { lines.state(id) }) {
             (service, LineState::Gone) => {
                 self.has_news |= service.is_some_and(|it| std::mem::take(&mut it.takes_calls));
-                let caller = Caller { account, avatar };
-                mail.post(from.0, Content::Returned { number: from.1, caller, payload });
+                mail.post(from.0, Content::Returned(from.1));
                 return Ok(());
             }
+            (None, _) => return Err(Failure::NoListener),
+            (Some(it), LineState::Open) if it.open_calls < MAX_OPEN_CALLS => it.open_calls += 1,
+            (Some(_), _) => return Err(Failure::Congested),
         }
         let (call, avatar) = (mail.fresh_number(), avatar.unwrap_or_default().0);
         self.open.insert(call, OpenCall { service: id, given_at: now, from });

@@ -103,6 +103,9 @@ impl Exchange {
     /// A service says whether it takes new calls.
     pub fn handle_offer(&mut self, now: Moment, from: ConnectionId, offer: wire::Offer) {
         self.desk.handle_offer(now, from, offer.takes_calls);
+        if let Some(last_call) = offer.last_call {
+            self.desk.handle_farewell(from, last_call, &mut self.mail);
+        }
     }
 
     /// A service answers a call.
@@ -128,9 +131,7 @@ impl Exchange {
                     mail.post(from, Content::Reply { number, result: Err(failure) });
                 }
             }
-            Content::Returned { number, caller, payload } => {
-                calls.handle_return(now, number, caller, payload)
-            }
+            Content::Returned(number) => calls.handle_return(now, number, mail),
             Content::Reply { number, result } => calls.handle_reply(number, result, mail),
             Content::Seek { search, players: sought } => {
                 let players = sought.into_iter().filter_map(|it| players.find(now, it)).collect();

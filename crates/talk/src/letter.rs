@@ -57,11 +57,7 @@ pub(crate) enum Content {
         result: Result<Vec<u8>, Failure>,
     },
     /// A call whose service's connection had gone or moved, so that nobody has had it.
-    Returned {
-        number: u64,
-        caller: Caller,
-        payload: Vec<u8>,
-    },
+    Returned(u64),
     /// Answered by [`Content::Found`].
     Seek {
         search: u64,

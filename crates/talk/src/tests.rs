@@ -78,7 +78,7 @@ impl Cluster {
     }
 
     fn offer(&mut self, (at, id): End, takes_calls: bool) {
-        self.servers[at].0.handle_offer(self.now, id, wire::Offer { takes_calls });
+        self.servers[at].0.handle_offer(self.now, id, wire::Offer { takes_calls, last_call: None });
     }
 
     fn hire(&mut self, at: usize) -> End {
@@ -240,19 +240,44 @@ fn calls_that_just_miss_a_service_that_has_moved_follow_it_in_order() {
 }
 
 #[test]
-fn one_that_a_later_call_has_overtaken_fails_instead() {
+fn a_call_does_not_overtake_one_that_went_to_the_services_old_connection() {
     let mut cluster = calm();
     let (old, ada) = (cluster.hire(0), cluster.connect(1, "ada"));
     cluster.run(5);
-    cluster.servers[0].1.0.remove(&old.1);
+    cluster.call(ada, "ada");
     cluster.offer(old, false);
     let new = cluster.hire(2);
+    cluster.run(5);
     cluster.call(ada, "ada");
-    cluster.run(2);
-    let later = cluster.call(ada, "ada");
-    cluster.run(15);
-    assert_eq!(cluster.failures(ada), [Failure::NoListener]);
-    assert_eq!(Vec::from_iter(cluster.serve(new).iter().map(|it| number_in(&it.payload))), [later]);
+    cluster.run(20);
+    assert_eq!([new, old].map(|it| cluster.serve(it).len()), [0, 1]);
+    cluster.offer(old, false);
+    cluster.run(5);
+    assert_eq!(cluster.serve(new).len(), 1);
+}
+
+#[test]
+fn a_service_that_closes_interrupts_only_the_calls_that_it_has_read() {
+    let mut cluster = calm();
+    let (old, ada) = (cluster.hire(0), cluster.connect(1, "ada"));
+    cluster.run(5);
+    let [_, unread] = [(); 2].map(|()| cluster.call(ada, "ada"));
+    cluster.run(5);
+    let is_call = |it| if let Kind::Called(it) = it { Some(it.call) } else { None };
+    let last_call = cluster.read(old).into_iter().find_map(is_call);
+    cluster.servers[0].0.handle_offer(
+        cluster.now,
+        old.1,
+        wire::Offer { takes_calls: false, last_call },
+    );
+    cluster.disconnect(old);
+    let new = cluster.hire(2);
+    cluster.run(10);
+    assert_eq!(cluster.failures(ada), [Failure::Interrupted]);
+    assert_eq!(
+        Vec::from_iter(cluster.serve(new).iter().map(|it| number_in(&it.payload))),
+        [unread]
+    );
 }
 
 #[test]

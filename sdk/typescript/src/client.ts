@@ -245,7 +245,7 @@ export class Client {
   async ban(name: string, until: Date, reason = ""): Promise<void> {
     const untilMs = until?.getTime?.();
     if (!Number.isFinite(untilMs)) check.reject("until", "must be a valid Date");
-    const untilS = untilMs <= Date.now() ? 0 : Math.ceil(untilMs / 1000);
+    const untilS = Math.max(0, (untilMs <= Date.now() ? Math.floor : Math.ceil)(untilMs / 1000));
     const isTooLong = utf8.encode(check.string("reason", reason)).length > MAX_REASON_BYTES;
     if (isTooLong) throw new RefusedError("BAD_RULE", "reason");
     const ban = { account: account("the account", name), untilS, reason };

@@ -25,6 +25,7 @@ export class Dealings {
   readonly inFlight = new Map<number, Request>();
   /** How many calls it has yet to answer. */
   #owed = 0;
+  #lastCall = 0;
   #hasOffered = false;
   /** Once the session has left the connection: what may still come or go on it, as time passes. */
   #time: "forCalls" | "forReplies" | "up" = "forCalls";
@@ -55,6 +56,7 @@ export class Dealings {
   /** Answers a call with what `work` gives. Without that, the caller is told that no answer will come. */
   async reply(call: number, work: Promise<Uint8Array | undefined>): Promise<void> {
     this.#owed++;
+    this.#lastCall = call;
     this.connection.send(requests.reply(call, await work));
     this.#owed--;
     this.#review();
@@ -79,8 +81,9 @@ export class Dealings {
     for (const request of this.inFlight.values())
       request.reject(error ?? new TalkError("INTERRUPTED"));
     this.inFlight.clear();
-    if (this.#hasOffered) await this.connection.closeGently();
-    else this.connection.close();
+    if (!this.#hasOffered) return this.connection.close();
+    this.connection.send(requests.lastOffer(this.#lastCall));
+    await this.connection.closeGently();
   }
 
   #review(): void {

@@ -227,6 +227,11 @@ export function offer(takesCalls: boolean): Encoded {
   return say(3, number(1, Number(takesCalls)));
 }
 
+/** A service is closing, and has read nothing after `lastCall`. */
+export function lastOffer(lastCall: number): Encoded {
+  return say(3, optional(2, lastCall));
+}
+
 export function reply(call: number, payload: Uint8Array | undefined): Encoded {
   return say(4, number(1, call).concat(payload ? message(2, payload) : []));
 }

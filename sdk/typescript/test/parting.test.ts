@@ -76,3 +76,14 @@ test("a client that is closed as it wakes from a sleep stays closed", (t) => {
   wait(5000);
   assert.deepEqual(open(), []);
 });
+
+for (const last of [0, 5]) {
+  test(`a service that closes names the last call that it has read, here ${last}`, (t) => {
+    const { client, end } = stage(t);
+    client.answerCalls(() => NOTHING);
+    end("a").admit();
+    if (last) end("a").say(called(last));
+    void client.close();
+    assert.equal(end("a").heard().at(-1), `offer after ${last}`);
+  });
+}

@@ -61,6 +61,11 @@ impl Client {
         self.rule(Ruling::Parcel(Parcel { area, accounts: None }))
     }
 
+    /// When a server last welcomed this client, in seconds since 1970 by the clock that judges bans.
+    pub fn welcomed_at_s(&self) -> Option<u64> {
+        Some(self.shared.lock().session.welcomed_s).filter(|&it| it > 0)
+    }
+
     /// For a service or an operator: keeps an account out until a time, in seconds since 1970. 0 lifts a ban.
     pub fn ban(
         &self,

@@ -41,6 +41,7 @@ pub struct Session<S = Set> {
     ticket: Vec<u8>,
     world: Option<World>,
     copies: u32,
+    pub(crate) welcomed_s: u64,
     current: Option<Current>,
     dialer: Dialer,
     transfer: Option<Transfer>,
@@ -83,6 +84,7 @@ impl<S: Holder> Session<S> {
             ticket: Vec::new(),
             world: None,
             copies: 0,
+            welcomed_s: 0,
             current: None,
             transfer: None,
             actions: VecDeque::new(),
@@ -245,6 +247,7 @@ impl<S: Holder> Session<S> {
 
     /// Closes every connection without logging out. The avatar stays for the grace period.
     pub fn stop(&mut self) {
+        self.hand_back_calls();
         self.finish(Error::Stopped);
     }
 

@@ -167,6 +167,7 @@ impl<S: Holder> Session<S> {
         let world = welcome.world.ok_or("a welcome names no world")?.try_into()?;
         let land = self.world.insert(world).land;
         (self.ticket, self.copies) = (welcome.ticket, welcome.copies);
+        self.welcomed_s = welcome.time_of_day_s;
         self.outbox.set_windows(welcome.window, welcome.ruling_window);
         let (features, rules) =
             (Features::known(welcome.features), Rules { land, stride_mm: welcome.stride_mm });

@@ -52,6 +52,14 @@ impl<S: Holder> Session<S> {
         Ok(())
     }
 
+    /// A service that stops lets others have the calls that are still on their way to it.
+    pub(super) fn hand_back_calls(&mut self) {
+        if let Some(talk) = self.talk.as_ref().filter(|it| it.offer().is_some()) {
+            let last_call = Some(talk.current.last_call());
+            self.send(say(Kind::Offer(wire::Offer { takes_calls: false, last_call })));
+        }
+    }
+
     pub(super) fn interrupt_talk(&mut self) {
         for event in self.talk.iter_mut().flat_map(|talk| talk.leave().interrupt()) {
             self.events.push_back(event);
@@ -110,7 +118,10 @@ impl<S: Holder> Session<S> {
     pub(super) fn repeat_offer(&mut self) {
         if let Some(offer) = self.talk.as_ref().and_then(|talk| talk.offer()) {
             self.send(say(offer));
-            self.send_to_former(&say(Kind::Offer(wire::Offer { takes_calls: false })));
+            self.send_to_former(&say(Kind::Offer(wire::Offer {
+                takes_calls: false,
+                last_call: None,
+            })));
         }
     }
 }

@@ -19,6 +19,7 @@ fn said(stage: &mut Stage, url: &str) -> String {
         Some(match kind? {
             say::Kind::Call(it) => format!("call {}", it.request),
             say::Kind::Send(it) => format!("send {}", it.request),
+            say::Kind::Offer(wire::Offer { last_call: Some(it), .. }) => format!("last call {it}"),
             say::Kind::Offer(it) => format!("offer {}", it.takes_calls),
             say::Kind::Reply(it) => format!("reply {}", it.call),
         })
@@ -87,4 +88,13 @@ fn a_transfer_from_a_server_that_is_leaving_waits_for_the_calls_in_flight_and_no
     stage.welcome("d");
     stage.say("a", moved());
     assert_eq!(said(&mut stage, "d"), "call 2");
+}
+
+#[test]
+fn a_service_that_stops_names_the_last_call_that_it_has_read() {
+    let mut stage = Stage::connected();
+    stage.session.set_takes_calls(true);
+    stage.say("a", talk(talk::Kind::Called(wire::Called { call: 5, ..<_>::default() })));
+    stage.session.stop();
+    assert_eq!(said(&mut stage, "a"), "offer true, last call 5");
 }

@@ -410,7 +410,9 @@ impl Session {
 
     fn handle_talk(&mut self, talk: talk::Kind) {
         match talk {
-            talk::Kind::Probe(_) => self.say(|_| say::Kind::Offer(Offer { takes_calls: true })),
+            talk::Kind::Probe(_) => {
+                self.say(|_| say::Kind::Offer(Offer { takes_calls: true, last_call: None }))
+            }
             talk::Kind::Called(called) => {
                 let payload = Some(wire::reply_to(&called.payload));
                 self.say(|_| say::Kind::Reply(Reply { call: called.call, payload }));

@@ -1,0 +1,15 @@
+# W55. A gentle stop interrupts the calls that are on their way
+
+**State:** fixed.
+
+**Found by** a model tester of the SDKs, on real processes.
+
+**How it showed.** A shop that was stopped by the recipe made calls fail as `INTERRUPTED`, with no fault.
+
+**Cause.** The server had passed them on before it read the withdrawal, and the shop closed before they came.
+
+**Fix.** As it closes, each SDK names the last call that it has read, and the server [returns the later ones](w53-drain-fails-a-subscribers-calls.md). Having `close` wait a second would not have helped a game that polls.
+
+**Test.** `a_service_that_closes_interrupts_only_the_calls_that_it_has_read`, in `talk/src/tests.rs`, and the last story of both SDKs' `parting` tests. They need the new field, so only the tester's script was seen to fail first.
+
+**Cost.** One field in the protocol.
