@@ -107,10 +107,8 @@ impl Calls {
                         service.0,
                         Content::Call { service: service.1, number, caller, payload },
                     );
-                    self.placed.insert(
-                        number,
-                        Placed { turn, call: Call { since: now, ..call }, service },
-                    );
+                    self.by_age.insert((call.made_at, number));
+                    self.placed.insert(number, Placed { turn, call, service });
                     (lane.latest, lane.placed) = (Some((service, now)), lane.placed + 1);
                 }
             }
