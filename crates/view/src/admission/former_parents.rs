@@ -3,8 +3,8 @@
 //! A client places a child by the parent that it holds. If that parent has a new life, or has parted with the child
 //! and moved, sending it would show the child where it has never been. So the parent is held back, as a deleted one is,
 //! and so are its ancestors. Whatever is known to hang from those waits with them. If that is the viewer's avatar,
-//! so do its frames. But a stopped region must not stop those, nor keep anything deleted or hidden in the set. Where
-//! it would, the parent goes on once the child is [lost](super::lost_children). The child has no cause to leave, so it stays.
+//! so do its frames. The wait ends with the child's news, or once the child is [lost](super::lost_children). A lost child
+//! leaves only with its parent's life, and otherwise stays as the client has it.
 
 use std::collections::BTreeMap;
 
@@ -72,31 +72,8 @@ impl Admission {
                 waiting.push(child.id);
             }
         }
+        waiting.retain(|&child| !self.is_taken_along(child, looked, gate));
         self.give_up_parted_children(&mut waiting, eye, looked, gate)?;
-        let mut spared = waiting.clone();
-        spared.retain(|&child| self.may_be_taken_along(child, looked, gate));
-        waiting.retain(|&it| !(spared.contains(&it) && self.is_in_viewers_group(it, gate)));
-        if waiting.iter().any(|it| spared.contains(it)) {
-            let were_settled = Vec::from_iter(self.brought.iter().map(|it| it.is_settled));
-            self.hold_back_for(waiting.clone(), placed.clone(), (eye, looked), gate)?;
-            if !self.holds_up_what_is_due(gate) {
-                return Ok(());
-            }
-            self.release_parents();
-            self.brought.iter_mut().zip(were_settled).for_each(|(it, was)| it.is_settled = was);
-            waiting.retain(|it| !spared.contains(it));
-        }
-        self.hold_back_for(waiting, placed, (eye, looked), gate)
-    }
-
-    /// Holds back the former ancestors of the `waiting` children, and whichever of the `placed` ones hang from those.
-    fn hold_back_for(
-        &mut self,
-        mut waiting: Vec<ObjectId>,
-        mut placed: Vec<(usize, Key)>,
-        (eye, looked): (&Eye, Step),
-        gate: &mut Gate,
-    ) -> Result<(), MustReopen> {
         // A child that is held up needs its own former parent, which may have gone on too.
         let mut held_back = HashSet::default();
         loop {
@@ -124,40 +101,22 @@ impl Admission {
         }
     }
 
-    /// Whether a child is lost, and its parent is still in the life that the client has.
-    fn may_be_taken_along(&self, child: ObjectId, looked: Step, gate: &Gate) -> bool {
-        let parent = self.ancestors_of(child).next();
-        let parent = parent.and_then(|id| Some((id, self.key_of(id, gate)?)));
-        self.is_lost(child, gate) && !parent.is_some_and(|it| self.is_respawned(it, looked, gate))
-    }
-
-    /// Whether the client has a child on the viewer's avatar, or on what that rides.
-    fn is_in_viewers_group(&self, child: ObjectId, gate: &Gate) -> bool {
-        let mut keys = self.ancestors_of(child).filter_map(|id| self.key_of(id, gate));
-        keys.any(|key| gate.index.upward(gate.avatar).any(|it| it == key))
-    }
-
-    /// As the client has them, up to the first that a frame has named.
-    fn ancestors_of(&self, child: ObjectId) -> impl Iterator<Item = ObjectId> {
+    /// Whether a child is lost, and all that it hangs from is still in the life that the client has.
+    fn is_taken_along(&self, child: ObjectId, looked: Step, gate: &Gate) -> bool {
         let parent_of = |id: &ObjectId| self.groups.as_ref()?.parent_of(*id);
-        std::iter::successors(parent_of(&child), parent_of).take(MAX_GROUP_DEPTH)
+        let ids = std::iter::successors(parent_of(&child), parent_of).take(MAX_GROUP_DEPTH);
+        for id in ids {
+            if self.key_of(id, gate).is_some_and(|key| self.is_respawned((id, key), looked, gate)) {
+                return false;
+            } else if self.position_of(id).is_some_and(|at| self.brought[at].is_settled) {
+                // Its own news takes it off any ancestor that has ended.
+                break;
+            }
+        }
+        self.is_lost(child, gate)
     }
 
-    /// Whether what is held back stops the viewer's frames, or keeps something in the set that is deleted or hidden.
-    fn holds_up_what_is_due(&self, gate: &mut Gate) -> bool {
-        let brought = |id| self.position_of(id).map(|at| &self.brought[at]);
-        let mut ridden =
-            gate.index.upward(gate.avatar).map(|key| gate.objects.entry(key).object.id);
-        let stops_frames = ridden.any(|id| brought(id).is_some_and(|it| it.is_held_back()));
-        drop(ridden);
-        stops_frames
-            || self.unnamed_parents().any(|(child, parent)| {
-                brought(child).is_some_and(|it| it.is_held_up)
-                    && self.is_deleted_or_hidden(parent, gate)
-            })
-    }
-
-    /// Gives up the lost children that alone hold back a new life in view, and takes them off the `waiting` list.
+    /// Gives up the lost children that alone hold back something in view, and takes them off the `waiting` list.
     fn give_up_parted_children(
         &mut self,
         waiting: &mut Vec<ObjectId>,
@@ -166,15 +125,13 @@ impl Admission {
         gate: &mut Gate,
     ) -> Result<(), MustReopen> {
         let mut lost = HashSet::default();
-        for ((at, key), children) in self.bearers(waiting, eye, looked, gate)? {
-            if self.brought[at].has_new_life(key, &self.held, gate)
-                && gate.passes(gate.objects.entry(key).source, self.floor)
+        for ((_, key), children) in self.bearers(waiting, eye, looked, gate)? {
+            // A feed that is behind the client may only have yet to list the child.
+            if gate.passes(gate.objects.entry(key).source, self.floor)
                 && !gate.reasons_for(key).is_empty()
                 && children.iter().all(|&it| self.is_lost(it, gate))
             {
-                lost.extend(
-                    children.into_iter().filter(|&it| !self.may_be_taken_along(it, looked, gate)),
-                );
+                lost.extend(children);
             }
         }
         for child in waiting.extract_if(.., |it| lost.contains(it)) {

@@ -67,7 +67,7 @@ impl Admission {
     }
 
     /// Whether a parent is known to be deleted or hidden. One that is merely out of sight is no cause for a child's leave.
-    pub(super) fn is_deleted_or_hidden(&self, parent: ObjectId, gate: &mut Gate) -> bool {
+    fn is_deleted_or_hidden(&self, parent: ObjectId, gate: &mut Gate) -> bool {
         let shows_so = |it: Observation| it.pose.is_none() || !gate.from.allows(it.layer);
         if let Some(brought) = self.position_of(parent).map(|at| &self.brought[at])
             && (brought.is_outlived

@@ -57,12 +57,17 @@ fn its_former_ancestors_wait_for_its_news_and_nothing_else_does() {
 }
 
 #[test]
-fn they_wait_even_if_a_stopped_region_has_that_news() {
+fn if_a_stopped_region_has_that_news_they_go_on_and_it_leaves_only_with_its_parent() {
     for parent in [BUS, SEAT] {
-        let (mut stage, mut client, bus) = scene(parent, false);
+        let (mut stage, mut client, _) = scene(parent, false);
         stage.view.set_cut_off(true);
-        pass(&mut stage, &mut client, 40);
-        assert_eq!((client.ids().len(), client.set.get(ObjectId(BUS))), (5, Some(&bus)));
+        pass(&mut stage, &mut client, 10);
+        for metres in 41..45 {
+            stage.put(BUS, east(metres));
+            pass(&mut stage, &mut client, 1);
+            assert_eq!(client.ids(), [AVATAR, BUS, SEAT, CRATE, SHIP]);
+            assert_current(&stage, &client, BUS);
+        }
 
         stage.tick_clock();
         [SEAT, BUS].into_iter().for_each(|id| stage.remove(id));
@@ -72,7 +77,7 @@ fn they_wait_even_if_a_stopped_region_has_that_news() {
 }
 
 #[test]
-fn but_a_former_parent_that_waits_keeps_no_deleted_ancestor_in_the_set() {
+fn and_not_with_a_higher_ancestor_that_its_parent_has_come_off() {
     let (mut stage, mut client, _) = scene(SEAT, false);
     stage.view.set_cut_off(true);
     stage.tick_clock();
@@ -80,31 +85,6 @@ fn but_a_former_parent_that_waits_keeps_no_deleted_ancestor_in_the_set() {
     stage.remove(BUS);
     pass(&mut stage, &mut client, 20);
     assert_eq!(client.ids(), [AVATAR, SEAT, CRATE, SHIP]);
-}
-
-#[test]
-fn and_a_stopped_region_stops_no_riders_frames() {
-    let mut stage = Stage::new();
-    stage.put(BUS, east(0));
-    [AVATAR, CRATE].into_iter().for_each(|id| hang(&mut stage, id, BUS, 0));
-    let mut client = watch(&mut stage, AVATAR);
-    stage.tick_clock();
-    stage.tell_of_trip(stage.live[&CRATE].1.clone());
-    stage.tick_clock();
-    stage.parted.insert(CRATE);
-    stage.tell_of_ties(BUS);
-    stage.put(BUS, east(1));
-    pass(&mut stage, &mut client, 40);
-    assert_eq!(client.set.get(ObjectId(BUS)).unwrap().pose.place, east(0));
-
-    stage.view.set_cut_off(true);
-    pass(&mut stage, &mut client, 10);
-    for metres in 2..10 {
-        stage.put(BUS, east(metres));
-        pass(&mut stage, &mut client, 1);
-        assert_eq!(client.ids(), [AVATAR, BUS, CRATE]);
-        assert_current(&stage, &client, BUS);
-    }
 }
 
 #[test]

@@ -115,10 +115,6 @@ impl HeldGroups {
         self.upward(id).any(|it| it.parent == ancestor.0)
     }
 
-    pub fn root_of(&self, id: ObjectId) -> ObjectId {
-        self.upward(id).map(|it| it.parent).filter(|&it| it != 0).last().map_or(id, ObjectId)
-    }
-
     /// Whether the set has the parent that `state` names, if it names one.
     pub fn has_parent_of(&self, state: &State) -> bool {
         state.parent == 0 || self.held.contains_key(&ObjectId(state.parent))

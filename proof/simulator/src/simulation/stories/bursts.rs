@@ -6,17 +6,22 @@ use super::*;
 
 #[test]
 fn a_player_gets_or_is_told_of_each_event_that_its_avatar_emits_just_before_a_teleport() {
-    for (count, bytes) in [(12, 1000), (200, 8), (300, 1000)] {
-        check(count, bytes, &format!("{count} events: "));
+    for (count, bytes) in [(12, 1000), (200, 8), (300, 1000), (2000, 1000)] {
+        let verdict = play(count, bytes);
+        assert_kept(&verdict.history.unwrap(), &verdict.complaints, &format!("{count} events: "));
     }
 }
 
+/// Such a burst takes longer than the deadline to commit.
 #[test]
-fn and_so_it_is_if_they_come_to_over_a_mebibyte() {
-    [2000, 4000].into_iter().for_each(|count| check(count, 1000, &format!("{count} events: ")));
+fn and_so_it_is_if_they_come_to_several_mebibytes() {
+    let verdict = play(4000, 1000);
+    assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{verdict}");
+    let report = verdict.report.unwrap();
+    assert_eq!(report.events_sent + report.events_dropped, 4 * 4000, "{report}");
 }
 
-fn check(count: u32, bytes: usize, story: &str) {
+fn play(count: u32, bytes: usize) -> crate::Verdict {
     let mut scenario = Scenario::strip(6, 3, 1);
     let placement = scenario.placement();
     let far = (3..6).find(|&it| placement[it][0] != placement[0][0]).unwrap();
@@ -32,6 +37,5 @@ fn check(count: u32, bytes: usize, story: &str) {
     }
     scenario.roles = vec![game, Role::viewer(after_opening(0), avatar, levels[0])];
     scenario.quiet = after_opening(7000);
-    let verdict = scenario.run();
-    assert_kept(&verdict.history.unwrap(), &verdict.complaints, story);
+    scenario.run()
 }

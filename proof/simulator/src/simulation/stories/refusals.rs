@@ -51,7 +51,8 @@ fn refused_boardings(regions: usize, size_mm: u32, delay_ms: u64) -> u64 {
     let mut builder = Role { entrance: Some(publisher), ..Role::default() };
     builder.create(after_opening(2010), bus, spot(there, 123_000), size_mm);
     let mut ada = player(avatar, 0, spot(here, 0), door);
-    ada.submit(after_opening(2010 + delay_ms), avatar, Edit::Update(Patch::attach(bus)));
+    let boarding = Patch::attach_at(bus, Default::default(), Default::default());
+    ada.submit(after_opening(2010 + delay_ms), avatar, Edit::Update(boarding));
     scenario.roles = vec![builder, ada];
     let stall =
         Fault::Cut { from: vec![publisher], to: vec![door], is_both_ways: false, is_held: true };
