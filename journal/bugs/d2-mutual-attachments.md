@@ -36,7 +36,7 @@ The wait that breaks rings applies only if the parent is found in the very regio
 **What is open.** One visit in vain and one more take about 100 ms. A writer with a round trip of 120 ms hasn't always that much to spare, so it can be up to 30 ms late if the parent leaves its region or is deleted just as the child sets out.
 `so_does_one_whose_writer_is_far_away` is expected to fail, and [several seeds](t1-failing-seeds-were-swapped.md#why-seeds-were-late) have shown it.
 In `2000022004750 --links internet`, a player 120 ms away boards a parent that crosses a border twice in the 88 ms from the change's arrival to its commit. The player's next events are then up to 12 ms late.
-A parent that keeps changing regions by being attached to things is not held, and in an overload a player's 120 ms may be too short.
+A parent that keeps changing regions by being attached to things is held only half of the time, as below. In an overload a player's 120 ms may be too short.
 
 **Failed attempts.** We built four ways of summoning the parent at the first try. In each of 200 runs, a writer 120 ms away hung cargo on a drone that changed regions every 20 ms.
 
@@ -50,6 +50,32 @@ A parent that keeps changing regions by being attached to things is not held, an
 
 None ends the bug, and none helps if the parent is deleted just then, which was late in up to 2 of 200 runs. The last adds a commit to every attachment across regions. And with the last two, a stranger could keep a vehicle from ever crossing a border,
 by asking again and again for an attachment that is refused before it sets out. So we took them all out. A parent that crossed a border just once, at about that moment, made none of 200 runs late in any version.
+
+## A parent that is itself being attached
+
+**How it showed.** `400030935 --tumble` was `stale` in 0.2.0, and then came to miss `late` and `leaked` too. Six objects are hung on each other 30 times in 80 ms. One attachment made four visits in vain, and took 253 ms.
+It was no regression: of the 4,000 seeds from 400030000, nine missed a deadline in 0.2.0, and eight afterwards. Two commits a few milliseconds apart had changed places.
+
+**Cause.** A summons held back a group's moves, but not its own visits. So the parent left for a parent of its own just as its child set out.
+
+**Fix.** A summoned group puts off a visit to a region with a higher number (`awaits_a_visitor`, in `region/src/hold.rs`). Any ring has a visit to a lower one, so no ring waits for itself.
+
+**Test.** `nor_does_its_group_go_to_a_parent_of_its_own_unless_that_is_in_a_lower_region`, in `region/tests/excursions.rs`.
+
+**Options.** Each ran the 884 calm seeds, among the 7,000 from 400030000, in which some answer had taken over 70 ms.
+
+| rule | seeds that miss a deadline | slowest answer, in ms |
+| --- | --- | --- |
+| as before | 12 | 377 |
+| only a root's visit waits | 6 | 303 |
+| **any member's visit waits** | 6 | 284 |
+| and no gateway gives way | 5 | 427 |
+| or gives way only after a second visit in vain | 4 | 704 |
+| any member's visit waits, and a service summons at its first search | 7 | 263 |
+
+**Cost.** An attachment of a summoned group may wait for two or three commits.
+
+**What is open.** That seed is again only `stale`, and none of these rules passes it. One of its objects has a [queue](queue-of-attachments.md) of nine attachments, and each parent may still leave once or twice.
 
 ## The changes that seemed to take seconds
 

@@ -1,6 +1,6 @@
 # W34. A takeover or a late view gives a refusal that is not true
 
-**State:** fixed, but for the cases at the end.
+**State:** fixed, but for the case at the end.
 
 **Found by** a model tester of players' rights, on real processes. The simulator had shown the first.
 
@@ -18,6 +18,9 @@ A tester then had a second boarding share the refusal of a first, though the bus
 
 A change that came with a login waited first for the view, and then for the echo, which made `400000895 --hostile --links internet` 7 ms late. A view now asks for the echo while it opens.
 
-**Cost.** A refusal by sight takes one more round trip between servers. While a nearby region has no owner it waits, and after 2 s is `UNAVAILABLE`.
+At first only the running regions within four of the avatar were asked. A giant can be seen from farther, and a region that is silent here may be running elsewhere. Now every region is asked from which the largest group could be seen, and an owner echoes only while it hears a majority.
+Reading the object by id would spare the wait beside a stopped region, but would tell a player that a hidden object is there.
 
-**What is left.** A new object can still be denied if its region is over four regions away, has had no owner for 3 s, or is fed by an owner that has yet to learn that it is deposed. A test shows the first, and is expected to fail.
+**Cost.** A refusal by sight takes one more round trip between servers, and at most one packet a step to each owner. While any region in sight has no owner it waits, and after 2 s is `UNAVAILABLE`, even for an unused id.
+
+**What is left.** An echo takes no majority. An owner that was deposed within the last quarter of a second may still give one, to a mirror that has yet to hear its successor. No run has shown that.

@@ -1,6 +1,6 @@
 # W47. A session that resumes in a restored site keeps states that were undone
 
-**State:** open.
+**State:** fixed, but for the cases at the end.
 
 **Found by** a model tester of restores, on real processes.
 
@@ -8,12 +8,16 @@
 
 **Cause.** A floor was signed only with the secret and the cluster's number, which a backup has too. So its set was trusted, though the same versions now stood for other states.
 
-**Tried, and undone.** A floor names its era: the cluster's origin, and whether the server found its directory empty at its start. A server trusts the eras that it has lived through. For any other, the view begins with no set, and the session has the first frame drop all that the client holds.
+**Fix.** The logs themselves show it. Each region remembers the stamps that it passed over at its last 16 changes of owner (`region/src/pauses.rs`), and tells each mirror with its snapshot. A floor says whether it is the stamp of a committed entry.
+If that stamp lies in a pause of every region, no log has the entry (`feed/src/past.rs`). The view then writes no frame, and the session is closed with `BAD_TICKET`, since its versions would go back. The directory has no part in this.
 
-That passed its test, and failed the audit with a directory that was only lost (`nor_when_it_has_grown`, in `short_run`). Viewers that resumed there got drops for no cause, and enters at lower versions. The drops are in the design, since a server can't tell the two cases apart. The lower versions were not traced. That is worse than this bug.
+**What failed.** A floor named its era: the cluster's origin, and whether the server had found its directory empty. For a strange era, the first frame dropped the whole set. But a directory that is only lost looks the same, and the audit then found drops for no cause, and enters at lower versions.
 
-A fix needs a fact that only a site that was put back has, such as the operator's word in `restore-directory`.
+We put that fix back to trace the lower versions. One run had 959 drops for no cause, and 32 such enters, in the same second. The example was version 6 after "7", in the frame of the drops. The audit takes a leave of something in sight as word of its next deletion, if one has been submitted, and holds later enters to that version.
+So a drop for no cause, with an enter of the same state, is also reported as out of order. That explains the report without any fault of the floor. A second run, which would have printed all 32, had no drops at all.
 
-Dropped on paper: ending such sessions. A server that restarts while the directory is lost looks just like one that was put back, and must interrupt nobody. The origin alone is not enough either, since a site that was put back serves before its directory is restored.
+**Test.** `a_viewer_outlasts_a_restart_of_the_site_unless_that_has_undone_what_it_saw`, in `crates/cli/tests/operating/histories.rs`.
 
-**Test.** `crates/node/src/front/restore_tests.rs`, which is expected to fail.
+**Cost.** A snapshot has up to 300 bytes more, and a page of a feed one. After a restart of the whole site, a viewer that resumes waits for the region of its last entry, unless that has stopped.
+
+**What is left.** The set is still trusted if some region is stopped as the viewer comes back, or was recovered by force, since the entry may be that region's. So it is if the site's clocks were put back too, or if the last frame's floor names no entry, as in the middle of a run of frames.

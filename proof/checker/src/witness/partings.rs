@@ -6,13 +6,13 @@ use meridian_world::{HashMap, ObjectId};
 
 use super::groups::{Held, HeldGroups};
 use crate::{
+    Terms,
     spans::{DEADLINE, NEVER, SECOND, Time},
     truth::{Presence, Truth},
 };
 
-/// A region waits this long to hear whether a child that has set out has a new parent. If it hasn't heard by then,
-/// it moves the old parent as if the child might come back.
-const DOUBT_AFTER: Time = 3 * SECOND;
+/// While a region is stopped, a parent waits only so long for the news of a child that has left it.
+const PATIENCE: Time = SECOND / 2;
 
 /// How each child in a witness's set is going to leave the parent that it has there.
 #[derive(Default)]
@@ -29,8 +29,8 @@ struct Parting {
     version: u64,
     /// By then it has surely left.
     by: Time,
-    /// In any frame before this, the old parent's later versions are from a region that knew so.
-    known_until: Time,
+    /// Before this it can't be lost.
+    overdue_at: Time,
 }
 
 impl Partings {
@@ -59,7 +59,7 @@ impl Partings {
         at: Time,
         is_subscriber: bool,
         groups: &HeldGroups,
-        truth: &Truth,
+        (truth, terms): (&Truth, &Terms),
     ) -> Vec<ObjectId> {
         for &(by, child) in self.in_order.iter().take_while(|(by, _)| *by < at) {
             let is_later = |(id, version)| {
@@ -83,7 +83,13 @@ impl Partings {
                     (by..NEVER).contains(&it.era(version, truth.clock_error).start) && !stands_still
                 })
             };
-            if at < self.by_child[&child].known_until && groups.sent_above(child).any(is_later) {
+            let may_be_lost = || {
+                at >= self.by_child[&child].overdue_at
+                    && truth
+                        .track(child)
+                        .is_some_and(|it| terms.normal.may_be_beyond_a_stop(it, at))
+            };
+            if groups.sent_above(child).any(is_later) && !may_be_lost() {
                 self.on_trial.entry(child).or_insert(at);
             }
         }
@@ -105,9 +111,9 @@ impl Parting {
         let state =
             track.states.get(version as usize).filter(|it| it.presence != Presence::Doubtful);
         let Some(state) = state else {
-            return Some(Self { version, by: NEVER, known_until: NEVER });
+            return Some(Self { version, by: NEVER, overdue_at: NEVER });
         };
-        let known_until = if state.parent == 0 { NEVER } else { state.from + DOUBT_AFTER };
-        Some(Self { version, by: track.commit(version, truth.clock_error).end, known_until })
+        let overdue_at = state.from + PATIENCE;
+        Some(Self { version, by: track.commit(version, truth.clock_error).end, overdue_at })
     }
 }

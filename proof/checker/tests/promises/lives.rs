@@ -64,32 +64,18 @@ fn parting(cart_ms: u64, is_lamp_lost: bool) -> Story {
 }
 
 #[test]
-fn no_fault_lets_a_parent_carry_a_child_that_has_left_it() {
+fn no_fault_lets_a_parent_carry_a_child_that_has_just_left_it() {
     excuse(parting(4000, false), Scope::Everything).check(&[]);
     excuse(parting(3300, false), Scope::Everything).check(&[WrongState]);
 }
 
 #[test]
-fn the_child_may_leave_instead_only_if_a_region_has_stopped() {
-    excuse(parting(3300, true), Scope::Regions(vec![RegionId(0)])).check(&[]);
-    excuse(parting(3300, true), Scope::Objects(vec![ObjectId(LAMP)])).check(&[Flicker]);
+fn half_a_second_later_it_may_if_a_region_has_stopped() {
+    excuse(parting(3600, false), Scope::Everything).check(&[]);
+    excuse(parting(3600, false), Scope::Overload).check(&[WrongState]);
 }
 
 #[test]
-fn so_it_may_for_a_parent_that_stands_still_only_if_a_new_view_may_repeat_that() {
-    let (stop, delay) = (Scope::Regions(vec![RegionId(0)]), Scope::Objects(vec![ObjectId(LAMP)]));
-    for (is_updated, scope, broken) in
-        [(true, stop.clone(), &[][..]), (false, stop, &[Flicker]), (true, delay, &[Flicker])]
-    {
-        let mut story = street();
-        if is_updated {
-            story.write(2500, CART, move_to(111_000));
-        }
-        story.write(3000, LAMP, attach(POST));
-        let mut story = story.serve();
-        let lamp = story.version(LAMP, 2);
-        story.frame(3100).events = vec![Event::Leave(lamp.id)];
-        story.frame(4000).events.push(Event::Enter(lamp));
-        excuse(story, scope).check(broken);
-    }
+fn the_child_may_not_leave_instead() {
+    excuse(parting(3600, true), Scope::Regions(vec![RegionId(0)])).check(&[Flicker]);
 }

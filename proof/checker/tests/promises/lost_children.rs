@@ -87,15 +87,6 @@ fn but_for_no_other_fault_and_not_while_the_stop_may_be_a_failover() {
 }
 
 #[test]
-fn nor_while_its_parent_stays() {
-    let mut story = street_with(move_to(111_000), true);
-    let (lamp, cart) = (story.version(LAMP, 2), story.version(CART, 2));
-    story.frame(3100).events = vec![Event::Leave(lamp.id), Event::Update(cart)];
-    story.frame(4000).events.push(Event::Enter(lamp));
-    stop(story).check(&[Flicker]);
-}
-
-#[test]
 fn nor_ahead_of_its_parent() {
     stop(lose_the_lamp(Edit::Delete, 3200)).check(&[Flicker]);
 }

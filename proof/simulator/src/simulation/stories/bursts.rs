@@ -18,7 +18,7 @@ fn and_so_it_is_if_they_come_to_several_mebibytes() {
     let verdict = play(4000, 1000);
     assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{verdict}");
     let report = verdict.report.unwrap();
-    assert_eq!(report.events_sent + report.events_dropped, 4 * 4000, "{report}");
+    assert_eq!(report.events_checked + report.events_dropped, 4 * 4000, "{report}");
 }
 
 fn play(count: u32, bytes: usize) -> crate::Verdict {
