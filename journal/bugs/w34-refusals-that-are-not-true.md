@@ -23,4 +23,4 @@ Reading the object by id would spare the wait beside a stopped region, but would
 
 **Cost.** A refusal by sight takes one more round trip between servers, and at most one packet a step to each owner. While any region in sight has no owner it waits, and after 2 s is `UNAVAILABLE`, even for an unused id.
 
-**What is left.** An echo takes no majority. An owner that was deposed within the last quarter of a second may still give one, to a mirror that has yet to hear its successor. No run has shown that.
+**What is left.** An echo takes no majority. An owner that was deposed within the last half second may still give one, to a mirror that has yet to hear its successor. No run has shown that.
