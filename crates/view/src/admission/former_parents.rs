@@ -3,7 +3,8 @@
 //! A client places a child by the parent that it holds. If that parent has a new life, or has parted with the child
 //! and moved, sending it would show the child where it has never been. So the parent is held back, as a deleted one is,
 //! and so are its ancestors. Whatever is known to hang from those waits with them. If that is the viewer's avatar,
-//! so do its frames. The wait ends with the child's news, or once the child is [lost](super::lost_children).
+//! so do its frames. The wait ends with the child's news, or once the child is [lost](super::lost_children). A lost child
+//! leaves only with its parent's life, and otherwise stays as the client has it.
 
 use std::collections::BTreeMap;
 
@@ -34,12 +35,15 @@ impl Admission {
         gate: &Gate,
     ) -> bool {
         self.key_of(parent, gate).is_none_or(|key| {
-            let is_respawned = match self.position_of(parent) {
-                Some(at) => self.brought[at].has_new_life(key, &self.held, gate),
-                None => gate.objects.respawned(key) > looked,
-            };
-            !is_respawned && gate.groups.keeps(parent, child)
+            !self.is_respawned((parent, key), looked, gate) && gate.groups.keeps(parent, child)
         })
+    }
+
+    fn is_respawned(&self, (id, key): (ObjectId, Key), looked: Step, gate: &Gate) -> bool {
+        match self.position_of(id) {
+            Some(at) => self.brought[at].has_new_life(key, &self.held, gate),
+            None => gate.objects.respawned(key) > looked,
+        }
     }
 
     fn key_of(&self, id: ObjectId, gate: &Gate) -> Option<Key> {
@@ -68,6 +72,7 @@ impl Admission {
                 waiting.push(child.id);
             }
         }
+        waiting.retain(|&child| !self.is_taken_along(child, looked, gate));
         self.give_up_parted_children(&mut waiting, eye, looked, gate)?;
         // A child that is held up needs its own former parent, which may have gone on too.
         let mut held_back = HashSet::default();
@@ -94,6 +99,21 @@ impl Admission {
                 }
             }
         }
+    }
+
+    /// Whether a child is lost, and all that it hangs from is still in the life that the client has.
+    fn is_taken_along(&self, child: ObjectId, looked: Step, gate: &Gate) -> bool {
+        let parent_of = |id: &ObjectId| self.groups.as_ref()?.parent_of(*id);
+        let ids = std::iter::successors(parent_of(&child), parent_of).take(MAX_GROUP_DEPTH);
+        for id in ids {
+            if self.key_of(id, gate).is_some_and(|key| self.is_respawned((id, key), looked, gate)) {
+                return false;
+            } else if self.position_of(id).is_some_and(|at| self.brought[at].is_settled) {
+                // Its own news takes it off any ancestor that has ended.
+                break;
+            }
+        }
+        self.is_lost(child, gate)
     }
 
     /// Gives up the lost children that alone hold back something in view, and takes them off the `waiting` list.

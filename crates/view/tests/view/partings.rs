@@ -57,14 +57,34 @@ fn its_former_ancestors_wait_for_its_news_and_nothing_else_does() {
 }
 
 #[test]
-fn if_a_stopped_region_has_that_news_they_go_on_without_it() {
+fn if_a_stopped_region_has_that_news_they_go_on_and_it_leaves_only_with_its_parent() {
     for parent in [BUS, SEAT] {
         let (mut stage, mut client, _) = scene(parent, false);
         stage.view.set_cut_off(true);
         pass(&mut stage, &mut client, 10);
-        assert_eq!(client.ids(), [AVATAR, BUS, SEAT, SHIP]);
-        assert_current(&stage, &client, BUS);
+        for metres in 41..45 {
+            stage.put(BUS, east(metres));
+            pass(&mut stage, &mut client, 1);
+            assert_eq!(client.ids(), [AVATAR, BUS, SEAT, CRATE, SHIP]);
+            assert_current(&stage, &client, BUS);
+        }
+
+        stage.tick_clock();
+        [SEAT, BUS].into_iter().for_each(|id| stage.remove(id));
+        pass(&mut stage, &mut client, 10);
+        assert_eq!(client.ids(), [AVATAR, SHIP]);
     }
+}
+
+#[test]
+fn and_not_with_a_higher_ancestor_that_its_parent_has_come_off() {
+    let (mut stage, mut client, _) = scene(SEAT, false);
+    stage.view.set_cut_off(true);
+    stage.tick_clock();
+    stage.edit(SEAT, |it| (it.pose.place, it.data) = (east(40), it.data.clone().with_parent(None)));
+    stage.remove(BUS);
+    pass(&mut stage, &mut client, 20);
+    assert_eq!(client.ids(), [AVATAR, SEAT, CRATE, SHIP]);
 }
 
 #[test]
