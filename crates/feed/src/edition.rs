@@ -58,9 +58,16 @@ impl Audience {
         Self { region, area, by_distance, sharing, cohort, has_backfills }
     }
 
-    /// Whether the subscriber with this `rank` is treated as one with a backfill must be.
-    pub fn allows_backfill(&self, rank: usize) -> bool {
-        self.has_backfills && self.by_distance[rank].0 == 0
+    /// For each subscriber that a group may reach with either of two `bounds`: whether it does.
+    pub fn reached<'a>(
+        &'a self,
+        (ruler, subscribers): (Ruler, &'a [Subscriber]),
+        bounds: [Option<Bounds>; 2],
+    ) -> impl Iterator<Item = [bool; 2]> {
+        let reaches = bounds.map(|it| it.map(|it| ruler.reach(it)));
+        let farthest = reaches.iter().flatten().map(|reach| reach.squared).max().unwrap_or(0);
+        self.within(0, farthest)
+            .map(move |(_, at)| reaches.map(|it| subscribers[at].interest().is_reached_by(it)))
     }
 
     pub fn has_cohort(&self) -> bool {
@@ -102,8 +109,6 @@ pub struct Edition<'a> {
     reached: usize,
     early_bytes: usize,
     telling: Telling,
-    /// Like the audience's, but with those that this entry has begun.
-    has_backfills: bool,
 }
 
 /// What the next transition may be a part of.
@@ -135,7 +140,6 @@ impl<'a> Edition<'a> {
             reached: 0,
             early_bytes,
             telling: Telling::Anything,
-            has_backfills: audience.has_backfills,
         }
     }
 
@@ -213,18 +217,13 @@ impl<'a> Edition<'a> {
                 them.take_untold(self.audience.region, transition, patience)
             };
             if is_new_to_cohort && self.audience.cohort.contains(&rank)
-                || self.has_backfills && must_tell(them)
+                || self.audience.has_backfills && must_tell(them)
             {
                 Event::restate(transition, reaches, them.events());
-            } else if reached
-                || !reaches
-                || !them.put_off(self.audience.region, transition, patience)
-            {
-                tell(reached, reaches, them.events());
             } else {
-                self.has_backfills = true;
+                tell(reached, reaches, them.events());
             }
-            if them.has_events() || reaches && !reached {
+            if them.has_events() {
                 self.reached = self.reached.max(rank + 1);
             }
         }
@@ -299,7 +298,7 @@ impl<'a> Edition<'a> {
             let [reached, reaches] = reaches.map(|it| them.interest().is_reached_by(it));
             if reached || reaches {
                 let is_waiting = is_new_to_cohort && self.audience.cohort.contains(&rank)
-                    || self.has_backfills && them.is_untold(self.audience.region, id);
+                    || self.audience.has_backfills && them.is_untold(self.audience.region, id);
                 let is_first = !them.interest().is_reached_by(last);
                 tell(is_first && (!reached || is_waiting), them.events());
                 self.reached = self.reached.max(rank + 1);
@@ -311,13 +310,8 @@ impl<'a> Edition<'a> {
     /// be waiting for a slice. Then all of the group must be added next, for the step of one of its objects.
     pub fn has_other_audience(&mut self, before: Option<Bounds>, after: Option<Bounds>) -> bool {
         self.telling = Telling::OneStep;
-        let [before, after] = [before, after].map(|it| it.map(|it| self.ruler.reach(it)));
-        let farthest = before.iter().chain(&after).map(|reach| reach.squared).max().unwrap_or(0);
-        self.has_backfills
-            || self.audience.within(0, farthest).any(|(_, at)| {
-                let interest = self.subscribers[at].interest();
-                interest.is_reached_by(before) != interest.is_reached_by(after)
-            })
+        let mut reached = self.audience.reached((self.ruler, self.subscribers), [before, after]);
+        self.audience.has_backfills || reached.any(|[before, after]| before != after)
     }
 
     /// How far into the audience the entry reached, for [`Publisher::publish`](crate::Publisher::publish).

@@ -38,6 +38,7 @@ mod subscriber;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod turns;
 mod withheld;
 
 pub use config::Config;

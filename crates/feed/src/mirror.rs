@@ -50,6 +50,8 @@ pub struct Mirror<K> {
     awaited: BTreeMap<RegionId, Ask>,
     /// Revisions for which regions have told all, but of which something may still be withheld.
     told: BTreeMap<RegionId, u64>,
+    /// The size of the pages that have left more to come, since owners were last told where the viewers are.
+    partial_bytes: usize,
     gaps: u64,
     snapshots: u64,
 }
@@ -78,8 +80,6 @@ struct Feed {
     covered_since: Option<u64>,
     /// Whether its last page left some of a snapshot, or of a change of interest, to come.
     is_partial: bool,
-    /// The size of such pages, since the owner was last told where the viewers are.
-    partial_bytes: usize,
     /// When an owner was last heard from.
     heard_at: Option<Moment>,
     /// When an owner was last known to live, or else when one was first missed.
@@ -113,6 +113,7 @@ impl<K: Copy> Mirror<K> {
             echoes: Echoes::default(),
             awaited: BTreeMap::new(),
             told: BTreeMap::new(),
+            partial_bytes: 0,
             gaps: 0,
             snapshots: 0,
         }
@@ -312,8 +313,9 @@ impl<K: Copy> Mirror<K> {
             return true;
         }
         let was_partial = std::mem::replace(&mut feed.is_partial, page.is_partial);
-        let bytes = feed.partial_bytes + page.parts.iter().map(|it| it.len()).sum::<usize>();
-        feed.partial_bytes = if page.is_partial { bytes } else { 0 };
+        if page.is_partial {
+            self.partial_bytes += page.parts.iter().map(|it| it.len()).sum::<usize>();
+        }
         if let PageKind::Snapshot { lineage } = page.kind {
             (feed.lineage, feed.needs_snapshot) = (lineage, false);
             // While slices come, the scene still has what it had, however old.
@@ -372,13 +374,13 @@ impl<K: Copy> Mirror<K> {
     /// Has the regions that take long to come send first what is seen from these `places`. Call it in each step.
     pub fn note_viewers(&mut self, places: impl Fn() -> Vec<Place>) {
         if !self.streams.values().any(|it| it.is_partial) {
-            return;
-        }
-        for (region, feed) in self.land.regions().zip(&mut self.feeds) {
-            if feed.partial_bytes >= priority::BYTES_PER_REPORT {
-                let viewers = priority::choose_viewers(places(), self.land.area_of(region));
+            self.partial_bytes = 0;
+        } else if self.partial_bytes >= priority::BYTES_PER_REPORT {
+            self.partial_bytes = 0;
+            let places = places();
+            for region in Vec::from_iter(self.regions_where(|feed| feed.is_partial)) {
+                let viewers = priority::choose_viewers(places.clone(), self.land.area_of(region));
                 self.awaited.entry(region).or_default().viewers = viewers;
-                feed.partial_bytes = 0;
             }
         }
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use meridian_region::{Entry, Region};
-use meridian_world::{Backoff, HashMap, Land, Moment, RegionId, ServerId, World};
+use meridian_world::{Backoff, Bounds, HashMap, Land, Moment, RegionId, ServerId, World};
 
 use crate::{
     Ask, Bundle, Config, Delivery, Edition, Interest, Takeover,
@@ -13,6 +13,7 @@ use crate::{
     message::{PageKind, short_name},
     snapshots::Snapshots,
     subscriber::Subscriber,
+    turns::Turns,
 };
 
 /// So many slices take up to half of a tick, which leaves the rest for commits and heartbeats.
@@ -39,6 +40,7 @@ pub struct Publisher {
     /// Those whose last deliveries went by the tree, each with the tick since which they have.
     by_tree: BTreeMap<ServerId, u64>,
     snapshots: Snapshots,
+    turns: Turns,
     ticks: u64,
 }
 
@@ -59,6 +61,7 @@ impl Publisher {
             owed_changes: BTreeSet::new(),
             by_tree: BTreeMap::new(),
             snapshots: Snapshots::new(land, ruler, config.slice_bytes),
+            turns: Turns::default(),
             ticks: 0,
         }
     }
@@ -159,19 +162,43 @@ impl Publisher {
     pub fn handle_tick<'a>(&mut self, open: impl Fn(RegionId) -> Option<&'a Region>) {
         self.ticks += 1;
         self.snapshots.handle_tick();
-        self.subscribers.iter_mut().for_each(Subscriber::handle_tick);
         let unchecked =
             self.by_tree.iter().filter(|(_, since)| self.ticks - **since >= TICKS_BY_TREE);
         self.owed.extend(unchecked.map(|(server, _)| server));
-        let shared_bytes = self.send_shared_slices(&open);
-        let mut room_bytes = (SLICES_A_TICK * self.config.slice_bytes).saturating_sub(shared_bytes);
+        let favoured = self.turns.favoured(&self.subscribers).and_then(&open);
+        let mut sent_bytes = 0;
+        if let Some(region) = favoured {
+            self.send_slices(|id| (id == region.id()).then_some(region), &mut sent_bytes);
+        }
+        let is_other = |id| favoured.is_none_or(|it| it.id() != id);
+        self.send_slices(|id| open(id).filter(|_| is_other(id)), &mut sent_bytes);
+        self.turns.note_sent(sent_bytes);
+    }
+
+    /// Spends grants on the regions that are `open`, and adds to the `sent_bytes` of this tick.
+    fn send_slices<'a>(
+        &mut self,
+        open: impl Fn(RegionId) -> Option<&'a Region>,
+        sent_bytes: &mut usize,
+    ) {
+        *sent_bytes += self.send_shared_slices(&open);
         for them in &mut self.subscribers {
-            let Some(sent_bytes) = them.backfill(self.ruler, &open) else { continue };
+            let Some(bytes) = them.backfill(self.ruler, &open) else { continue };
             self.audiences.clear();
             self.owed.insert(them.server());
-            let Some(left) = room_bytes.checked_sub(sent_bytes) else { break };
-            room_bytes = left;
+            *sent_bytes += bytes;
+            if *sent_bytes > SLICES_A_TICK * self.config.slice_bytes {
+                break;
+            }
         }
+    }
+
+    /// Tells whether a group in `region` would come into some mirror's reach, if it went from one bounds to another.
+    pub fn newly_reaches(&mut self, region: RegionId) -> impl Fn([Bounds; 2]) -> bool {
+        let new = || Audience::new(&self.land, region, &self.subscribers);
+        let audience = &*self.audiences.entry(region).or_insert_with(new);
+        let all = (self.ruler, &self.subscribers[..]);
+        move |bounds| audience.reached(all, bounds.map(Some)).any(|it| it == [false, true])
     }
 
     /// Tells every mirror how far it has come, so that the next owner can carry on from there.
@@ -305,19 +332,12 @@ impl Publisher {
     }
 
     fn send_events(&mut self, region: &Region, reached: usize, kind: PageKind) {
-        let (audience, mut is_outdated) = (&self.audiences[&region.id()], false);
-        for (rank, at) in audience.nearest(reached).enumerate() {
+        for at in self.audiences[&region.id()].nearest(reached) {
             let subscriber = &mut self.subscribers[at];
-            let has_new_backfill =
-                subscriber.is_backfilling(region.id()) && !audience.allows_backfill(rank);
-            is_outdated |= has_new_backfill;
             if subscriber.has_events() {
                 subscriber.send_events(region, kind);
                 self.owed_changes.insert(subscriber.server());
             }
-        }
-        if is_outdated {
-            self.audiences.remove(&region.id());
         }
     }
 

@@ -16,11 +16,6 @@ use crate::{
     snapshots::Snapshots,
 };
 
-/// Objects that move into a mirror's reach bring up to this much data in a tick. The rest wait for slices.
-const ENTERING_BYTES_A_TICK: usize = 1 << 20;
-/// A lone object with no more data than this never waits.
-const LIGHT_BYTES: usize = 256;
-
 #[derive(Debug)]
 pub(crate) struct Subscriber {
     server: ServerId,
@@ -31,7 +26,6 @@ pub(crate) struct Subscriber {
     backfills: BTreeMap<RegionId, Remainder>,
     /// How much of those the mirror has room for.
     granted_bytes: Option<usize>,
-    entered_bytes: usize,
     /// The regions that this server has taken over, and has sent it no snapshot of since.
     continued: BTreeSet<RegionId>,
     next: Delivery,
@@ -47,7 +41,6 @@ impl Subscriber {
             events: Vec::new(),
             backfills: BTreeMap::new(),
             granted_bytes: None,
-            entered_bytes: 0,
             continued: BTreeSet::new(),
             next,
             history: History::default(),
@@ -90,6 +83,10 @@ impl Subscriber {
         self.backfills.contains_key(&region)
     }
 
+    pub fn backfilling_regions(&self) -> impl Iterator<Item = RegionId> {
+        self.backfills.keys().copied()
+    }
+
     pub fn is_in_cohort(&self, region: RegionId) -> bool {
         matches!(self.backfills.get(&region), Some(Remainder::Shared { .. }))
     }
@@ -104,33 +101,6 @@ impl Subscriber {
     ) -> bool {
         let Some(Remainder::Own(backfill)) = self.backfills.get_mut(&region) else { return false };
         backfill.take(transition, patience)
-    }
-
-    /// An object has come into its reach. Returns whether that is left for a slice, since too much has in this tick.
-    pub fn put_off(&mut self, region: RegionId, step: &Transition<'_>, patience: Patience) -> bool {
-        let bytes = step.after.map_or(0, |(_, data)| data.size_bytes());
-        let is_light = bytes <= LIGHT_BYTES && step.children.is_empty();
-        self.entered_bytes += bytes;
-        let waits = match patience {
-            Patience::None => false,
-            Patience::Beyond { .. } => {
-                self.entered_bytes > ENTERING_BYTES_A_TICK && step.session.is_none() && !is_light
-            }
-            Patience::With(parent) => self.is_untold(region, parent),
-        };
-        if waits && let Remainder::Own(backfill) = self.backfills.entry(region).or_default() {
-            if backfill.is_done() {
-                // The mirror grants no slice until a page has told it that there is more.
-                self.parts.push(Bytes::new());
-            }
-            backfill.defer(step);
-            return true;
-        }
-        false
-    }
-
-    pub fn handle_tick(&mut self) {
-        self.entered_bytes = 0;
     }
 
     /// It has viewers at these places.

@@ -387,20 +387,19 @@ fn what_is_near_a_viewer_comes_first_if_its_region_takes_long_to_send() {
 }
 
 #[test]
-fn large_objects_that_all_move_into_reach_at_once_come_in_slices() {
+fn large_objects_that_all_move_into_reach_are_there_with_their_commits() {
     for children in [0, 2] {
         let (mut stage, roots) = heavy_stage(children);
         stage.take_on(0, Area { min: [0; 2], max: [100; 2] });
         (0..10).for_each(|_| _ = stage.step());
         assert!(stage.mirrors[0].0.is_complete());
-        for round in 0..100 {
-            roots.iter().filter(|_| round < 3).for_each(|&id| stage.move_to(id, 50 + round));
-            let bytes = stage.step();
-            assert!(bytes < 3 << 20, "{bytes} bytes at once, with {children} children each");
+        let bounds = |x| Bounds { place: Place::new(x, 0, 0), size_mm: 1, radius_mm: 0 };
+        for (from, to, is_new) in [(500, 50, true), (50, 51, false), (500, 400, false)] {
+            assert_eq!(stage.publisher.newly_reaches(RegionId(0))([from, to].map(bounds)), is_new);
         }
-        let Shown(shown) = &stage.mirrors[0].1;
-        assert!(roots.iter().all(|&id| shown[&ObjectId(id)].pose.place.x == 52));
-        assert_eq!(shown.range(ObjectId(100)..).count(), 15_000);
+        roots.iter().for_each(|&id| stage.move_to(id, 50));
+        stage.step();
+        assert_eq!(stage.mirrors[0].1.0.range(ObjectId(100)..).count(), 15_000);
         stage.check_that_nothing_is_invented();
     }
 }

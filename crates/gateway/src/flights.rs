@@ -88,12 +88,7 @@ impl Flights {
         number: u64,
         answers: usize,
     ) -> Option<(Flight, Duration)> {
-        let is_whole = |_: &u64, it: &mut Sent| {
-            it.flight.runs.iter().map(|run| run.1).sum::<usize>() == answers
-        };
-        let Some((_, Sent { flight, at, .. })) =
-            self.sent.extract_if(number..=number, is_whole).next()
-        else {
+        let Some(Sent { flight, at, .. }) = self.take(number, answers) else {
             // An answer to an earlier probe counts too, or none would in a queue that keeps growing.
             let lane = &mut self.lanes[region.index()];
             if answers == 0 && lane.probe.is_some_and(|(_, last)| number <= last) {
@@ -108,6 +103,18 @@ impl Flights {
             lane.answered = lane.answered.max(number);
         }
         Some((flight, round_trip))
+    }
+
+    /// Ends a flight that has been sent back with so many `quotes`. That says nothing of the earlier ones.
+    pub fn take_back(&mut self, number: u64, quotes: usize) -> Option<Flight> {
+        self.take(number, quotes).map(|it| it.flight)
+    }
+
+    fn take(&mut self, number: u64, answers: usize) -> Option<Sent> {
+        let is_whole = |_: &u64, it: &mut Sent| {
+            it.flight.runs.iter().map(|run| run.1).sum::<usize>() == answers
+        };
+        self.sent.extract_if(number..=number, is_whole).next().map(|(_, sent)| sent)
     }
 
     /// Ends the flights that a later batch has overtaken. A pursuit may have gone on to other regions, and been

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use meridian_region::{
-    Absentee, Answer, Batch, Command, Lead, Operation, Replaced, Request, Trace,
+    Absentee, Answer, Batch, Command, Cost, Lead, Operation, Replaced, Request, Trace,
 };
 use meridian_world::{
     Edit, Land, Moment, ObjectId, Place, Refusal, RegionId, Stamp, TimeOfDay, timing,
@@ -64,6 +64,8 @@ pub struct Pending {
     misses: u8,
     /// For how many steps the parent is to wait for it once it is found, or 0.
     summons_steps: u8,
+    /// The work that a region has said it would take.
+    quote: Option<u32>,
 }
 
 impl Pending {
@@ -82,7 +84,19 @@ impl Pending {
             looks: 0,
             misses: 0,
             summons_steps: 0,
+            quote: None,
         }
+    }
+
+    /// What it costs, as far as is known.
+    #[inline]
+    pub(crate) fn cost(&self) -> Cost {
+        let cost = self.operation.cost();
+        Cost { work: self.quote.map_or(cost.work, |it| it as usize), ..cost }
+    }
+
+    pub(crate) fn is_quoted(&self) -> bool {
+        self.quote.is_some()
     }
 
     /// Notes in a capped player's change how long it has been here.
@@ -308,6 +322,16 @@ impl Track {
         for (_, lead) in self.queue[..count].iter_mut().filter_map(Pending::parent) {
             if let Lead::In(region) | Lead::InOrBeyond(region) = *lead {
                 *lead = lead_to(region);
+            }
+        }
+    }
+
+    /// Takes the `quotes` with which its first operations have been sent back.
+    pub fn note_quotes(&mut self, quotes: &[Answer]) {
+        let quotes = if self.is_carrying() { quotes } else { &[] };
+        for (pending, quote) in self.queue.iter_mut().zip(quotes) {
+            if let &Answer::Quote(work) = quote {
+                pending.quote = Some(work);
             }
         }
     }

@@ -12,10 +12,11 @@ use meridian_world::{RegionId, ServerId, limits};
 const WINDOW: Cost = Cost {
     sent_bytes: limits::CHANGE_WINDOW_BYTES,
     answer_bytes: limits::ANSWER_WINDOW_BYTES,
-    walks: limits::WINDOW_WALKS,
+    work: limits::WINDOW_WORK,
 };
 /// A region may always have this much on its way, so that no other can keep it waiting.
-const REGION_SHARE: Cost = Cost { sent_bytes: 16 << 10, answer_bytes: 16 << 10, walks: 8 };
+const REGION_SHARE: Cost =
+    Cost { sent_bytes: 16 << 10, answer_bytes: 16 << 10, work: limits::LIGHT_WORK };
 
 /// The cost of the batches that have no answer yet.
 #[derive(Default)]
@@ -63,7 +64,7 @@ impl Room {
         let fits = !self.is_batch_full()
             && fits_in(|it| it.sent_bytes)
             && fits_in(|it| it.answer_bytes)
-            && fits_in(|it| it.walks);
+            && fits_in(|it| it.work);
         if fits {
             self.taken += cost;
         }
@@ -72,7 +73,7 @@ impl Room {
 
     /// A batch is served in one piece, so it has no more work than an entry may.
     pub fn is_batch_full(&self) -> bool {
-        self.taken.walks >= limits::FULL_ENTRY_WALKS
+        self.taken.work >= limits::FULL_ENTRY_WORK
     }
 
     pub fn taken(&self) -> Cost {

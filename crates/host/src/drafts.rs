@@ -1,106 +1,133 @@
-//! The entries that an owner has yet to propose.
+//! The entries that an owner has yet to propose, and the work that it has taken on.
 //!
 //! An entry crosses a link in one piece, and is applied in one piece. So both its size and its work are bounded.
+//! A gateway can't know a batch's work. If that is too much, the batch is sent back with a quote for each request, and
+//! the gateway fills its next batches and its window by those.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use meridian_region::Command;
-use meridian_world::limits;
+use meridian_region::{Answer, Appraisal, NewlyReaches, Region};
+use meridian_world::{ServerId, limits};
 
-/// Each has encoded commands. One with none asks for an entry that only has a stamp.
+/// A batch that is sent back: its gateway, its number, and a quote for each of its requests.
+pub(crate) type Quotes = (ServerId, u64, Vec<Answer>);
+
 #[derive(Default)]
 pub(crate) struct Drafts {
-    entries: VecDeque<Vec<u8>>,
+    entries: VecDeque<Draft>,
     size_bytes: usize,
-    walks_in_last: usize,
+    /// The work of each entry that has been proposed, and not yet applied.
+    proposed: VecDeque<usize>,
+    /// All the work that has ever been taken on, and how much of that is done.
+    taken: usize,
+    done: usize,
+    /// For each gateway: its batches have been served once so much is done.
+    served_at: BTreeMap<ServerId, usize>,
+}
+
+/// One with no commands asks for an entry that only has a stamp.
+struct Draft {
+    commands: Vec<u8>,
+    work: usize,
 }
 
 impl Drafts {
-    pub fn starting_with(commands: &[u8]) -> Self {
+    pub fn starting_with(chore: &[u8]) -> Self {
         let mut drafts = Self::default();
-        drafts.add(commands);
+        drafts.add(chore);
         drafts
     }
 
-    /// Adds `commands` to the last entry, or to a new one if that is full. Returns false if too much is waiting.
-    pub fn add(&mut self, commands: &[u8]) -> bool {
-        if self.size_bytes >= limits::MAX_WAITING_COMMAND_BYTES {
-            return false;
-        }
+    /// Adds one of the owner's own commands. Returns false if too much is waiting.
+    pub fn add(&mut self, chore: &[u8]) -> bool {
+        self.has_room().then(|| self.push(chore, 0)).is_some()
+    }
+
+    /// Adds `commands` for the `region`, unless too much is waiting, and returns the batches that are to be sent back.
+    /// `backlog` is that of all this server's regions.
+    pub fn offer(
+        &mut self,
+        mut commands: &[u8],
+        (region, newly_reaches): (&Region, NewlyReaches),
+        backlog: usize,
+    ) -> Option<Vec<Quotes>> {
+        let (mut returned, taken_before) = (self.has_room().then(Vec::new)?, self.taken);
         // What a new owner inherits comes in one piece.
-        let mut rest = commands;
         loop {
-            let (command, walks) = Command::split_off_first(&mut rest);
-            self.add_one(command, walks);
-            if rest.is_empty() {
-                return true;
+            let (command, appraisal) = region.appraise_first(&mut commands, Some(newly_reaches));
+            match appraisal.batch.filter(|_| appraisal.work > limits::LIGHT_WORK) {
+                None => self.push(command, appraisal.work),
+                Some((gateway, _))
+                    if self.can_take(gateway, &appraisal, backlog + self.taken - taken_before) =>
+                {
+                    self.push(command, appraisal.work);
+                    self.served_at.insert(gateway, self.taken);
+                }
+                Some((gateway, number)) => {
+                    let quotes = appraisal.of_each().map(|work| Answer::Quote(work as u32));
+                    returned.push((gateway, number, quotes.collect()));
+                }
+            }
+            if commands.is_empty() {
+                return Some(returned);
             }
         }
     }
 
-    fn add_one(&mut self, command: &[u8], walks: usize) {
-        let has_room = walks == 0 || self.walks_in_last < limits::FULL_ENTRY_WALKS;
-        match self.entries.back_mut() {
-            Some(last) if has_room && last.len() < limits::FULL_ENTRY_BYTES => {
-                last.extend_from_slice(command)
-            }
-            _ => {
-                self.entries.push_back(command.to_vec());
-                self.walks_in_last = 0;
-            }
+    /// Each gateway may always have one batch waiting, so that the others can't keep it out.
+    fn can_take(&self, gateway: ServerId, batch: &Appraisal, backlog: usize) -> bool {
+        batch.work - batch.of_dearest() < 2 * limits::FULL_ENTRY_WORK
+            && (backlog < limits::MAX_WAITING_WORK
+                || self.served_at.get(&gateway).is_none_or(|&it| it <= self.done))
+    }
+
+    fn has_room(&self) -> bool {
+        self.size_bytes < limits::MAX_WAITING_COMMAND_BYTES
+    }
+
+    /// Adds a command to the last entry, or to a new one if that is full.
+    fn push(&mut self, command: &[u8], work: usize) {
+        let has_room = |last: &&mut Draft| {
+            (work == 0 || last.work < limits::FULL_ENTRY_WORK)
+                && last.commands.len() < limits::FULL_ENTRY_BYTES
+        };
+        if let Some(last) = self.entries.back_mut().filter(has_room) {
+            last.commands.extend_from_slice(command);
+            last.work += work;
+        } else {
+            self.entries.push_back(Draft { commands: command.to_vec(), work });
         }
         self.size_bytes += command.len();
-        self.walks_in_last += walks;
+        self.taken += work;
     }
 
     pub fn first(&self) -> Option<&[u8]> {
-        self.entries.front().map(Vec::as_slice)
+        self.entries.front().map(|it| &it.commands[..])
     }
 
+    /// Its work still counts until it is [applied](Self::note_applied).
     pub fn pop_first(&mut self) -> Option<Vec<u8>> {
-        self.entries.pop_front().inspect(|commands| self.size_bytes -= commands.len())
+        let Draft { commands, work } = self.entries.pop_front()?;
+        self.size_bytes -= commands.len();
+        self.proposed.push_back(work);
+        Some(commands)
+    }
+
+    /// An entry that was no draft has been proposed.
+    pub fn note_other_proposal(&mut self) {
+        self.proposed.push_back(0);
+    }
+
+    /// The oldest entry that was proposed has been applied. Returns its work.
+    pub fn note_applied(&mut self) -> usize {
+        self.proposed.pop_front().inspect(|work| self.done += work).unwrap_or(0)
+    }
+
+    /// The work that has been taken on, and is not done.
+    pub fn backlog(&self) -> usize {
+        self.taken - self.done
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use std::iter;
-
-    use meridian_region::{Batch, Operation, Request, Submission, WriterId};
-    use meridian_world::{Change, Edit, ObjectId, Patch, ServerId, Stamp};
-
-    use super::*;
-
-    fn entries_of(commands: &[Vec<u8>]) -> Vec<Vec<u8>> {
-        let mut drafts = Drafts::default();
-        let taken = commands.iter().take_while(|command| drafts.add(command)).count();
-        let entries = Vec::from_iter(iter::from_fn(|| drafts.pop_first()));
-        assert!(entries.concat() == commands[..taken].concat());
-        entries
-    }
-
-    #[test]
-    fn a_flood_of_commands_is_cut_into_entries_of_a_bounded_size_in_order() {
-        let entries = entries_of(&Vec::from_iter((100..200).map(|byte| vec![byte; 1 << 19])));
-        assert!(entries.iter().all(|entry| entry.len() == limits::FULL_ENTRY_BYTES));
-        assert_eq!(entries.concat().len(), limits::MAX_WAITING_COMMAND_BYTES);
-    }
-
-    #[test]
-    fn so_is_a_burst_of_changes_to_groups_however_small_they_are_and_though_it_comes_in_one_piece()
-    {
-        let step = Patch { place: Some(Default::default()), ..Patch::default() };
-        for (patch, count) in [(step, 1), (Patch::detach(), 2), (Patch::attach(ObjectId(2)), 8)] {
-            let change = Change { id: ObjectId(1), edit: Edit::Update(patch), expected: None };
-            let request = Request::new(WriterId(1), Operation::Change(Submission::new(change, 1)));
-            let requests = vec![request; 16];
-            let batch = Batch { gateway: ServerId(0), number: 1, sent: Stamp(1), requests };
-            for command in [Command::Serve(batch.clone()), Command::Pursue { batch, hops_left: 1 }]
-            {
-                let commands = vec![command.encode(); 16];
-                assert_eq!(entries_of(&commands).len(), count);
-                assert_eq!(entries_of(&[commands.concat()]).len(), count);
-            }
-        }
-    }
-}
+mod tests;

@@ -11,13 +11,12 @@
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
-use meridian_region::Entry;
 use meridian_world::{Moment, timing};
 
 /// A few milliseconds of work, which is what this adds to a change of owner.
 const BATCH_BYTES: usize = 384 << 10;
-/// A request that may walk through a group counts as this much more. Otherwise a batch could take seconds.
-const BYTES_A_WALK: usize = 512;
+/// An entry's work counts too, at so many bytes for each three units. Otherwise a batch could take seconds.
+const BYTES_FOR_THREE_VISITS: usize = 4;
 /// An owner publishes an entry before it tells its followers of the commit. So a mirror is seldom
 /// behind them at all, and this is a margin.
 const KEPT_BYTES: usize = 128 << 10;
@@ -49,8 +48,8 @@ pub(crate) enum Step {
 }
 
 impl Unapplied {
-    pub fn push(&mut self, now: Moment, entry: Bytes) {
-        let size = size_of::<Bytes>() + entry.len() + BYTES_A_WALK * Entry::walks(&entry);
+    pub fn push(&mut self, now: Moment, entry: Bytes, work: usize) {
+        let size = size_of::<Bytes>() + entry.len() + BYTES_FOR_THREE_VISITS * work / 3;
         self.kept_bytes += size;
         self.kept.push_back((now, size, entry));
         self.last_arrival = Some(now);
@@ -116,8 +115,8 @@ impl Unapplied {
 
 #[cfg(test)]
 mod tests {
-    use meridian_region::{Batch, Command, Operation, Request, Submission, WriterId};
-    use meridian_world::{Change, Edit, ObjectId, ServerId, Stamp};
+    use meridian_region::Entry;
+    use meridian_world::{Stamp, limits};
 
     use super::*;
 
@@ -126,15 +125,10 @@ mod tests {
     }
 
     #[test]
-    fn a_follower_leaves_few_deletions_for_the_moment_when_it_takes_over() {
-        let change = Change { id: ObjectId(1), edit: Edit::Delete, expected: None };
-        let request = Request::new(WriterId(1), Operation::Change(Submission::new(change, 1)));
-        let batch =
-            Batch { gateway: ServerId(0), number: 1, sent: Stamp(1), requests: vec![request; 128] };
-        let entry = Bytes::from(Entry::encode(Stamp(1), &Command::Serve(batch).encode()));
+    fn a_follower_leaves_little_work_for_the_moment_when_it_takes_over() {
         let mut unapplied = Unapplied::default();
         for _ in 0..100 {
-            unapplied.push(Moment(0), entry.clone());
+            unapplied.push(Moment(0), empty(), limits::FULL_ENTRY_WORK);
             unapplied.release_batch(Moment(0), false);
             assert!((1..=8).contains(&unapplied.kept.len()));
         }
@@ -144,7 +138,7 @@ mod tests {
     fn backlogs(is_elected: bool) -> Vec<usize> {
         let mut unapplied = Unapplied::default();
         let push = |_| {
-            unapplied.push(Moment(0), Entry::encode(Stamp(1), &vec![100; 100_000]).into());
+            unapplied.push(Moment(0), Entry::encode(Stamp(1), &vec![100; 100_000]).into(), 0);
             unapplied.release_batch(Moment(0), is_elected);
             unapplied.kept.len()
         };
@@ -159,9 +153,9 @@ mod tests {
     #[test]
     fn a_snapshot_is_due_after_just_the_entries_that_came_before_it_was_wanted() {
         let mut unapplied = Unapplied::default();
-        (0..2).for_each(|_| unapplied.push(Moment(0), empty()));
+        (0..2).for_each(|_| unapplied.push(Moment(0), empty(), 0));
         unapplied.want_snapshot();
-        unapplied.push(Moment(0), empty());
+        unapplied.push(Moment(0), empty(), 0);
         unapplied.release_all();
         let steps = std::iter::from_fn(|| unapplied.pop_due());
         assert!(steps.map(|it| matches!(it, Step::BeginSnapshot)).eq([false, false, true, false]));
@@ -170,7 +164,7 @@ mod tests {
     #[test]
     fn a_new_owner_publishes_only_the_last_second_again() {
         let mut unapplied = Unapplied::default();
-        (0..50).for_each(|at| unapplied.push(Moment(at * 100_000), empty()));
+        (0..50).for_each(|at| unapplied.push(Moment(at * 100_000), empty(), 0));
         unapplied.release_all_but_recent(Moment(5_600_000));
         assert_eq!(unapplied.kept.len(), 4);
     }

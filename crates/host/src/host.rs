@@ -131,6 +131,10 @@ pub struct Host {
     slots: Slots,
     /// What applying entries has taken since the last timeout.
     effort: usize,
+    /// The work that all its regions have taken on, and have yet to do.
+    backlog: usize,
+    /// Whether much is waiting on the link to any server in reach.
+    has_lagging_link: bool,
     /// False only if nothing in `unapplied` is due.
     has_due_steps: bool,
     next_tick: Moment,
@@ -224,6 +228,8 @@ impl Host {
             commit_times: Recent::default(),
             slots: Slots::new(now, settings.slot),
             effort: 0,
+            backlog: 0,
+            has_lagging_link: false,
             has_due_steps: false,
             next_tick: now,
             next_beat: now,
@@ -399,6 +405,11 @@ impl Host {
     pub fn poll_packet(&mut self) -> Option<(ServerId, Bytes)> {
         self.catch_up();
         self.mesh.poll_packet(self.clock)
+    }
+
+    /// Names the servers for which over [`limits::LAGGING_PEER_BYTES`] are waiting.
+    pub fn set_lagging(&mut self, mut servers: impl Iterator<Item = ServerId>) {
+        self.has_lagging_link = servers.any(|it| self.reachable.contains(&it));
     }
 
     /// Names the servers whose links have so much on them that a heartbeat might wait for long.

@@ -55,6 +55,9 @@ pub enum Answer {
     Bans(Box<BanPage>),
     /// An arbiter's answer to a ruling.
     Decided(Decision),
+    /// Nothing was done, since the batch was too much work for now. This request would take so much. Only a host
+    /// gives it, to all of a batch's requests at once, and ahead of its answers to earlier batches.
+    Quote(u32),
 }
 
 /// What a read has found.
@@ -114,7 +117,7 @@ impl Answer {
     pub fn fits(&self, land: &Land) -> bool {
         match self {
             Self::Decided(Decision::Spread(copy)) => copy.ruling.validate(land).is_ok(),
-            Self::Decided(_) => true,
+            Self::Decided(_) | Self::Quote(_) => true,
             Self::Changed(_, region) | Self::Elsewhere(region) | Self::Forwarded(region) => {
                 land.has(*region)
             }

@@ -8,7 +8,7 @@ use meridian_world::{ServerId, Stamp};
 use crate::{
     Request,
     command::SERVE,
-    packing::{Garbled, Item, REPLACED, Unpacker},
+    packing::{Garbled, REPLACED, Unpacker},
 };
 
 /// So many requests are read at a time.
@@ -41,21 +41,6 @@ impl<'a> BatchReader<'a> {
     /// No more requests than this are left, once the first few have been read.
     pub fn most_left(&self) -> usize {
         self.items_left.min(self.rest.len()) + self.unpacker.rows_left()
-    }
-
-    /// Adds up the unread requests' [walks](crate::Cost::walks), and returns what follows them too. It unpacks no moves.
-    pub fn count_walks(mut self) -> (usize, &'a [u8]) {
-        let mut walks = 0;
-        for _ in 0..self.items_left {
-            let Ok((item, rest)) = postcard::take_from_bytes(self.rest) else {
-                return (walks, &[]);
-            };
-            self.rest = rest;
-            if let Item::Other(operation) = item {
-                walks += operation.cost().walks;
-            }
-        }
-        (walks, self.rest)
     }
 
     /// Puts the next few requests in place of the last, and says whether there were any.

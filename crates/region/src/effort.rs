@@ -7,6 +7,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 /// A plain move takes about 20 ns for each of its bytes. A record takes about 320 ns to visit, with what is then done to it, and 600 to encode.
 const BYTES_A_VISIT: usize = 16;
 const BYTES_AN_ENCODING: usize = 32;
+/// A byte takes about a nanosecond to copy into fresh memory.
+const COPIES_A_BYTE: usize = 16;
 
 /// Walks only borrow the records, so this can be added to through a shared reference.
 #[derive(Debug, Default)]
@@ -30,6 +32,10 @@ impl Effort {
 
     pub fn add_encodings(&self, records: usize) {
         self.add_bytes(records * BYTES_AN_ENCODING);
+    }
+
+    pub fn add_copied(&self, bytes: usize) {
+        self.add_bytes(bytes / COPIES_A_BYTE);
     }
 
     pub fn take(&self) -> usize {

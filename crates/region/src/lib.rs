@@ -26,6 +26,7 @@ mod absence;
 mod absence_check;
 mod anchor;
 mod answer;
+mod appraisal;
 mod arrival;
 mod attaching;
 mod batch_reader;
@@ -98,6 +99,7 @@ mod whereabouts;
 pub use absence::AbsentChildren;
 pub use absence_check::{AbsenceCheck, Absentee};
 pub use answer::{Answer, Contents, Found};
+pub use appraisal::{Appraisal, NewlyReaches};
 #[cfg(feature = "planted-bugs")]
 pub use bug::Bug;
 pub use census::Affected;

@@ -114,6 +114,10 @@ impl Region {
         self.rulebook.has_bans()
     }
 
+    pub(crate) fn forest(&self) -> &Forest {
+        &self.forest
+    }
+
     /// About how much work it has done since the last call. The unit is what one byte of plain moves takes.
     pub fn take_effort(&mut self) -> usize {
         self.forest.table().effort().take()
@@ -181,7 +185,9 @@ impl Region {
     /// A region that is still in an old format returns its whole snapshot at once instead.
     pub fn begin_snapshot(&mut self) -> Option<Vec<u8>> {
         if self.old.is_none() {
-            self.forest.begin_snapshot(self.snapshot_head(), self.snapshot_tail());
+            let tail = self.snapshot_tail();
+            self.forest.table().effort().add_copied(tail.len());
+            self.forest.begin_snapshot(self.snapshot_head(), tail);
         }
         self.old.as_ref().map(OldRegion::snapshot)
     }

@@ -121,6 +121,8 @@ pub struct Terms {
     pub steps_per_tick: u32,
     /// Whether it reads packed frames.
     pub takes_packed: bool,
+    /// Whether its server's clients have so much left to read that sets must fill in small portions.
+    pub is_short_of_memory: bool,
 }
 
 /// From a view to its session.

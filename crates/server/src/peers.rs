@@ -328,6 +328,16 @@ impl Peers {
             .collect()
     }
 
+    /// The peers for which so much is waiting that packets may soon be dropped.
+    pub fn lagging(&self) -> impl Iterator<Item = ServerId> {
+        let lags =
+            |&key: &usize| self.links[key].stream.backlog_bytes() > limits::LAGGING_PEER_BYTES;
+        self.peers
+            .iter()
+            .filter(move |(_, it)| it.links.last().is_some_and(lags))
+            .map(|(&id, _)| id)
+    }
+
     /// Writes each peer's batch with one system call, and dials those that have no link.
     pub fn flush(&mut self, now: Moment, workers: &impl Workers) {
         let (mut batches, mut undialled) = (BTreeMap::new(), Vec::new());

@@ -147,20 +147,9 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    /// Whether there is memory for the first frames of a view whose client has this `held` set, and is now at `place`.
-    /// One that has only walked, or lost its view, needs none.
-    pub fn has_room_to_fill(
-        &self,
-        held: &meridian_view::HeldSet,
-        place: meridian_world::Place,
-    ) -> bool {
-        use meridian_world::limits::{FULL_CLIENT_BACKLOGS_BYTES, MAX_CLIENT_BACKLOGS_BYTES};
-        if held.objects.is_empty() {
-            return self.backlogs_bytes < FULL_CLIENT_BACKLOGS_BYTES;
-        }
-        self.backlogs_bytes < MAX_CLIENT_BACKLOGS_BYTES
-            || held.trail == [None; 2]
-            || held.has_walked_to(place)
+    /// Whether its clients have so much left to read that no login may add to it.
+    pub fn is_short_of_memory(&self) -> bool {
+        self.backlogs_bytes >= meridian_world::limits::FULL_CLIENT_BACKLOGS_BYTES
     }
 
     pub fn new(

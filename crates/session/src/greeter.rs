@@ -62,7 +62,7 @@ pub(crate) fn welcome(
     let ticket = ticket.ok_or_else(|| Farewell::new(Reason::BadTicket, problem))?;
     let transfer = check_transfer(hello, cx, shared)?;
     let near = hello.near.map(Place::from).filter(|&place| cx.map.world.land.contains(place));
-    let is_full = shared.backlogs_bytes >= meridian_world::limits::FULL_CLIENT_BACKLOGS_BYTES;
+    let is_full = shared.is_short_of_memory();
     if ticket.bearer.is_none()
         && avatar.is_some()
         && (is_full || refuses_logins(near, ticket.number >> 16, cx))

@@ -216,6 +216,7 @@ impl HostedView {
         self.viewer.set_budget(terms.budget_bytes_per_s);
         self.viewer.set_spends_budget(terms.spends_budget || config.spends_budgets);
         self.viewer.set_less_detail(terms.less_detail);
+        self.viewer.set_short_of_memory(terms.is_short_of_memory);
         std::mem::replace(&mut self.polled, (now, self.frames)).1 == self.frames
     }
 

@@ -250,6 +250,11 @@ impl Admission {
         self.is_replayable && self.unnamed_count() > 0
     }
 
+    /// Something that is in view has been left for a later frame.
+    pub fn note_holding_back(&mut self) {
+        self.is_holding_back = true;
+    }
+
     pub fn is_complete(&self) -> bool {
         self.brought.is_empty() && !self.is_holding_back
     }

@@ -28,7 +28,7 @@ use crate::{
 /// over a whole set. So a set is filled by a run of frames, each with twice the enters of the last,
 /// up to a limit in bytes.
 /// With little data on each object, the first fits the 14 kB that a new connection may send at once.
-const FIRST_ENTERS: usize = 200;
+pub(crate) const FIRST_ENTERS: usize = 200;
 
 /// More would push each other out of the cache.
 const FETCHED_MOVES: usize = 128;
@@ -117,6 +117,7 @@ impl View {
             viewer.reopen();
             return None;
         }
+        self.apportion(viewer, (gate.avatar, gate.from.place), look, moves);
         Some((gate.avatar, gate.from))
     }
 

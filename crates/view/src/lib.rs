@@ -33,6 +33,7 @@ mod life;
 mod lists;
 mod neighbourhoods;
 mod objects;
+mod portions;
 mod property_changes;
 mod radix;
 mod ration;

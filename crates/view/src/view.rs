@@ -73,6 +73,7 @@ pub struct View {
     has_an_avatar_jumped: bool,
     /// The last step for which an object came back at the very version that it had left at.
     pub(crate) came_back_unchanged: Step,
+    pub(crate) portions: crate::portions::Portions,
     /// The last step taken.
     pub(crate) now: Step,
     /// What packed frames give as the time, unless that goes by steps.
@@ -104,6 +105,7 @@ impl View {
             neighbourhoods: Neighbourhoods::default(),
             has_an_avatar_jumped: false,
             came_back_unchanged: 0,
+            portions: Default::default(),
             now: 0,
             time_ms: None,
             delays: Delays::default(),
@@ -276,6 +278,8 @@ impl View {
             looked: 0,
             bookmark: None,
             must_reopen: false,
+            has_more_to_enter: false,
+            is_short_of_memory: false,
             packs: false,
         }
     }
@@ -321,6 +325,7 @@ impl View {
     /// A viewer that is due may be left out until it is overdue, and then gets the newest state.
     pub fn step(&mut self, due: &mut [&mut Viewer]) {
         self.now += 1;
+        self.portions = Default::default();
         self.neighbourhoods.close();
         for viewers in due.chunks_mut(LOOKAHEAD) {
             viewers.iter().for_each(|viewer| prefetch::<Viewer>(viewer));

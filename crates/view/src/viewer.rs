@@ -61,6 +61,9 @@ pub struct Viewer {
     pub(crate) bookmark: Option<Step>,
     /// Its set has an object that must wait as it is. One with a handle can't, so there are no more frames.
     pub(crate) must_reopen: bool,
+    /// Whether its last turn had only a [portion](crate::portions) of what was to enter.
+    pub(crate) has_more_to_enter: bool,
+    pub(crate) is_short_of_memory: bool,
     /// Whether its client reads packed frames.
     pub(crate) packs: bool,
 }
@@ -136,6 +139,11 @@ impl Viewer {
     /// fresh as is promised.
     pub fn set_spends_budget(&mut self, spends: bool) {
         self.ration.set_spends_budget(spends);
+    }
+
+    /// Whether the server at which its frames wait has little memory left for them.
+    pub fn set_short_of_memory(&mut self, is_short: bool) {
+        self.is_short_of_memory = is_short;
     }
 
     /// Whether it has asked to get all but its nearest objects less often.

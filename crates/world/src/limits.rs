@@ -24,10 +24,14 @@ pub const MAX_BATCH_REQUESTS: usize = 8192;
 pub const CHANGE_WINDOW_BYTES: usize = 1 << 20;
 /// An entry takes no more commands once it has this much. They wait for the next.
 pub const FULL_ENTRY_BYTES: usize = 2 << 20;
-/// The same for requests that may walk through so many groups, and for a batch too. That is up to 25 ms of work.
-pub const FULL_ENTRY_WALKS: usize = 128;
-/// Heavy writers' requests for so many may be on their way from one gateway to one owner.
-pub const WINDOW_WALKS: usize = 16 * FULL_ENTRY_WALKS;
+/// The same for so much work, and for a batch too. The unit is a visit to one record, and this takes up to 25 ms.
+pub const FULL_ENTRY_WORK: usize = 128 * crate::MAX_GROUP_OBJECTS;
+/// Heavy writers' requests for so much may be on their way from one gateway to one owner.
+pub const WINDOW_WORK: usize = 16 * FULL_ENTRY_WORK;
+/// An owner with so much yet to do takes only one batch at a time from each gateway, for each region.
+pub const MAX_WAITING_WORK: usize = 2 * WINDOW_WORK;
+/// So little work for one region never waits for room, at its gateway or at its owner.
+pub const LIGHT_WORK: usize = FULL_ENTRY_WORK / 16;
 /// One gateway asks one owner for so much at a time, in reads and in pages of scans and cuts.
 pub const ANSWER_WINDOW_BYTES: usize = 4 << 20;
 /// With more operations waiting, a loss is likely from a full queue, which repeats would keep full.
@@ -49,6 +53,8 @@ pub const QUEUED_BATCHES: usize = 4096;
 pub const QUEUED_BATCHES_OF_FRAMES: usize = 4;
 /// Packets for a peer that is this far behind are dropped.
 pub const MAX_PEER_BACKLOG_BYTES: usize = 32 << 20;
+/// While any peer is this far behind, an owner takes on no more work than it must.
+pub const LAGGING_PEER_BYTES: usize = MAX_PEER_BACKLOG_BYTES / 8;
 /// A larger scan goes in pages of about this size, between servers and to a client.
 pub const SCAN_PAGE_BYTES: usize = 1 << 20;
 /// One connection has so many regions' scans on their way, or waiting to be sent. Its other scans have yet to begin.
@@ -71,10 +77,8 @@ pub const MESSAGE_PART_BYTES: usize = 16 << 10;
 pub const SHORT_PART_BYTES: usize = 1 << 10;
 /// A client this far behind gets no more frames until it has caught up, and then the newest state.
 pub const MAX_CLIENT_BACKLOG_BYTES: usize = 32 << 10;
-/// A view writes all of a new set at once. While a server's clients have this much yet to read, it takes no login.
+/// While a server's clients have this much yet to read, it takes no login, and their sets fill in small portions.
 pub const FULL_CLIENT_BACKLOGS_BYTES: usize = 512 << 20;
-/// With this much, no view of theirs begins at all, not even after a teleport.
-pub const MAX_CLIENT_BACKLOGS_BYTES: usize = 2 * FULL_CLIENT_BACKLOGS_BYTES;
 /// The kernel's buffer for each client. It is small, so that a slow reader soon shows as a backlog.
 pub const SEND_BUFFER_BYTES: usize = 64 << 10;
 /// The views that set out in one second, while they could stay, have about this many objects in their

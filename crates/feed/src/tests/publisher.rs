@@ -24,11 +24,13 @@ fn region(id: u32) -> Region {
     Region::new(RegionId(id), world().land)
 }
 
-/// Creates objects with a kilobyte of data each in region 0, and tells no publisher.
+/// Creates objects with a kilobyte of data each in a region, and tells no publisher.
 fn create(region: &mut Region, count: usize, size_mm: u32) {
-    let ids = (1..).map(ObjectId).filter(|id| world().land.home_of(*id) == RegionId(0));
+    let ids = (1..).map(ObjectId).filter(|id| world().land.home_of(*id) == region.id());
+    let place = Place::new(world().land.area_of(region.id()).min[0], 0, 0);
     let request = |id| {
-        let edit = Edit::Create(Pose { size_mm, ..Pose::default() }, Data::from(&[7; 1000][..]));
+        let edit =
+            Edit::Create(Pose { place, size_mm, ..Pose::default() }, Data::from(&[7; 1000][..]));
         let operation = Operation::Change(Submission::new(Change { id, edit, expected: None }, 1));
         Request::new(WriterId(1), operation)
     };
@@ -218,5 +220,26 @@ fn a_small_riders_event_goes_to_every_mirror_that_has_its_group() {
         let pages = pages(&mut publisher);
         let mut events = pages.iter().flat_map(|page| page.events(world().land)).flatten();
         assert_eq!(events.any(|it| matches!(it, Event::Emitted(..))), is_sent);
+    }
+}
+
+#[test]
+fn a_heavy_region_keeps_no_other_of_its_owner_waiting_for_slices() {
+    let from_to = |min, max| Area { min: [min, 0], max: [max, 999] };
+    // A mirror that wants all of a region is in its cohort, and any other has a backfill of its own.
+    for area in [from_to(0, 1999), from_to(0, 1500), from_to(1, 1999), from_to(1, 1500)] {
+        for (heavy, light) in [(0, 1), (1, 0)] {
+            let mut regions = [region(0), region(1)];
+            create(&mut regions[heavy], 8000, 10);
+            create(&mut regions[light], 1000, 10);
+            let mut publisher = Publisher::new(&world(), Config::default(), 0);
+            publisher.subscribe(MIRROR, (1, 1, Interest::new([area])), regions.iter());
+            let is_told = (0..12).any(|_| {
+                publisher.grant(MIRROR, 1);
+                publisher.handle_tick(|id| regions.get(id.index()));
+                pages(&mut publisher).iter().any(|it| it.region.index() == light && !it.is_partial)
+            });
+            assert!(is_told, "region {light} waits, for {area:?}");
+        }
     }
 }

@@ -13,6 +13,19 @@ impl Stage {
         orders.into_iter().map(batch).collect()
     }
 
+    /// The batches that a region takes, if each request walks a full group there.
+    fn flush_dear(&mut self) -> Vec<(RegionId, Batch)> {
+        let mut taken = Vec::new();
+        loop {
+            let mut batches = self.flush_all();
+            taken.extend(batches.extract_if(.., |(_, it)| it.requests.len() <= 128));
+            if batches.is_empty() {
+                return taken;
+            }
+            self.answer_all(&batches, &Answer::Quote(384));
+        }
+    }
+
     fn answer_all(&mut self, batches: &[(RegionId, Batch)], answer: &Answer) {
         for (region, Batch { number, requests, .. }) in batches {
             let answers = vec![answer.clone(); requests.len()];
@@ -34,18 +47,9 @@ impl Stage {
 }
 
 #[test]
-fn changes_that_may_walk_a_group_go_in_small_batches_and_hold_no_other_writer_up() {
-    check_small_batches(&[Edit::Update(Patch::detach()), Edit::Delete], "too large");
-}
-
-#[test]
-#[should_panic(expected = "known issue H32")]
-fn so_do_small_updates_of_objects_that_may_be_large() {
+fn changes_that_their_region_finds_dear_go_in_small_batches_and_hold_no_other_writer_up() {
     let one_byte = Patch { data: Some([1][..].into()), ..Patch::default() };
-    check_small_batches(&[Edit::Update(one_byte)], "known issue H32");
-}
-
-fn check_small_batches(edits: &[Edit], complaint: &str) {
+    let edits = &[Edit::Update(one_byte), Edit::Update(Patch::detach()), Edit::Delete];
     let home = LAND.home_of(PARENT);
     for edit in edits {
         for objects in [20, 10_000] {
@@ -54,7 +58,7 @@ fn check_small_batches(edits: &[Edit], complaint: &str) {
             for (number, id) in (2..10_002).zip(ids.cycle()) {
                 stage.submit(number, id, edit.clone());
             }
-            let mut batches = stage.flush_all();
+            let mut batches = stage.flush_dear();
             stage.connection = ConnectionId::new(2, 0);
             stage.gateway.open(stage.connection, WriterId(4));
             stage.submit(1, PARENT, edit.clone());
@@ -62,14 +66,28 @@ fn check_small_batches(edits: &[Edit], complaint: &str) {
             batches.push((home, light));
             while !batches.is_empty() {
                 let sizes = Vec::from_iter(batches.iter().map(|(_, it)| it.requests.len()));
-                assert!(sizes.iter().all(|&it| it <= 128), "{complaint}: {edit:?}: {sizes:?}");
-                assert!(sizes.iter().sum::<usize>() < 2100, "{complaint}: {edit:?}: {sizes:?}");
+                assert!(sizes.iter().all(|&it| it <= 128), "{edit:?}: {sizes:?}");
+                assert!(sizes.iter().sum::<usize>() < 2100, "{edit:?}: {sizes:?}");
                 stage.answer_all(&batches, &Answer::Changed(Ok(Version(2)), home));
-                batches = stage.flush_all();
+                batches = stage.flush_dear();
             }
             assert_eq!(stage.front.replies.len(), 10_002);
         }
     }
+}
+
+#[test]
+fn a_batch_that_is_sent_back_proves_no_earlier_one_lost_and_goes_again_apart_from_new_requests() {
+    let (mut stage, home) = (Stage::idle(), LAND.home_of(PARENT));
+    let mut changes = (2..).zip((2..).map(ObjectId).filter(|&id| LAND.home_of(id) == home));
+    let mut send = |stage: &mut Stage, count| {
+        changes.by_ref().take(count).for_each(|(at, id)| stage.submit(at, id, Edit::Delete));
+        stage.flush_all()
+    };
+    send(&mut stage, 1);
+    let second = send(&mut stage, 2);
+    stage.answer_all(&second, &Answer::Quote(1));
+    assert!(send(&mut stage, 4).iter().map(|(_, it)| it.requests.len()).eq([2, 4]));
 }
 
 #[test]

@@ -97,7 +97,9 @@ impl Host {
     fn begin_snapshot(&mut self, id: RegionId) {
         let region = self.regions.get_mut(&id).expect("a region is restored before its entries");
         self.snapshot_ids.insert(id, region.id_count());
-        match region.begin_snapshot() {
+        let whole = region.begin_snapshot();
+        self.effort += region.take_effort();
+        match whole {
             Some(whole) => self.replicas.handle_snapshot(id, whole.into()),
             None if self.snapshotting.contains(&id) => {}
             None => self.snapshotting.push_back(id),

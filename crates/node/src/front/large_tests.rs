@@ -143,3 +143,31 @@ fn no_login_is_taken_while_the_clients_have_too_much_left_to_read() {
     town.fronts[0].handle_disconnect(town.now, slow);
     assert!(is_in_after(&mut town, 400));
 }
+
+#[test]
+fn a_heavy_set_waits_for_a_slow_reader_in_small_portions_once_its_server_is_short_of_memory() {
+    for has_come_to_it in [true, false] {
+        let (mut town, _) = crowded_town(10, 10);
+        let (avatar, near, far) = (ObjectId(200), pose(90, 90, 1).place, pose(10, 10, 1).place);
+        town.admit(fan(avatar, town.now));
+        town.guests[2].stays_on = Some(0);
+        (0..100).for_each(|_| town.step());
+        let slow = town.fronts[0].handle_connect(town.now, Default::default());
+        town.fronts[0].outlet_mut(slow).unwrap().stuff(limits::FULL_CLIENT_BACKLOGS_BYTES);
+        (0..10).for_each(|_| town.step());
+        town.guests[2].is_deaf = true;
+        let end = town.guests[2].lines.values().last().unwrap().end;
+        let (ids, place) =
+            if has_come_to_it { (avatar.0..avatar.0 + 1, far) } else { (CRATES, near) };
+        for id in ids.map(ObjectId) {
+            let edit = Edit::Update(Patch { place: Some(place), ..Patch::default() });
+            town.guests[SERVICE].session.submit(Change { id, edit, expected: None }).unwrap();
+        }
+        (0..25).for_each(|_| town.step());
+        let waiting = town.fronts[0].outlet_mut(end).unwrap().backlog_bytes();
+        assert!((200_000..2_000_000).contains(&waiting), "{waiting} bytes wait");
+        town.guests[2].is_deaf = false;
+        (0..200).for_each(|_| town.step());
+        assert!(CRATES.map(ObjectId).all(|id| town.guests[2].session.set().get(id).is_some()));
+    }
+}

@@ -1,0 +1,220 @@
+//! The work that commands will take in a region as it is now.
+//!
+//! A request doesn't show that. One byte for a large object has all of it sent to each mirror, and a step of
+//! one part takes a walk through all that hangs from it. No outcome depends on an appraisal, so it may be rough.
+
+use meridian_world::{
+    Bounds, Change, ControlChange, Edit, HashMap, MAX_GROUP_RADIUS_MM, ObjectId, ServerId,
+};
+
+use crate::{
+    Asker, Command, Entry, Operation, Region, Request, batch_reader::BatchReader, forest::Forest,
+    format::Stored, record::Record,
+};
+
+/// Sending so many bytes to mirrors counts as one visit to a record.
+const BYTES_A_VISIT: usize = 8;
+/// The length of a batch is bound enough for objects with no more data than this.
+const FREE_BYTES: usize = 128;
+
+/// The [work](crate::Cost::work) that one command will take.
+#[derive(Debug, Default)]
+pub struct Appraisal {
+    /// Its gateway and its number, if it is a batch.
+    pub batch: Option<(ServerId, u64)>,
+    /// That of all its requests.
+    pub work: usize,
+    requests: usize,
+    /// The position and the work of each request that takes any.
+    dear: Vec<(usize, usize)>,
+}
+
+impl Appraisal {
+    /// The work of each request, in order.
+    pub fn of_each(&self) -> impl Iterator<Item = usize> {
+        let mut dear = self.dear.iter().peekable();
+        (0..self.requests).map(move |at| dear.next_if(|it| it.0 == at).map_or(0, |it| it.1))
+    }
+
+    /// The work of the dearest request.
+    pub fn of_dearest(&self) -> usize {
+        self.dear.iter().map(|&(_, work)| work).max().unwrap_or(0)
+    }
+}
+
+/// Tells whether a group would come into some mirror's reach, if it went from one bounds to another.
+pub type NewlyReaches<'a> = &'a dyn Fn([Bounds; 2]) -> bool;
+
+impl Region {
+    /// Takes the first of some `encoded` commands, and returns it with its appraisal.
+    pub fn appraise_first<'a>(
+        &self,
+        encoded: &mut &'a [u8],
+        newly_reaches: Option<NewlyReaches>,
+    ) -> (&'a [u8], Appraisal) {
+        let (forest, (subtrees, told, appraisal)) = (self.forest(), Default::default());
+        let mut appraiser =
+            Appraiser { region: self, forest, newly_reaches, subtrees, told, appraisal };
+        let rest = appraiser.read(encoded).unwrap_or_default();
+        let first;
+        (first, *encoded) = encoded.split_at(encoded.len() - rest.len());
+        (first, appraiser.appraisal)
+    }
+
+    /// The work of all of an entry's commands, for a copy that has no mirrors.
+    pub fn appraise_entry(&self, entry: &[u8]) -> usize {
+        let Stored::Live(rules, mut rest) = Entry::open(entry).1 else { return 0 };
+        let next = || (!rest.is_empty()).then(|| self.appraise_first(&mut rest, None).1.work);
+        rules.read(|| std::iter::from_fn(next).sum())
+    }
+}
+
+struct Appraiser<'a> {
+    region: &'a Region,
+    forest: &'a Forest,
+    newly_reaches: Option<NewlyReaches<'a>>,
+    /// Without this, a batch would take as long to appraise as to serve.
+    subtrees: HashMap<ObjectId, Subtree>,
+    /// A run of changes to one root is published once. This is the last root, and what its run was charged for that.
+    told: Option<(ObjectId, usize)>,
+    appraisal: Appraisal,
+}
+
+/// An object with all that hangs from it.
+#[derive(Clone, Copy)]
+struct Subtree {
+    descendants: usize,
+    /// The work of sending all of their data.
+    telling: usize,
+}
+
+impl Appraiser<'_> {
+    /// Appraises the first of `commands`, and returns the rest.
+    fn read<'a>(&mut self, commands: &'a [u8]) -> Option<&'a [u8]> {
+        if let Some(mut batch) = BatchReader::open(commands) {
+            self.appraisal.batch = Some((batch.heading.gateway, batch.heading.number));
+            let mut requests = Vec::new();
+            while batch.read(&mut requests).ok()? {
+                self.add(&requests);
+            }
+            return Some(batch.rest);
+        }
+        let (command, rest) = postcard::take_from_bytes(commands).ok()?;
+        if let Command::Pursue { batch, .. } = command {
+            self.appraisal.batch = Some((batch.gateway, batch.number));
+            self.add(&batch.requests);
+        }
+        Some(rest)
+    }
+
+    fn add(&mut self, requests: &[Request]) {
+        if self.newly_reaches.is_some() {
+            let ids = || requests.iter().filter_map(|it| it.operation.object());
+            ids().for_each(|id| self.forest.prefetch_position(id));
+            ids().for_each(|id| self.forest.prefetch_record(id));
+        }
+        for Request { operation, .. } in requests {
+            let mut work = operation.cost().work;
+            if let Operation::Change(it) = operation {
+                work += self.of_change(&it.change, &it.asker);
+            }
+            if work > 0 {
+                self.appraisal.dear.push((self.appraisal.requests, work));
+                self.appraisal.work += work;
+            }
+            self.appraisal.requests += 1;
+        }
+    }
+
+    #[inline]
+    fn of_change(&mut self, change: &Change, asker: &Asker) -> usize {
+        let (Change { id, edit, .. }, forest) = (change, self.forest);
+        self.told.take_if(|(it, _)| it != id);
+        let leaves =
+            edit.place().is_some_and(|it| self.region.land().region_at(it) != self.region.id());
+        let is_plain = change.plain_move().is_some();
+        if is_plain && !leaves && self.newly_reaches.is_none() {
+            return 0;
+        }
+        let new_parent = edit.parent().and_then(|it| forest.get(it)).map_or(0, telling);
+        let Some(record) = forest.get(*id).filter(|it| it.is_in_group() || telling(it) > 0) else {
+            return new_parent;
+        };
+        let root = record.parent().map_or(*id, |_| forest.root_of(*id).id);
+        if let Edit::Emit(_) = edit {
+            return self.subtree(root).descendants;
+        } else if may_alter_a_group(edit) {
+            let old_parent = record.parent().and_then(|it| forest.get(it)).map_or(0, telling);
+            let gone = if edit.is_deletion() { telling(record) } else { 0 };
+            let told = self.subtree(*id).telling - gone + old_parent + new_parent;
+            return self.subtree(root).descendants + told;
+        }
+        let told = if leaves || self.enters_a_mirror(record, edit) {
+            let Subtree { descendants, telling } = self.subtree(root);
+            descendants + telling
+        } else {
+            usize::from(edit.sets_data()) * telling(record)
+        };
+        if root != *id {
+            return told + self.subtree(*id).descendants;
+        }
+        let (_, earlier) = self.told.unwrap_or_default();
+        self.told = Some((*id, told.max(earlier)));
+        // A player's change is judged by all that hangs from its object.
+        let walk = match asker {
+            Asker::Service => 0,
+            Asker::Avatar(_) if is_plain => 0,
+            _ => self.subtree(*id).descendants,
+        };
+        told.saturating_sub(earlier) + walk
+    }
+
+    /// Whether an update would have all of its object's group sent to a mirror that lacks it.
+    fn enters_a_mirror(&self, record: &Record, edit: &Edit) -> bool {
+        let (Some(newly_reaches), Edit::Update(patch), Some(pose)) =
+            (self.newly_reaches, edit, record.pose())
+        else {
+            return false;
+        };
+        let moved = patch.applied_to(pose);
+        let Some(parent) = record.parent_here() else {
+            return newly_reaches([pose, moved].map(|it| record.bounds_at(it)));
+        };
+        let root = self.forest.root_of(parent);
+        let path_mm = edit.attachment().offset.map_or(0, |it| it.length_mm());
+        root.record.bounds().is_some_and(|old| {
+            let radius_mm = old.radius_mm.max(path_mm.saturating_add(root.path_mm));
+            let new = Bounds {
+                size_mm: old.size_mm.max(moved.size_mm),
+                radius_mm: radius_mm.min(MAX_GROUP_RADIUS_MM),
+                ..old
+            };
+            new != old && newly_reaches([old, new])
+        })
+    }
+
+    fn subtree(&mut self, id: ObjectId) -> Subtree {
+        let forest = self.forest;
+        if forest[id].children().is_empty() {
+            return Subtree { descendants: 0, telling: telling(&forest[id]) };
+        }
+        *self.subtrees.entry(id).or_insert_with(|| {
+            let all = Vec::from_iter(forest.downward(id).map(|it| telling(it.record)));
+            Subtree { descendants: all.len() - 1, telling: all.iter().sum() }
+        })
+    }
+}
+
+/// The work of sending an object's data, with which goes the list of its children.
+fn telling(record: &Record) -> usize {
+    let data_bytes = record.body.as_ref().map_or(0, |it| it.data.size_bytes());
+    (data_bytes + size_of_val(record.children()) / 2).saturating_sub(FREE_BYTES) / BYTES_A_VISIT
+}
+
+fn may_alter_a_group(edit: &Edit) -> bool {
+    !matches!(edit, Edit::Update(_))
+        || edit.attachment().parent.is_some()
+        || edit.layer().is_some()
+        || edit.sets_rules()
+        || edit.control().is_some_and(|it| !matches!(it, ControlChange::Use(_)))
+}
