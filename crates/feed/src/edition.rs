@@ -308,10 +308,19 @@ impl<'a> Edition<'a> {
 
     /// Whether a group in this region reaches any subscriber with only one of these bounds, or may
     /// be waiting for a slice. Then all of the group must be added next, for the step of one of its objects.
-    pub fn has_other_audience(&mut self, before: Option<Bounds>, after: Option<Bounds>) -> bool {
+    pub fn has_other_audience(
+        &mut self,
+        root: ObjectId,
+        before: Option<Bounds>,
+        after: Option<Bounds>,
+    ) -> bool {
         self.telling = Telling::OneStep;
         let mut reached = self.audience.reached((self.ruler, self.subscribers), [before, after]);
-        self.audience.has_backfills || reached.any(|[before, after]| before != after)
+        let is_untold = || {
+            self.cohort.as_ref().is_some_and(|it| it.rest().has(root))
+                || self.subscribers.iter().any(|them| them.is_untold(self.audience.region, root))
+        };
+        self.audience.has_backfills && is_untold() || reached.any(|[before, after]| before != after)
     }
 
     /// How far into the audience the entry reached, for [`Publisher::publish`](crate::Publisher::publish).
@@ -331,8 +340,13 @@ impl Effects for Edition<'_> {
         self.add_for_former_audience(bounds, &arrival);
     }
 
-    fn has_other_audience(&mut self, before: Option<Bounds>, after: Option<Bounds>) -> bool {
-        Edition::has_other_audience(self, before, after)
+    fn has_other_audience(
+        &mut self,
+        root: ObjectId,
+        before: Option<Bounds>,
+        after: Option<Bounds>,
+    ) -> bool {
+        Edition::has_other_audience(self, root, before, after)
     }
 
     fn emitted(&mut self, emitter: Emitter<'_>, event: &Emitted) {

@@ -403,3 +403,15 @@ fn large_objects_that_all_move_into_reach_are_there_with_their_commits() {
         stage.check_that_nothing_is_invented();
     }
 }
+
+#[test]
+fn a_step_in_a_group_has_all_of_it_told_only_until_a_mirror_that_is_filling_has_had_it() {
+    let (mut stage, roots) = heavy_stage(2);
+    stage.take_on(0, stage.land.area());
+    (0..5).for_each(|_| _ = stage.step());
+    let (mut edition, Shown(shown)) = (stage.publisher.edition(RegionId(0)), &stage.mirrors[0].1);
+    assert!((500..5000).contains(&shown.len()));
+    for root in roots.into_iter().map(ObjectId) {
+        assert_eq!(edition.has_other_audience(root, None, None), !shown.contains_key(&root));
+    }
+}

@@ -168,8 +168,13 @@ impl Effects for Consequences<'_> {
         self.edition.add_for_former_audience(bounds, &arrival);
     }
 
-    fn has_other_audience(&mut self, before: Option<Bounds>, after: Option<Bounds>) -> bool {
-        self.edition.has_other_audience(before, after)
+    fn has_other_audience(
+        &mut self,
+        root: ObjectId,
+        before: Option<Bounds>,
+        after: Option<Bounds>,
+    ) -> bool {
+        self.edition.has_other_audience(root, before, after)
     }
 
     fn emitted(&mut self, emitter: Emitter<'_>, event: &Emitted) {

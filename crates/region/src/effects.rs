@@ -16,8 +16,13 @@ pub trait Effects {
     fn changed(&mut self, transition: Transition<'_>);
     /// An object has just been admitted, whose group had these bounds before it was sent.
     fn arrived_from(&mut self, _bounds: Bounds, _arrival: Transition<'_>) {}
-    /// Whether anybody who hears of a group with one of these bounds would not with the other.
-    fn has_other_audience(&mut self, _before: Option<Bounds>, _after: Option<Bounds>) -> bool {
+    /// Whether anybody who hears of a group with one of these bounds would not with the other, or has yet to hear of it.
+    fn has_other_audience(
+        &mut self,
+        _root: ObjectId,
+        _before: Option<Bounds>,
+        _after: Option<Bounds>,
+    ) -> bool {
         true
     }
     /// An object emitted an event.

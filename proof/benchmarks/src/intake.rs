@@ -217,8 +217,13 @@ impl Effects for Published<'_> {
         self.0.add(&transition);
     }
 
-    fn has_other_audience(&mut self, before: Option<Bounds>, after: Option<Bounds>) -> bool {
-        self.0.has_other_audience(before, after)
+    fn has_other_audience(
+        &mut self,
+        root: ObjectId,
+        before: Option<Bounds>,
+        after: Option<Bounds>,
+    ) -> bool {
+        self.0.has_other_audience(root, before, after)
     }
 
     fn answered(&mut self, _: ServerId, _: u64, answers: Vec<Answer>) {

@@ -10,6 +10,7 @@ mod lost_children;
 mod moves;
 mod neighbours;
 mod partings;
+mod portions;
 mod properties;
 mod rationing;
 mod respawns;
