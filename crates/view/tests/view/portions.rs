@@ -4,16 +4,19 @@ use meridian_feed::Scene;
 use meridian_protocol::frame::Set;
 use meridian_world::{Data, ObjectId, Offset};
 
-use crate::stage::{AVATAR, Stage, east};
+use crate::{
+    riders::step,
+    stage::{AVATAR, Stage, east},
+};
 
 const LAST: u64 = 3001;
 
-/// 3 MB of objects in groups of three, of which the last is the farthest.
-fn square() -> Stage {
+/// 3 MB of objects in groups of so many `members`, of which the last is the farthest.
+fn square(members: u64) -> Stage {
     let mut stage = Stage::new();
     stage.put(AVATAR, east(0));
     for id in 2..=LAST {
-        let root = id - (id - 2) % 3;
+        let root = id - (id - 2) % members;
         stage.put(id, east(1 + root as i32 / 100));
         stage.edit(id, |object| {
             object.data = Data::from(&[7; 1000][..]);
@@ -28,7 +31,7 @@ fn square() -> Stage {
 
 #[test]
 fn one_step_writes_a_bounded_amount_however_many_sets_begin_in_it() {
-    let mut stage = square();
+    let mut stage = square(1);
     let mut clients = Vec::from_iter((0..40).map(|_| stage.connect(AVATAR, 0, Set::default())));
     for _ in 0..6 {
         stage.step(&mut clients);
@@ -40,7 +43,7 @@ fn one_step_writes_a_bounded_amount_however_many_sets_begin_in_it() {
 
 #[test]
 fn small_portions_have_whole_groups_and_lose_no_event() {
-    let mut stage = square();
+    let mut stage = square(3);
     let mut client = stage.connect(AVATAR, 0, Set::default());
     client.viewer.set_short_of_memory(true);
     for turn in 0..14 {
@@ -48,10 +51,10 @@ fn small_portions_have_whole_groups_and_lose_no_event() {
             let event = stage.emission(LAST, 1 << 20, None);
             stage.view.hear(ObjectId(LAST), event, false);
         }
-        stage.step([&mut client]);
-        assert!(client.written.bytes < 300_000 && client.set.len() % 3 == 1);
+        let (sent, heard) = step(&mut stage, &mut client.viewer, &mut client.set);
+        assert!(sent.len() < 300 && client.set.len() % 3 == 1);
         assert_eq!(client.set.get(ObjectId(LAST)).is_some(), turn >= 2);
-        assert!(turn != 2 || client.heard.len() == 1);
+        assert_eq!(heard, usize::from(turn == 2));
     }
-    stage.assert_exact(&client);
+    assert_eq!(client.set.len(), LAST as usize);
 }
