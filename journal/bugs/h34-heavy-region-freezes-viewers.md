@@ -1,6 +1,6 @@
 # H34. A failover freezes the players of a heavy region
 
-**State:** fixed, but for the last paragraph.
+**State:** fixed for what is near a viewer. After a crash, objects that look small from every viewer still wait for their slices.
 
 **Found by** a model tester of load, on real processes.
 
@@ -18,6 +18,4 @@ The pause is now 0.3 s after a kill and 0.4 s after SIGTERM, on a busy machine w
 
 **Rejected on paper.** Larger slices. A mirror grants room at each step whether or not the last slice has come, so they would overflow a slower link.
 
-**What is left.** After a crash, objects that look small from every viewer still wait for their slices.
-
-**What is left.** A tester froze the players of a small region for 10 s, whose owner also had a heavy one. Slices go to regions in the order of their numbers, and viewers have priority only within one.
+**What a tester broke.** The players of a small region froze for 10 s, if its owner also had a heavy one. Slices went to regions in the order of their numbers, and a region heard of viewers only once it had sent 1 MiB. An owner's regions now take turns (`feed/src/turns.rs`), and all of them hear of the viewers together. That pause is now 0.7 s. The test is `a_heavy_region_keeps_no_other_of_its_owner_waiting_for_slices`.
