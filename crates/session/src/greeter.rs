@@ -14,6 +14,7 @@ use crate::{
     avatar::Avatar,
     context::Shared,
     farewell::Farewell,
+    lease::Lease,
     merges::Credit,
     pacer::{Pacer, Reporting},
     redirects::Transfer,
@@ -80,6 +81,7 @@ pub(crate) fn welcome(
         window: who.window(),
         server: Some(shared.me.0),
         ruling_window: if who.is_player() { 0 } else { RULING_WINDOW as u32 },
+        time_of_day_s: cx.wall_clock.since_1970().as_secs(),
         copies: cx.map.copies() as u32,
         features: features.bits(),
         stride_mm: stride_mm.map_or(0, |it| it.max(1) as u32),
@@ -89,8 +91,9 @@ pub(crate) fn welcome(
         shared.attendance.arrive(writer);
         let round_trip = RoundTrip::new(cx.now, cx.now - greeted_at);
         let mut avatar = Avatar::new(cx.now, avatar, near);
-        if ticket.bearer.is_some() && transfer.is_none() {
-            avatar.note_resumption();
+        if ticket.bearer.is_some() {
+            let left = transfer.map(|it| it.lease_left(cx.timestamp()));
+            avatar.lease = Lease::resumed(cx.now + left.unwrap_or_default());
         }
         let mut pacer = Pacer::new(reporting(features), cx.now - greeted_at);
         pacer.greet(notice);
