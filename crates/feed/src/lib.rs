@@ -39,6 +39,7 @@ mod subscriber;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod turns;
 mod withheld;
 
 pub use config::Config;
