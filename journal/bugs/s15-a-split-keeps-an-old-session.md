@@ -15,6 +15,8 @@ A server can't tell a split from a stopped region. Closing every such session, o
 No rule keeps all three promises. The large side can't tell a split from a crash of the small side, nor the small side from a crash of the large. So the old session stops, or the takeover is refused, or both write.
 Refusing takeovers would lock players out for as long as most servers are down, and would not help a session that reconnects. We stop the old session. The simulator's judge of `UNAVAILABLE` now counts the avatar's region among those that a change needs.
 
+**What can't be helped.** A tester had a second login move the avatar into a stopped region. The first session now changes nothing, but stays open until that region is back. No rule closes it in time in every such case: a region can commit a takeover and stop before any other server has heard.
+
 **The tests** are in `node/src/front/split_tests.rs`.
 
 **The cost.** Availability. A session whose avatar's region is stopped changes nothing, and in that region's failover its other changes wait too. When commits take over 2 s, they can take up to twice as long as the avatar's. A server that is cut off makes its players reconnect.

@@ -75,7 +75,7 @@ impl<O: Outlet> Lines for TalkLines<'_, O> {
 
     fn defers_message(&mut self, id: ConnectionId) -> bool {
         let session = self.0.get_mut(id).and_then(Connection::session_mut);
-        session.is_some_and(|(session, _)| session.defers_message(self.1))
+        session.is_some_and(|(session, line)| session.defers_message(self.1, line))
     }
 
     fn tell(&mut self, id: ConnectionId, kind: talk::Kind) {

@@ -153,3 +153,32 @@ fn no_message_is_put_behind_a_redirect_that_the_player_has_yet_to_read() {
     let outcome = |it| if let Event::Talked { result, .. } = it { Some(result) } else { None };
     assert!(events(&mut town, SERVICE).into_iter().find_map(outcome).unwrap().is_err());
 }
+
+#[test]
+fn nor_on_a_transfers_new_connection_until_she_reads_that() {
+    let mut town = Town::quiet();
+    let ada = log_in(&mut town, grant_of(ADA));
+    town.run(150);
+    let [old, new] =
+        [0, 1].map(|it| ServerId(it ^ u32::from(town.guests[ada].session.url() == Some("1"))));
+    let region = town.fronts[0].owners().find(|it| it.1 == new).unwrap().0;
+    let land = town.guests[ada].session.world().unwrap().land;
+    let [x, y] = land.area_of(region).min.map(|mm| u64::from(mm) / 1000 + 50);
+    town.submit(ada, ADA, move_to(pose(x, y, 1).place));
+    let has_dialled = (0..500).any(|_| {
+        town.step();
+        town.guests[ada].lines.len() > 1
+    });
+    // She reads the Greeting, and then falls behind.
+    town.step();
+    town.guests[ada].is_deaf = true;
+    town.run(10);
+    town.guests[SERVICE].session.send_message(ADA.into(), b"").unwrap();
+    town.run(10);
+    let is_outcome = |it: &Event| matches!(it, Event::Talked { .. });
+    assert!(has_dialled && town.guests[ada].session.url() == Some(&old.0.to_string()));
+    assert!(!events(&mut town, SERVICE).iter().any(is_outcome));
+    town.guests[ada].is_deaf = false;
+    town.run(50);
+    assert!(events(&mut town, ada).contains(&Event::Message(Vec::new())));
+}
