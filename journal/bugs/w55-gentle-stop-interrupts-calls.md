@@ -15,3 +15,5 @@
 **Test.** `a_service_that_closes_interrupts_only_the_calls_that_it_has_read`, in `talk/src/tests.rs`, and the last story of both SDKs' `parting` tests. They need the new field, so only the tester's script was seen to fail first.
 
 **Cost.** One field in the protocol.
+
+**What a tester broke.** TypeScript ran the handler before it noted the call. A handler that closed its client named the call before, so its own was made again by another service. The test is `that includes a call whose handler closes it`.

@@ -54,10 +54,10 @@ export class Dealings {
   }
 
   /** Answers a call with what `work` gives. Without that, the caller is told that no answer will come. */
-  async reply(call: number, work: Promise<Uint8Array | undefined>): Promise<void> {
+  async reply(call: number, work: () => Promise<Uint8Array | undefined>): Promise<void> {
     this.#owed++;
     this.#lastCall = call;
-    this.connection.send(requests.reply(call, await work));
+    this.connection.send(requests.reply(call, await work()));
     this.#owed--;
     this.#review();
   }

@@ -144,7 +144,7 @@ export class Talk<Redirect extends Move> {
     if (outcome) dealings?.settle(outcome);
     if (!called) return;
     const { id, ...call } = called;
-    void dealings?.reply(id, this.#answer(call));
+    void dealings?.reply(id, () => this.#answer(call));
   }
 
   async #answer(call: Call): Promise<Uint8Array | undefined> {

@@ -87,3 +87,14 @@ for (const last of [0, 5]) {
     assert.equal(end("a").heard().at(-1), `offer after ${last}`);
   });
 }
+
+test("that includes a call whose handler closes it", (t) => {
+  const { client, end } = stage(t);
+  client.answerCalls(() => {
+    void client.close();
+    return NOTHING;
+  });
+  end("a").admit();
+  end("a").say(called(5));
+  assert.equal(end("a").heard().at(-1), "offer after 5");
+});
