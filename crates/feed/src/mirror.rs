@@ -7,7 +7,8 @@ use std::{
 
 use meridian_region::{Found, WriterId};
 use meridian_world::{
-    Area, Land, Moment, ObjectId, Place, RegionId, ServerId, Stamp, World, timing,
+    Area, Land, MAX_GROUP_RADIUS_MM, MAX_SIZE_MM, Moment, ObjectId, Place, RegionId, ServerId,
+    Stamp, World, timing,
 };
 
 use crate::{
@@ -16,6 +17,7 @@ use crate::{
     leases::Leases,
     merge::Merge,
     message::{Page, PageKind, short_name},
+    past::{Fate, Past},
     priority,
     stream::{Arrival, Stream},
 };
@@ -31,13 +33,12 @@ const SILENCE_A_PUBLISHER_BESIDE_A_STOP: Duration = Duration::from_millis(5);
 /// So many objects of one region may skip the line of its slices at a time.
 const MAX_URGENT: usize = 256;
 
-/// A mirror makes sure of the regions within so many of their sides of a viewer. Asking all would cost a large cluster too much.
-const CONFIRMED_SIDES: u64 = 4;
-
 /// One server's copy of all that can be seen from its interest.
 #[derive(Debug)]
 pub struct Mirror<K> {
     land: Land,
+    /// No root is farther from a viewer that sees any of its group.
+    longest_sight_mm: u64,
     revision: u64,
     next_subscription: u64,
     streams: BTreeMap<ServerId, Stream>,
@@ -46,10 +47,13 @@ pub struct Mirror<K> {
     merge: Merge<K>,
     leases: Leases,
     echoes: Echoes,
+    past: Past,
     /// Stamps that viewers are waiting for regions to pass.
     awaited: BTreeMap<RegionId, Ask>,
     /// Revisions for which regions have told all, but of which something may still be withheld.
     told: BTreeMap<RegionId, u64>,
+    /// The size of the pages that have left more to come, since owners were last told where the viewers are.
+    partial_bytes: usize,
     gaps: u64,
     snapshots: u64,
 }
@@ -78,8 +82,6 @@ struct Feed {
     covered_since: Option<u64>,
     /// Whether its last page left some of a snapshot, or of a change of interest, to come.
     is_partial: bool,
-    /// The size of such pages, since the owner was last told where the viewers are.
-    partial_bytes: usize,
     /// When an owner was last heard from.
     heard_at: Option<Moment>,
     /// When an owner was last known to live, or else when one was first missed.
@@ -103,6 +105,8 @@ impl<K: Copy> Mirror<K> {
     pub fn new(world: &World, seed: u64) -> Self {
         Self {
             land: world.land,
+            longest_sight_mm: u64::from(world.threshold.sight(MAX_SIZE_MM).radius_mm())
+                + u64::from(MAX_GROUP_RADIUS_MM),
             revision: 0,
             next_subscription: short_name(seed),
             streams: BTreeMap::new(),
@@ -111,8 +115,10 @@ impl<K: Copy> Mirror<K> {
             merge: Merge::new(world),
             leases: Leases::default(),
             echoes: Echoes::default(),
+            past: Past::default(),
             awaited: BTreeMap::new(),
             told: BTreeMap::new(),
+            partial_bytes: 0,
             gaps: 0,
             snapshots: 0,
         }
@@ -312,8 +318,9 @@ impl<K: Copy> Mirror<K> {
             return true;
         }
         let was_partial = std::mem::replace(&mut feed.is_partial, page.is_partial);
-        let bytes = feed.partial_bytes + page.parts.iter().map(|it| it.len()).sum::<usize>();
-        feed.partial_bytes = if page.is_partial { bytes } else { 0 };
+        if page.is_partial {
+            self.partial_bytes += page.parts.iter().map(|it| it.len()).sum::<usize>();
+        }
         if let PageKind::Snapshot { lineage } = page.kind {
             (feed.lineage, feed.needs_snapshot) = (lineage, false);
             // While slices come, the scene still has what it had, however old.
@@ -325,6 +332,7 @@ impl<K: Copy> Mirror<K> {
         if is_news && !page.is_partial {
             self.told.insert(page.region, page.revision);
         }
+        self.past.note(now, page);
         self.merge.apply(now, page, scene)
     }
 
@@ -372,13 +380,13 @@ impl<K: Copy> Mirror<K> {
     /// Has the regions that take long to come send first what is seen from these `places`. Call it in each step.
     pub fn note_viewers(&mut self, places: impl Fn() -> Vec<Place>) {
         if !self.streams.values().any(|it| it.is_partial) {
-            return;
-        }
-        for (region, feed) in self.land.regions().zip(&mut self.feeds) {
-            if feed.partial_bytes >= priority::BYTES_PER_REPORT {
-                let viewers = priority::choose_viewers(places(), self.land.area_of(region));
+            self.partial_bytes = 0;
+        } else if self.partial_bytes >= priority::BYTES_PER_REPORT {
+            self.partial_bytes = 0;
+            let places = places();
+            for region in Vec::from_iter(self.regions_where(|feed| feed.is_partial)) {
+                let viewers = priority::choose_viewers(places.clone(), self.land.area_of(region));
                 self.awaited.entry(region).or_default().viewers = viewers;
-                feed.partial_bytes = 0;
             }
         }
     }
@@ -470,15 +478,13 @@ impl<K: Copy> Mirror<K> {
         region.is_some_and(|region| self.leases.require(moment, region))
     }
 
-    /// Whether the mirror is sure to have all that the running regions around `place` had acknowledged by a `moment`
-    /// of the steady clock. Those that have yet to say so are asked.
+    /// Whether the mirror is sure to have all that could be seen from `place` and had been acknowledged by a `moment`
+    /// of the steady clock. The regions that have yet to say so are asked. A silent one may be running elsewhere.
     pub fn confirm_around(&mut self, moment: Moment, place: Place) -> bool {
-        let reach_mm = (CONFIRMED_SIDES * u64::from(self.land.region_side_mm)).min(u32::MAX.into());
         let mut is_sure = true;
         for (region, feed) in self.land.regions().zip(&self.feeds) {
-            let is_near =
-                self.land.area_of(region).gap_squared(Area::under(place)) <= reach_mm.pow(2);
-            if is_near && !feed.is_overdue {
+            let gap_squared = self.land.area_of(region).gap_squared(Area::under(place));
+            if gap_squared <= self.longest_sight_mm.saturating_pow(2) {
                 is_sure &= self.echoes.require(moment, region) && !feed.is_partial;
             }
         }
@@ -553,6 +559,17 @@ impl<K: Copy> Mirror<K> {
     /// A stamp as high as anything that the mirror has shown: the floor for a viewer who leaves.
     pub fn horizon(&self) -> Stamp {
         self.merge.horizon
+    }
+
+    /// The stamp of the newest entry that it has had. The horizon may be above that, after a read.
+    pub fn newest_entry(&self) -> Stamp {
+        self.past.newest_entry
+    }
+
+    /// What has become of an `entry` that some mirror once had.
+    pub fn fate_of(&self, now: Moment, entry: Stamp) -> Fate {
+        let are_stopped = self.feeds.iter().map(|it| it.is_stopped);
+        self.past.fate_of(now, entry, self.land.regions().zip(are_stopped))
     }
 
     /// How many objects are mirrored.

@@ -121,6 +121,8 @@ pub struct Terms {
     pub steps_per_tick: u32,
     /// Whether it reads packed frames.
     pub takes_packed: bool,
+    /// Whether its server's clients have so much left to read that sets must fill in small portions.
+    pub is_short_of_memory: bool,
 }
 
 /// From a view to its session.
@@ -159,6 +161,8 @@ pub enum FromView {
     Reopened(Heir),
     /// By the view's mirror, which may be behind, another session is logged in as the avatar.
     OtherLogin,
+    /// The client has been shown changes that the world no longer has, so the view will write no frame.
+    Undone,
     /// There is no such view here.
     Unknown,
 }

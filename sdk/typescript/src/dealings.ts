@@ -54,10 +54,10 @@ export class Dealings {
   }
 
   /** Answers a call with what `work` gives. Without that, the caller is told that no answer will come. */
-  async reply(call: number, work: Promise<Uint8Array | undefined>): Promise<void> {
+  async reply(call: number, work: () => Promise<Uint8Array | undefined>): Promise<void> {
     this.#owed++;
     this.#lastCall = call;
-    this.connection.send(requests.reply(call, await work));
+    this.connection.send(requests.reply(call, await work()));
     this.#owed--;
     this.#review();
   }
@@ -82,7 +82,7 @@ export class Dealings {
       request.reject(error ?? new TalkError("INTERRUPTED"));
     this.inFlight.clear();
     if (!this.#hasOffered) return this.connection.close();
-    this.connection.send(requests.lastOffer(this.#lastCall));
+    if (error) this.connection.send(requests.lastOffer(this.#lastCall));
     await this.connection.closeGently();
   }
 
