@@ -15,7 +15,7 @@
 **A player who is frozen long after its logout** logged in where it liked, since its record had been collected. The home now keeps each player's last place.
 
 **A fallen part couldn't be moved from across a border.** The region there goes by the layers that the session knows of, which learned them only by asking its view. Each frame now tells it.
-Before the first frame it still knows none (`7200811 --rules --links internet`). Holding changes until then would delay every player at each reconnection, and going by the token would ignore revocations. We built neither.
+Before the first frame it still knows none (7200811 and 7401843, with `--rules --links internet`). We tried holding such changes until the view has answered. Dozens of kept hostile seeds then had changes refused as `UNAVAILABLE` with no region stopped, so that was undone. Going by the token would ignore revocations.
 
 **Tests.** `crates/region/tests/carrying.rs` and `saved_avatars.rs`. In `crates/node/src/front/fallen_part_tests.rs`, `and_does_before_a_new_connections_first_frame` is expected to fail.
 

@@ -173,15 +173,6 @@ impl Grant {
         needs_layers.then_some(Needed { object: avatar, refusal: None })
     }
 
-    /// What to ask its view if the player's layers aren't known at all. An object of its own may have fallen off
-    /// another's hidden thing, and is then in its reach only if it has that layer.
-    pub fn needed_layers(&self, change: &Change) -> Option<Needed> {
-        let avatar = self.avatar.filter(|&it| self.role == Role::Player && it != change.id)?;
-        let is_its_own =
-            change.edit.control().is_none() && !matches!(change.edit, Edit::Create(..));
-        is_its_own.then_some(Needed { object: avatar, refusal: None })
-    }
-
     /// Gives a player's login the layers of its token, in place of any that it names itself.
     pub fn add_layers(&self, change: &mut Change) {
         if let (Role::Player, Edit::Login(_, data)) = (self.role, &mut change.edit) {

@@ -266,13 +266,9 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
     /// control, or that claims what the player doesn't see. Any player may send one to any id, so the answer must
     /// not show whether the id is in use.
     fn fence(&mut self, attempt: Attempt) -> Option<Outcome> {
-        let had_no_view = attempt.submission.veto == Some(Refusal::Unavailable);
         let Some(change) = attempt.edit().control() else {
             let is_stranger = rights::is_stranger(attempt, self.commit.forest, self.commit.rules);
-            // With no view, its session may not have known the player's layers.
-            let is_unsure = had_no_view && self.commit.rules.are_since_12();
-            let why = if is_unsure { Refusal::Unavailable } else { Refusal::NotOwner };
-            return is_stranger.then(|| self.turn_away(attempt, why));
+            return is_stranger.then(|| self.turn_away(attempt, Refusal::NotOwner));
         };
         #[cfg(feature = "planted-bugs")]
         if self.commit.bug == Some(crate::Bug::IgnoreTerms) {
@@ -288,6 +284,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             return Some(Err(Refusal::NotInControl));
         }
         // A copy from a view that does see the object is given this reason.
+        let had_no_view = attempt.submission.veto == Some(Refusal::Unavailable);
         let why = if had_no_view { Refusal::Unavailable } else { Refusal::NotInControl };
         Some(self.turn_away(attempt, why))
     }

@@ -98,11 +98,6 @@ impl HeldChanges {
         !self.has_no_layers
     }
 
-    /// Whether the player may see some, and its view has yet to say which.
-    pub fn lacks_layers(&self) -> bool {
-        self.may_have_layers() && self.layers.is_empty()
-    }
-
     /// The player's view has said which private layers it sees.
     #[inline]
     pub fn set_layers(&mut self, layers: &Layers) {

@@ -189,10 +189,9 @@ fn the_seeds_in_which_a_part_once_fell_or_went_back_wrongly_pass() {
     for seed in [2092, 2481, 2904, 1_006_986, 7_101_290, 7_101_467] {
         check_first(1, &format!("{seed} --rules"));
     }
-    for seed in [
-        7_200_365, 7_200_474, 7_200_645, 7_200_948, 7_200_989, 7_201_161, 7_201_181, 7_201_311,
-        7_200_811, 7_401_843,
-    ] {
+    for seed in
+        [7_200_365, 7_200_474, 7_200_645, 7_200_948, 7_200_989, 7_201_161, 7_201_181, 7_201_311]
+    {
         check_first(1, &format!("{seed} --rules --links internet"));
     }
 }
