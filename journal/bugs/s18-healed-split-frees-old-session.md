@@ -22,7 +22,7 @@ That costs the first such changes after a reconnect one round trip to the region
 
 A second tester found that a logout overtook the waiting changes, which were then never made. It now waits behind them: `its_logout_does_not_overtake_a_change_that_waits_for_the_region`. Our first repair also kept an ousted session open for a second, for changes that would never go on, and the first script showed again in one try of three. We suspect a redirect in that second, since a Hello with a transfer waits for nothing.
 
-**What replaced all that.** A tester still had the old session's changes made after the second one's logout, and after 2 s of the region's silence. The special cases for splits, pauses and reconnects are now [one lease](s15-a-split-keeps-an-old-session.md), which a transfer carries along. A record remembers its last session, so a touch says `SUPERSEDED` even once that has gone. The test is `nor_when_it_connects_again_after_the_other_session_has_logged_out`.
+**What replaced all that.** A tester still had the old session's changes made after the second one's logout, and after 2 s of the region's silence. The special cases for splits, pauses and reconnects are now [one lease](s15-a-split-keeps-an-old-session.md), which a transfer carries along. A record remembers the last 16 sessions that it was taken from, so a touch says `SUPERSEDED` even once the avatar has gone. At first it remembered only its last session, and seed 2000771000653 had one closed as superseded that never was. The test is `nor_when_it_connects_again_after_the_other_session_has_logged_out`.
 
 Renewing the lease at half its length changed the course of three kept seeds, which then missed deadlines. It is now renewed by the regular touches, or in its last 100 ms.
 

@@ -242,6 +242,9 @@ fn put(record: &mut Record, state: State, attempt: Attempt, now: Uptime, rules: 
     if let Some(saved) = saved {
         record.saved = saved;
     }
+    if matches!(attempt.edit(), Edit::Login(..)) && rules.are_since_12() {
+        record.note_takeover(attempt.writer);
+    }
     match (attempt.edit(), &mut record.body) {
         (Edit::Update(_), Some(body)) => {
             body.pose = pose;
@@ -255,9 +258,6 @@ fn put(record: &mut Record, state: State, attempt: Attempt, now: Uptime, rules: 
                 silence: Silence::from(now),
             };
             let login = matches!(edit, Edit::Login(..)).then_some(login);
-            if login.is_some() && rules.are_since_12() {
-                record.last_session = Some(Box::new(attempt.writer));
-            }
             *body = Some(Body { pose, data: data.unwrap_or_default(), login });
         }
     }

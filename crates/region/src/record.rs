@@ -30,6 +30,8 @@ use crate::{
     saved::Saved,
 };
 
+const MAX_SUPERSEDED: usize = 16;
+
 /// An id's object, or what remains of it after a deletion.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Record {
@@ -58,9 +60,10 @@ pub(crate) struct Record {
     /// One more than its [life](Self::life), or 0 if it was created before format 12.
     #[serde(with = "since_12")]
     pub life_mark: u64,
-    /// The last session to log in as it, which has superseded the others even once it has gone.
+    /// The last few sessions that it has been taken from, oldest first. They are told so even once it has gone.
     #[serde(with = "since_12")]
-    pub last_session: Option<Box<WriterId>>,
+    #[expect(clippy::box_collection, reason = "nearly every record has none")]
+    pub superseded: Option<Box<Vec<WriterId>>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -437,9 +440,18 @@ impl Record {
         }
     }
 
+    /// `writer` is about to log in as it.
+    pub fn note_takeover(&mut self, writer: WriterId) {
+        let earlier = self.superseded.take().into_iter().flat_map(|it| *it);
+        let all = earlier.chain(self.login().map(|it| it.writer)).filter(|&it| it != writer);
+        let mut all = Vec::from_iter(all);
+        all.drain(..all.len().saturating_sub(MAX_SUPERSEDED));
+        self.superseded = (!all.is_empty()).then(|| Box::new(all));
+    }
+
     /// Notes that `writer` is still there, if this is still its avatar.
     pub fn touch(&mut self, writer: WriterId, now: Uptime) -> Result<(), Refusal> {
-        let has_successor = self.last_session.as_ref().is_some_and(|it| **it != writer);
+        let has_successor = self.superseded.as_ref().is_some_and(|it| it.contains(&writer));
         let absence = if has_successor { Refusal::Superseded } else { Refusal::UnknownId };
         let body = self.body.as_mut().ok_or(absence)?;
         let login = body.login.as_mut().filter(|login| login.writer == writer);

@@ -116,6 +116,25 @@ fn a_second_login_takes_the_avatar_over() {
 }
 
 #[test]
+fn once_an_avatar_has_gone_only_a_session_that_it_was_taken_from_is_superseded() {
+    let world = &mut regions();
+    for (writer, sequence, edit) in [
+        (1, 1, login()),
+        (1, 2, Edit::Delete),
+        (2, 1, login()),
+        (3, 1, login()),
+        (3, 2, Edit::Delete),
+    ] {
+        outcome(world, writer, change(sequence, edit)).unwrap();
+    }
+    let expected = [Refusal::UnknownId, Refusal::Superseded, Refusal::UnknownId];
+    assert_eq!(
+        [1, 2, 3].map(|it| serve(world, it, Operation::Touch(CUP))),
+        expected.map(|it| Answer::Touched(Err(it)))
+    );
+}
+
+#[test]
 fn an_avatar_lasts_a_whole_grace_after_its_last_sign_of_life() {
     let world = &mut regions();
     outcome(world, 1, change(1, login())).unwrap();
