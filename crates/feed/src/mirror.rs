@@ -362,6 +362,11 @@ impl<K: Copy> Mirror<K> {
         }
     }
 
+    /// Whether every region that has anything in the mirror has passed `stamp`, unless it has no owner.
+    pub fn has_passed_everywhere(&self, stamp: Stamp) -> bool {
+        self.merge.regions_behind(stamp).all(|region| self.owner(region).is_none())
+    }
+
     /// Whether any viewer has come to wait for a region since the last [`Mirror::poll_requests`].
     pub fn has_awaited_stamps(&self) -> bool {
         !self.awaited.is_empty()

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use meridian_feed::Fate;
 use meridian_region::WriterId;
 use meridian_relay::{Clearance, Ending, FrameHeader, Opening, Terms, ViewId};
-use meridian_view::{Bookmark, Config, HeldSet, Scratch, View, Viewer};
+use meridian_view::{Bookmark, Config, HeldSet, Scratch, Step, View, Viewer};
 use meridian_world::{Moment, Place, ServerId, Stamp, Version, timing};
 
 use crate::{mirror_state::MirrorState, outbox::Premise};
@@ -35,6 +35,8 @@ pub(crate) struct HostedView {
     is_in_line: bool,
     /// When it first had its turn and could write no first frame, and when it last did.
     vain_turns: Option<[Moment; 2]>,
+    /// Until this step, its first frame waits for the feeds to pass the client's floor.
+    waits_until: Step,
     /// How many more turns it may have out of order, while something is held back.
     extra_turns: u8,
     is_rationed: bool,
@@ -74,6 +76,9 @@ pub(crate) enum Footing {
 
 /// An object that is held back has its region asked, and its viewer is served at each step until the answer comes.
 const EXTRA_TURNS: u8 = 4;
+/// By then a region that was asked to pass a floor has done so, unless it is in trouble.
+const FLOOR_STEPS: Step = 5;
+
 impl HostedView {
     pub fn new(
         now: Moment,
@@ -95,6 +100,9 @@ impl HostedView {
         if opening.clearance.as_ref().is_some_and(|it| !it.layers.is_empty()) {
             state.mirror.prepare_lease(state.clock.real_now(), opening.place);
         }
+        // An avatar that is being chased may have gone on by the next step.
+        let has_jumped =
+            held.trail != [None; 2] && !held.has_walked_to(opening.place) && !opening.is_chasing;
         Self {
             session,
             writer: opening.writer,
@@ -114,6 +122,7 @@ impl HostedView {
             is_login: held.objects.is_empty(),
             is_in_line: false,
             vain_turns: None,
+            waits_until: if has_jumped { state.view.steps() + FLOOR_STEPS } else { 0 },
             extra_turns: 0,
             is_rationed: false,
             leaving: None,
@@ -248,6 +257,13 @@ impl HostedView {
 
     pub fn has_credit(&self) -> bool {
         self.frames < self.credit
+    }
+
+    /// Whether its first frame after a teleport might lack what is nearest, since the client's floor holds that back.
+    pub fn awaits_its_surroundings(&self, state: &MirrorState) -> bool {
+        self.frames == 0
+            && state.view.steps() < self.waits_until
+            && !state.mirror.has_passed_everywhere(self.floor)
     }
 
     /// Whether the world has been put back to before the client's last frame.

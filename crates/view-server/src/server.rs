@@ -322,7 +322,8 @@ impl ViewServer {
                 let is_ready = is_due
                     && footing == Footing::Firm
                     && view.has_credit()
-                    && view.is_cleared(state);
+                    && view.is_cleared(state)
+                    && !view.awaits_its_surroundings(state);
                 let was_passed_over = view.is_kept_waiting();
                 view.set_in_line(is_ready && view.frames() == 0 && !ends);
                 if view.is_in_line() {

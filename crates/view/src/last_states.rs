@@ -149,6 +149,7 @@ impl<'a> Prelude<'a> {
                 continue;
             }
             self.send_line(&states, &former_parents);
+            self.shed_former_children(line, events.clone());
             if !self.from.reaches(&logged.event.pose) {
                 // The emitter is shown only for what hangs from it, which must still do so after the frame.
                 self.hold_in_frame(Vec::from_iter(self.children_of(logged.id)));
@@ -192,7 +193,9 @@ impl<'a> Prelude<'a> {
     }
 
     fn may_show(&self, logged: &Logged, line: &[Object]) -> bool {
-        (self.from.reaches(&logged.event.pose) || self.keeps_a_reason(logged.id, line))
+        let is_held =
+            self.members.get(&logged.id).is_some_and(|it| it.life.has_emitted(&logged.event));
+        (self.from.reaches(&logged.event.pose) || is_held && self.keeps_a_reason(logged.id, line))
             && line.iter().all(|it| {
                 self.version_held(it.id) == Some(it.version)
                     || self.is_news(it, logged) && self.is_followed_up(it)
@@ -277,6 +280,42 @@ impl<'a> Prelude<'a> {
         leaving[replaced..].iter().for_each(|&id| _ = self.remove(id));
         freed.into_iter().for_each(|key| self.send_mirrored(key));
         true
+    }
+
+    /// Sends ahead the leave or the new place of each child that has come off, and that this `line` would carry on.
+    /// One stays if the prelude may yet need it, or if it would take more than its own news.
+    fn shed_former_children(
+        &mut self,
+        line: &[Object],
+        events: impl Iterator<Item = &'a Logged> + Clone,
+    ) {
+        let has_come_off = |child: &ObjectId| match self.staying_key(*child) {
+            Some(key) => self.is_only_put_down(key) && self.is_in_area(*child),
+            None => self.view.observe(*child).map(|it| it.version) > self.version_held(*child),
+        };
+        let is_needed = |child: ObjectId| {
+            events.clone().any(|it| {
+                let states = &it.event.origin.line.0;
+                it.id == child
+                    || states.iter().any(|state| state.id == child)
+                    || !self.from.reaches(&it.event.pose)
+                        && self.upward(child).any(|id| id == it.id)
+            })
+        };
+        let children = line.iter().flat_map(|it| self.children_of(it.id)).filter(has_come_off);
+        let is_free = |&id: &ObjectId| {
+            !(self.sent.contains_key(&id)
+                || self.has_children(id)
+                || self.is_pinned(id)
+                || is_needed(id))
+        };
+        let children = Vec::from_iter(children.filter(is_free));
+        for child in children {
+            match self.staying_key(child) {
+                Some(key) => self.send_mirrored(key),
+                None => _ = self.remove(child),
+            }
+        }
     }
 
     /// Whether a member now stands on its own, in the life that the client has.

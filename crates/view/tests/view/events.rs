@@ -396,6 +396,21 @@ fn a_state_from_outside_the_area_is_not_shown_for_the_sake_of_a_child_that_has_b
 }
 
 #[test]
+fn nor_for_the_sake_of_a_child_of_an_earlier_life() {
+    const CLAPPER: u64 = 3;
+    let (mut stage, mut client) = scene();
+    subscribe(&mut stage, [0, 200]);
+    hang(&mut stage, CLAPPER, BELL, 0);
+    story_of_a_step(&mut stage, &mut client);
+    [CLAPPER, BELL].into_iter().for_each(|id| stage.remove(id));
+    stage.put(BELL, east(201));
+    let ringing = event(&stage, BELL, 10, 1);
+    let ringing = Emitted { group: Some(ringing.pose.into()), ..ringing };
+    stage.view.hear(ObjectId(BELL), ringing, false);
+    assert!(story_of_a_step(&mut stage, &mut client).iter().all(|(_, version)| version.is_none()));
+}
+
+#[test]
 fn an_event_that_has_waited_brings_no_parent_back_that_has_come_and_gone_meanwhile() {
     const CART: u64 = 3;
     let (mut stage, mut client) = scene();

@@ -88,22 +88,38 @@ fn and_not_with_a_higher_ancestor_that_its_parent_has_come_off() {
 }
 
 #[test]
-#[should_panic(expected = "known issue W31")]
 fn nor_is_it_carried_in_a_frame_that_shows_a_subscriber_the_state_of_an_event() {
+    assert!(!is_carried_for_a_subscriber(|stage| stage.remove(CRATE)));
+    assert!(!is_carried_for_a_subscriber(|stage| {
+        stage.edit(CRATE, |it| {
+            (it.pose.place, it.data) = (east(0), it.data.clone().with_parent(None))
+        });
+    }));
+}
+
+#[test]
+#[should_panic(expected = "known issue W31")]
+fn even_if_it_has_gone_straight_to_another_parent() {
+    assert!(!is_carried_for_a_subscriber(|stage| hang(stage, CRATE, SHIP, 0)), "known issue W31");
+}
+
+/// Within one tick the crate leaves the bus, which moves, emits, and leaves the area.
+fn is_carried_for_a_subscriber(leave: impl FnOnce(&mut Stage)) -> bool {
     let mut stage = Stage::new();
-    [AVATAR, BUS].into_iter().for_each(|id| stage.put(id, east(0)));
+    [AVATAR, BUS, SHIP].into_iter().for_each(|id| stage.put(id, east(0)));
     crate::subscriptions::subscribe(&mut stage, [-9, 200]);
     hang(&mut stage, CRATE, BUS, 0);
     let (mut client, mut frames) = (watch(&mut stage, AVATAR), Vec::new());
-    stage.remove(CRATE);
+    leave(&mut stage);
     stage.put(BUS, east(40));
     stage.view.hear(ObjectId(BUS), stage.emission(BUS, 10, None), false);
     stage.put(BUS, east(300));
     stage.view.step(&mut [&mut client.viewer]);
     stage.view.write_frame(&mut client.viewer, &mut stage.scratch, &mut frames);
-    for (range, _) in stage.scratch.frames() {
+    stage.scratch.frames().any(|(range, _)| {
         client.set.apply(&frames[range], |_| {}).unwrap();
         let has_moved = client.set.get(ObjectId(BUS)).is_some_and(|it| it.pose.place != east(0));
-        assert!(!(has_moved && client.ids().contains(&CRATE)), "known issue W31");
-    }
+        let parent = client.set.get(ObjectId(CRATE)).and_then(|it| it.data.parent());
+        has_moved && parent == Some(ObjectId(BUS))
+    })
 }

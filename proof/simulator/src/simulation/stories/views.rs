@@ -171,7 +171,6 @@ fn what_must_leave_does_so_in_time_however_quickly_the_view_moves_on() {
 }
 
 #[test]
-#[should_panic(expected = "known issue D25")]
 fn the_first_frame_after_a_teleport_has_what_stands_beside_the_avatar() {
     for luck in 0..4 {
         let mut scenario = Scenario { most_fsync_us: 25_000, ..Scenario::strip(8, 5, luck) };
@@ -193,7 +192,7 @@ fn the_first_frame_after_a_teleport_has_what_stands_beside_the_avatar() {
             simulation.play_until(after_opening(ms));
             assert!(
                 posts.iter().any(|&it| simulation.clients.holds(1, it)),
-                "known issue D25: luck {luck}, at {ms} ms"
+                "luck {luck}, at {ms} ms"
             );
         }
     }
