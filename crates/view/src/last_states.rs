@@ -258,7 +258,10 @@ impl<'a> Prelude<'a> {
                 if events.clone().any(is_unshown) {
                     return false;
                 }
-                match self.staying_key(child) {
+                let lives_on = |&key: &Key| {
+                    !self.members[&child].life.is_before(self.view.objects.created(key))
+                };
+                match self.staying_key(child).filter(lives_on) {
                     None => leaving.push(child),
                     Some(key) if self.is_only_put_down(key) => freed.push(key),
                     Some(_) => return false,

@@ -109,6 +109,20 @@ fn a_subscriber_is_told_once_even_if_an_event_needs_the_new_life_shown_first() {
 }
 
 #[test]
+fn and_gets_the_event_of_a_brief_life_though_a_child_of_the_last_has_been_created_again() {
+    let (mut stage, mut client) = scene();
+    crate::subscriptions::subscribe(&mut stage, [-9, 200]);
+    crate::events::hang(&mut stage, CLUB, MONSTER, 0);
+    crate::riders::step(&mut stage, &mut client.viewer, &mut client.set);
+    stage.remove(CLUB);
+    respawn(&mut stage);
+    stage.put(CLUB, east(1));
+    stage.view.hear(ObjectId(MONSTER), stage.emission(MONSTER, 10, None), false);
+    respawn(&mut stage);
+    assert_eq!(crate::riders::step(&mut stage, &mut client.viewer, &mut client.set).1, 1);
+}
+
+#[test]
 fn last_words_carry_from_where_they_were_said_and_not_from_the_new_life() {
     for (radius_mm, heard) in [(38_999, 0), (39_000, 1)] {
         let (mut stage, mut client) = scene();
