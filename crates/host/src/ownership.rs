@@ -135,7 +135,7 @@ impl Ownership {
         if self.proposed_at.front().is_some_and(|&it| clock.real_now() - it > BACKED_UP) {
             return None;
         }
-        if reach.is_majority {
+        if reach.admits_clients() {
             self.stopwatch.poll(clock.now());
         }
         match self.expiry.poll(clock.now(), region, reach)? {
@@ -168,8 +168,13 @@ impl Effects for Consequences<'_> {
         self.edition.add_for_former_audience(bounds, &arrival);
     }
 
-    fn has_other_audience(&mut self, before: Option<Bounds>, after: Option<Bounds>) -> bool {
-        self.edition.has_other_audience(before, after)
+    fn has_other_audience(
+        &mut self,
+        root: ObjectId,
+        before: Option<Bounds>,
+        after: Option<Bounds>,
+    ) -> bool {
+        self.edition.has_other_audience(root, before, after)
     }
 
     fn emitted(&mut self, emitter: Emitter<'_>, event: &Emitted) {

@@ -233,6 +233,7 @@ impl HostedView {
         self.viewer.set_budget(terms.budget_bytes_per_s);
         self.viewer.set_spends_budget(terms.spends_budget || config.spends_budgets);
         self.viewer.set_less_detail(terms.less_detail);
+        self.viewer.set_short_of_memory(terms.is_short_of_memory);
         std::mem::replace(&mut self.polled, (now, self.frames)).1 == self.frames
     }
 
@@ -326,8 +327,8 @@ impl HostedView {
         for (frame, digest) in scratch.frames() {
             self.floor = self.floor.max(self.viewer.floor()).max(horizon);
             let (number, floor, is_throttled) = (self.frames, self.floor, self.is_throttled());
-            let (has_layers, is_replayable) =
-                (self.viewer.has_layers(), self.viewer.is_replayable());
+            let (layers, is_replayable) =
+                (self.viewer.layers().clone(), self.viewer.is_replayable());
             let set_size = self.viewer.set_size() as u32;
             let step = self.viewer.bookmark().filter(|_| frame.end == out.len());
             let step = step.map(|it| first_bookmark.wrapping_add(it as u32) & !Bookmark::ON_ENTRY);
@@ -340,7 +341,7 @@ impl HostedView {
                 set_size,
                 seen: self.viewer.seen_count() as u32,
                 is_throttled,
-                has_layers,
+                layers,
                 is_replayable,
             };
             send(header, &out[frame]);
