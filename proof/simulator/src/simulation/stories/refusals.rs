@@ -34,13 +34,31 @@ fn so_does_that_of_a_giant_which_is_many_regions_away() {
 }
 
 #[test]
-fn and_so_it_does_however_long_that_feed_has_been_silent() {
-    assert_eq!(refused_boardings(1, 9000, 6000), 0);
+fn a_bus_whose_region_has_stopped_before_telling_of_it_is_not_said_to_be_unknown() {
+    let mut scenario = Scenario::strip(5, 15, 1);
+    let (placement, [there, here]) = (scenario.placement(), [3, 4].map(RegionId));
+    let (yard, door) = (&placement[there.index()], placement[here.index()][0]);
+    let [bus, avatar] = [9, 0].map(|nth| scenario.ids_of(here).nth(nth).unwrap());
+    let (mut builder, mut ada) = (Role::default(), player(avatar, 0, spot(here, 0), door));
+    builder.create(after_opening(2010), bus, spot(there, 0), 9000);
+    ada.submit(after_opening(8000), avatar, Edit::Update(Patch::attach(bus)));
+    scenario.roles = vec![builder, ada];
+    let loss =
+        Fault::Cut { from: yard.clone(), to: vec![door], is_both_ways: false, is_held: false };
+    scenario.faults.push((after_opening(2000)..after_opening(2250), loss));
+    scenario.strike(Blow::Kill, &yard[..2], after_opening(2200), Duration::from_secs(10));
+
+    let mut simulation = Simulation::new(&scenario);
+    simulation.open();
+    simulation.play_until(after_opening(11_000));
+    let sessions = simulation.counters(door).sessions;
+    let refusals = Vec::from_iter(sessions.refusals().filter(|(_, count)| *count > 0));
+    assert_eq!(refusals, [("unavailable", 1)]);
 }
 
 /// A player boards a new bus so long after its creation. The bus is so many `regions` away, and that feed has stalled.
 fn refused_boardings(regions: usize, size_mm: u32, delay_ms: u64) -> u64 {
-    let mut scenario = Scenario::strip(4 + regions as u32, 5, 1);
+    let mut scenario = Scenario::strip(4 + regions as u32, 4 + regions, 1);
     let placement = scenario.placement();
     let first = (0..4).find(|&at| placement[at][0] != placement[at + regions][0]).unwrap();
     let [there, here] = [first, first + regions].map(|it| RegionId(it as u32));
@@ -56,10 +74,9 @@ fn refused_boardings(regions: usize, size_mm: u32, delay_ms: u64) -> u64 {
     scenario.roles = vec![builder, ada];
     let stall =
         Fault::Cut { from: vec![publisher], to: vec![door], is_both_ways: false, is_held: true };
-    let healed_ms = 2400 + delay_ms.max(300);
-    (scenario.healed, scenario.quiet) = (after_opening(healed_ms), after_opening(healed_ms + 1300));
+    (scenario.healed, scenario.quiet) = (after_opening(2700), after_opening(4000));
     scenario.faults.push((after_opening(2000)..scenario.healed, stall));
-    refusals_by(&scenario, healed_ms + 800)
+    refusals_by(&scenario, 3500)
 }
 
 #[test]
