@@ -38,7 +38,7 @@ fn a_bus_whose_region_has_stopped_before_telling_of_it_is_not_said_to_be_unknown
     let mut scenario = Scenario::strip(5, 15, 1);
     let (placement, [there, here]) = (scenario.placement(), [3, 4].map(RegionId));
     let (yard, door) = (&placement[there.index()], placement[here.index()][0]);
-    let [bus, avatar] = [9, 0].map(|nth| scenario.ids_of(here).nth(nth).unwrap());
+    let [bus, avatar] = [there, here].map(|it| scenario.ids_of(it).nth(9).unwrap());
     let (mut builder, mut ada) = (Role::default(), player(avatar, 0, spot(here, 0), door));
     builder.create(after_opening(2010), bus, spot(there, 0), 9000);
     ada.submit(after_opening(8000), avatar, Edit::Update(Patch::attach(bus)));
@@ -53,7 +53,7 @@ fn a_bus_whose_region_has_stopped_before_telling_of_it_is_not_said_to_be_unknown
     simulation.play_until(after_opening(11_000));
     let sessions = simulation.counters(door).sessions;
     let refusals = Vec::from_iter(sessions.refusals().filter(|(_, count)| *count > 0));
-    assert_eq!(refusals, [("unavailable", 1)]);
+    assert_eq!(refusals, [("UNAVAILABLE", 1)]);
 }
 
 /// A player boards a new bus so long after its creation. The bus is so many `regions` away, and that feed has stalled.
