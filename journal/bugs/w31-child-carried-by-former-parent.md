@@ -28,6 +28,9 @@ If a stopped region has the news, the wait ends once that region has had no owne
 The checker allows the last only beside a stop, and from half a second after the child set out.
 
 **What is left.** So a child is still carried once a region has been stopped or out of reach for 3 s.
-And a subscriber's extra frame shows only the states that one event came from, so a child may be on its former parent until the frames that follow at once. A test in `partings.rs` shows that, and is expected to fail.
+`42000012 --hostile --links internet` once showed that: the child had set out just before a stop of 6 s.
+
+A subscriber's extra frame shows the states that one event came from. It also takes off each child that has been put down or has left (`shed_former_children`, in `view/src/last_states.rs`). But one that has gone straight to another parent, has children or has emitted stays on until the frames that follow at once.
+Its news would bring other groups' newest states, and their own events' states could then not be shown. A test in `partings.rs` shows that, and is expected to fail. Before this change, a checker without the excuse for extra frames failed 68 of 1,200 seeds with `--tumble`.
 
 A new view whose mirror lacks the former parent itself can't tell that the child has gone, and sends a higher ancestor. `9062152 --hostile` showed that, with an ancestor that had not moved. The checker now asks for a move.

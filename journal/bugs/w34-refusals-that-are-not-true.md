@@ -19,6 +19,7 @@ A tester then had a second boarding share the refusal of a first, though the bus
 A change that came with a login waited first for the view, and then for the echo, which made `400000895 --hostile --links internet` 7 ms late. A view now asks for the echo while it opens.
 
 At first only the running regions within four of the avatar were asked. A giant can be seen from farther, and a region that is silent here may be running elsewhere. Now every region is asked from which the largest group could be seen, and an owner echoes only while it hears a majority.
+The first test of the giant had failed for another reason: it boarded from where it stood, which made the group too wide.
 Reading the object by id would spare the wait beside a stopped region, but would tell a player that a hidden object is there.
 
 **Cost.** A refusal by sight takes one more round trip between servers, and at most one packet a step to each owner. While any region in sight has no owner it waits, and after 2 s is `UNAVAILABLE`, even for an unused id.
