@@ -34,3 +34,5 @@ A subscriber's extra frame shows the states that one event came from. It also ta
 Its news would bring other groups' newest states, and their own events' states could then not be shown. A test in `partings.rs` shows that, and is expected to fail. Before this change, a checker without the excuse for extra frames failed 68 of 1,200 seeds with `--tumble`.
 
 A new view whose mirror lacks the former parent itself can't tell that the child has gone, and sends a higher ancestor. `9062152 --hostile` showed that, with an ancestor that had not moved. The checker now asks for a move.
+
+In `7400886 --rules --links internet`, at 56609182, a viewer's first frame after a stop of 5 s moved its avatar, with a grandchild that had left 140 ms before. The news of both came 100 ms later. We didn't find out which of these cases that is.

@@ -16,6 +16,8 @@ If that stamp lies in a pause of every region, no log has the entry (`feed/src/p
 We put that fix back to trace the lower versions. One run had 959 drops for no cause, and 32 such enters, in the same second. The example was version 6 after "7", in the frame of the drops. The audit takes a leave of something in sight as word of its next deletion, if one has been submitted, and holds later enters to that version.
 So a drop for no cause, with an enter of the same state, is also reported as out of order. That explains the report without any fault of the floor. A second run, which would have printed all 32, had no drops at all.
 
+The present fix first read that fact from the set's bookmark, which a session drops when a view fails to open. Its test then failed about once in ten runs.
+
 **Test.** `a_viewer_outlasts_a_restart_of_the_site_unless_that_has_undone_what_it_saw`, in `crates/cli/tests/operating/histories.rs`.
 
 **Cost.** A snapshot has up to 300 bytes more, and a page of a feed one. After a restart of the whole site, a viewer that resumes waits for the region of its last entry, unless that has stopped.

@@ -111,10 +111,7 @@ impl HostedView {
             place: opening.place,
             expected_version: opening.version,
             floor: held.floor,
-            doubted_entry: held
-                .bookmark
-                .filter(|it| it.step & Bookmark::ON_ENTRY != 0)
-                .map(|_| held.floor),
+            doubted_entry: held.is_on_entry.then_some(held.floor),
             frames: 0,
             credit: 0,
             polled: (now, 0),

@@ -52,6 +52,7 @@ impl View {
             is_replayable,
             waits,
             bookmark: None,
+            is_on_entry: false,
         })
     }
 

@@ -31,6 +31,8 @@ pub struct HeldSet {
     pub waits: Vec<(ObjectId, Step)>,
     /// The frame that left it so, if it is straight from a `Watch` whose floor says that.
     pub bookmark: Option<Bookmark>,
+    /// Whether its floor is still that of a `Watch`, and is the stamp of an entry that a restore may have undone.
+    pub is_on_entry: bool,
 }
 
 /// Where a frame was seen from, and how far.
@@ -83,6 +85,7 @@ impl HeldSet {
             is_replayable: false,
             waits: Vec::new(),
             bookmark: None,
+            is_on_entry: false,
         }
     }
 

@@ -30,6 +30,11 @@ pub struct Bookmark {
 impl Bookmark {
     /// Set if the frame's floor is the stamp of a committed entry, and no mere reading of a clock.
     pub const ON_ENTRY: u32 = 1 << 31;
+
+    /// Whether that is so.
+    pub fn is_on_entry(self) -> bool {
+        self.step & Self::ON_ENTRY != 0
+    }
 }
 
 /// What more there is to say of some frames, by the avatar and the frame's step.
@@ -88,6 +93,7 @@ impl View {
             objects: held.objects.iter().map(observed).collect(),
             heard: Some(Heard::below(held.floor)),
             bookmark: None,
+            is_on_entry: false,
             ..held.clone()
         })
     }

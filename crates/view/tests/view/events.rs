@@ -389,6 +389,10 @@ fn a_state_from_outside_the_area_is_not_shown_for_the_sake_of_a_child_that_has_b
     story_of_a_step(&mut stage, &mut client);
     hang(&mut stage, CLAPPER, None);
     hang(&mut stage, BELL, Some(CLAPPER));
+    assert_a_ringing_shows_nothing(stage, client);
+}
+
+fn assert_a_ringing_shows_nothing(mut stage: Stage, mut client: Client) {
     let ringing = event(&stage, BELL, 10, 1);
     let ringing = Emitted { group: Some(ringing.pose.into()), ..ringing };
     stage.view.hear(ObjectId(BELL), ringing, false);
@@ -404,10 +408,7 @@ fn nor_for_the_sake_of_a_child_of_an_earlier_life() {
     story_of_a_step(&mut stage, &mut client);
     [CLAPPER, BELL].into_iter().for_each(|id| stage.remove(id));
     stage.put(BELL, east(201));
-    let ringing = event(&stage, BELL, 10, 1);
-    let ringing = Emitted { group: Some(ringing.pose.into()), ..ringing };
-    stage.view.hear(ObjectId(BELL), ringing, false);
-    assert!(story_of_a_step(&mut stage, &mut client).iter().all(|(_, version)| version.is_none()));
+    assert_a_ringing_shows_nothing(stage, client);
 }
 
 #[test]
