@@ -131,6 +131,8 @@ pub struct Host {
     slots: Slots,
     /// What applying entries has taken since the last timeout.
     effort: usize,
+    /// What replication has said, and the last turn had no room to get ready for.
+    unfinished_event: Option<meridian_replication::Event>,
     /// The work that all its regions have taken on, and have yet to do.
     backlog: usize,
     /// Whether much is waiting on the link to any server in reach.
@@ -228,6 +230,7 @@ impl Host {
             commit_times: Recent::default(),
             slots: Slots::new(now, settings.slot),
             effort: 0,
+            unfinished_event: None,
             backlog: 0,
             has_lagging_link: false,
             has_due_steps: false,
@@ -671,7 +674,7 @@ impl Host {
         self.tend_cuts();
         while self.cut_participant.may_apply(self.now)
             && self.has_effort_left()
-            && let Some(event) = self.replicas.poll_event()
+            && let Some(event) = self.next_event()
         {
             self.handle_replication(event);
         }

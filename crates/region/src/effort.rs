@@ -30,12 +30,8 @@ impl Effort {
         self.add_bytes(records * BYTES_A_VISIT);
     }
 
-    pub fn add_encodings(&self, records: usize) {
-        self.add_bytes(records * BYTES_AN_ENCODING);
-    }
-
-    pub fn add_copied(&self, bytes: usize) {
-        self.add_bytes(bytes / COPIES_A_BYTE);
+    pub fn add_encodings(&self, records: usize, bytes: usize) {
+        self.add_bytes((records * BYTES_AN_ENCODING).max(bytes / COPIES_A_BYTE));
     }
 
     pub fn take(&self) -> usize {

@@ -366,7 +366,7 @@ impl Forest {
         self.0.marks_mut()
     }
 
-    pub fn begin_snapshot(&mut self, head: Vec<u8>, tail: Vec<u8>) {
+    pub fn begin_snapshot(&mut self, head: Vec<u8>, tail: crate::snapshot::Tail) {
         self.0.begin_snapshot(head, tail);
     }
 

@@ -109,14 +109,17 @@ impl RecordTable {
     }
 
     /// Begins a snapshot of the records as they are now, to lie between `head` and `tail`.
-    pub fn begin_snapshot(&mut self, head: Vec<u8>, tail: Vec<u8>) {
+    pub fn begin_snapshot(&mut self, head: Vec<u8>, tail: crate::snapshot::Tail) {
         self.snapshot = Some(Box::new(PartialSnapshot::new(head, self.records.len(), tail)));
     }
 
     /// Does a part of that work, and returns the snapshot if it is now whole.
     pub fn continue_snapshot(&mut self) -> Option<Vec<u8>> {
-        self.effort.add_encodings(self.records.len().min(PART_RECORDS));
-        self.snapshot.take_if(|it| it.advance(&self.records)).map(|it| it.into_bytes())
+        let snapshot = self.snapshot.as_mut()?;
+        let (before, is_whole) = (snapshot.size_bytes(), snapshot.advance(&self.records));
+        self.effort
+            .add_encodings(self.records.len().min(PART_RECORDS), snapshot.size_bytes() - before);
+        self.snapshot.take_if(|_| is_whole).map(|it| it.into_bytes())
     }
 
     pub fn marks_mut(&mut self) -> &mut Vec<Mark> {

@@ -176,7 +176,7 @@ impl Region {
         }
         let mut bytes = self.snapshot_head();
         append(&self.forest.records(), &mut bytes);
-        bytes.append(&mut self.snapshot_tail());
+        self.snapshot_tail().write(&mut bytes, usize::MAX);
         bytes
     }
 
@@ -186,7 +186,10 @@ impl Region {
     pub fn begin_snapshot(&mut self) -> Option<Vec<u8>> {
         if self.old.is_none() {
             let tail = self.snapshot_tail();
-            self.forest.table().effort().add_copied(tail.len());
+            self.forest.table().effort().add_encodings(
+                tail.parcels.len(),
+                tail.before_parcels.len() + tail.after_parcels.len(),
+            );
             self.forest.begin_snapshot(self.snapshot_head(), tail);
         }
         self.old.as_ref().map(OldRegion::snapshot)
@@ -204,11 +207,11 @@ impl Region {
         bytes
     }
 
-    fn snapshot_tail(&self) -> Vec<u8> {
+    fn snapshot_tail(&self) -> crate::snapshot::Tail {
         let mut bytes = Vec::new();
         append(&(&self.exchange, &self.horizon, &self.duplicates), &mut bytes);
-        append(&(self.uptime, &self.passers, &self.rulebook), &mut bytes);
-        bytes
+        append(&(self.uptime, &self.passers), &mut bytes);
+        self.rulebook.as_tail_after(bytes)
     }
 
     /// Panics on anything else than a snapshot: broken storage must stop the process.

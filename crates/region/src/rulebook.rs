@@ -19,11 +19,12 @@ use meridian_world::{Account, Area, Ban, Land, RegionId, Ruling, SavedRule, Stam
 use serde::{Deserialize, Serialize};
 
 pub use self::bans::BanPage;
-pub(crate) use self::parcels::Parcels;
+pub(crate) use self::parcels::{ListedParcel, Parcels};
 use self::{bans::Bans, docket::Docket};
 use crate::{
-    WriterId,
+    WriterId, append,
     format::{Rules, since_12},
+    snapshot::Tail,
 };
 
 /// When a ruling was stamped, and by whom.
@@ -101,6 +102,15 @@ impl Rulebook {
     #[inline]
     pub fn parcels(&self) -> &Parcels {
         &self.parcels
+    }
+
+    /// Its part of a snapshot, which follows some `bytes`. The fields are in order, as `Deserialize` expects them.
+    pub fn as_tail_after(&self, mut bytes: Vec<u8>) -> Tail {
+        let Self { parcels, bans, old_receipts, horizon, docket } = self;
+        let (listed, mut after_parcels) = (parcels.list(), Vec::new());
+        append(&(parcels.are_in_use(), listed.len()), &mut bytes);
+        append(&(bans, old_receipts, horizon, docket), &mut after_parcels);
+        Tail { before_parcels: bytes, parcels: listed, after_parcels }
     }
 
     /// As its arbiter, makes a writer's numbered `request`, or answers it from its receipt.

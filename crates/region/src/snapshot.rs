@@ -4,19 +4,41 @@
 //! record is encoded either when its turn comes or just before it first changes, whichever is sooner.
 //! The snapshot then has every record as it was at the start, and their order doesn't matter.
 
-use std::{hint::black_box, ops::Range};
+use std::{collections::VecDeque, hint::black_box, ops::Range};
 
-use crate::{append, record_table::Records};
+use crate::{append, record_table::Records, rulebook::ListedParcel};
 
 /// A millisecond or two of work. An ordinary region is one part.
 pub(crate) const PART_RECORDS: usize = 8192;
+/// A part of large objects or parcels ends sooner, once it has this much.
+const PART_BYTES: usize = 4 << 20;
+/// Its size is looked at after each so many records.
+const RECORDS_A_LOOK: usize = 64;
 const USUAL_RECORD_BYTES: usize = 128;
+
+/// What is to follow the records. Parcels may take hundreds of megabytes too, but share their memory with a copy.
+#[derive(Clone, Debug)]
+pub(crate) struct Tail {
+    pub before_parcels: Vec<u8>,
+    pub parcels: VecDeque<ListedParcel>,
+    pub after_parcels: Vec<u8>,
+}
+
+impl Tail {
+    /// Appends the next of it, until there are `end` bytes, and returns whether that was all.
+    pub fn write(&mut self, bytes: &mut Vec<u8>, end: usize) -> bool {
+        bytes.append(&mut self.before_parcels);
+        while let Some(parcel) = self.parcels.pop_front_if(|_| bytes.len() < end) {
+            append(&parcel, bytes);
+        }
+        self.parcels.is_empty().then(|| bytes.append(&mut self.after_parcels)).is_some()
+    }
+}
 
 #[derive(Clone, Debug)]
 pub(crate) struct PartialSnapshot {
     bytes: Vec<u8>,
-    /// What is to follow the records.
-    tail: Vec<u8>,
+    tail: Tail,
     /// For each position that held a record at the start, whether that has yet to be encoded.
     is_owed: Vec<bool>,
     /// Where the next part begins.
@@ -25,9 +47,11 @@ pub(crate) struct PartialSnapshot {
 
 impl PartialSnapshot {
     /// Begins a list of so many records between `head` and `tail`. A list is its length and its items.
-    pub fn new(head: Vec<u8>, records: usize, tail: Vec<u8>) -> Self {
+    pub fn new(head: Vec<u8>, records: usize, tail: Tail) -> Self {
         let mut bytes = head;
-        bytes.reserve(records * USUAL_RECORD_BYTES + tail.len());
+        bytes.reserve(
+            records * USUAL_RECORD_BYTES + tail.before_parcels.len() + tail.after_parcels.len(),
+        );
         append(&records, &mut bytes);
         Self { bytes, tail, is_owed: vec![true; records], next: 0 }
     }
@@ -49,13 +73,20 @@ impl PartialSnapshot {
         // Each object's data is cold. Sending for it all at once lets the cache misses overlap.
         let owed = part.clone().filter(|&at| self.is_owed[at]);
         black_box(owed.filter_map(|at| records[at].1.body.as_ref()?.data.first()).max());
-        self.next = part.end;
-        self.keep(records, part);
-        self.next == self.is_owed.len()
+        let end = self.bytes.len() + PART_BYTES;
+        while self.next < part.end && self.bytes.len() < end {
+            let few = self.next..part.end.min(self.next + RECORDS_A_LOOK);
+            self.next = few.end;
+            self.keep(records, few);
+        }
+        self.next == self.is_owed.len() && self.tail.write(&mut self.bytes, end)
     }
 
-    pub fn into_bytes(mut self) -> Vec<u8> {
-        self.bytes.append(&mut self.tail);
+    pub fn size_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn into_bytes(self) -> Vec<u8> {
         self.bytes
     }
 }

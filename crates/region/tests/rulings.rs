@@ -85,3 +85,26 @@ fn stamps_that_have_leapt_past_a_bans_end_have_no_region_forget_it() {
     wait(region, 40);
     assert_eq!(listed(region), [SavedRule::Ruling(ban(9))]);
 }
+
+#[test]
+fn a_snapshot_of_large_parcels_is_taken_in_parts_and_has_them_as_they_were() {
+    let (region, accounts) = (&mut regions()[0], vec!["a".repeat(256).as_str().into(); 128]);
+    for at in 0..1000 {
+        let (area, accounts) = (Area { min: [0, 0], max: [9, at] }, Some(accounts.clone()));
+        decide(region, (2, at.into()), &Ruling::Parcel(Parcel { area, accounts }));
+        let settle =
+            RulingStep::Settle(meridian_region::RulingSubject::Area(area), Stamp(u64::MAX));
+        serve_now(region, 2, Operation::StepRuling(settle.into()));
+    }
+    let before = region.clone();
+    region.take_effort();
+    let mut snapshot = region.begin_snapshot();
+    decide(region, (2, 1000), &parcel(None));
+    loop {
+        assert!(region.take_effort() < 2 * meridian_world::limits::EFFORT_PER_TURN);
+        if let Some(whole) = &snapshot {
+            return assert!(Region::restore(whole) == before);
+        }
+        snapshot = region.continue_snapshot();
+    }
+}

@@ -57,11 +57,7 @@ impl Host {
     }
 
     /// Takes all the steps that are due after `release`, however long that takes.
-    pub(super) fn bring_up_to_date(
-        &mut self,
-        region: RegionId,
-        release: impl FnOnce(&mut Unapplied),
-    ) {
+    fn bring_up_to_date(&mut self, region: RegionId, release: impl FnOnce(&mut Unapplied)) {
         if let Some(unapplied) = self.unapplied.get_mut(&region) {
             release(unapplied);
         }
@@ -69,7 +65,7 @@ impl Host {
     }
 
     /// Returns the size of the entry that it applied, or 0, unless nothing is due.
-    fn take_due_step(&mut self, id: RegionId) -> Option<usize> {
+    pub(super) fn take_due_step(&mut self, id: RegionId) -> Option<usize> {
         let Step::Apply(entry) = self.unapplied.get_mut(&id)?.pop_due()? else {
             self.begin_snapshot(id);
             return Some(0);

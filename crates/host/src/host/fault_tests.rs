@@ -9,9 +9,12 @@ use std::{
 use bytes::Bytes;
 use meridian_mesh::{Health, LinkEvent, Load, Presence};
 use meridian_placement::{Map, Member, Standing};
-use meridian_region::Command;
+use meridian_region::{Batch, Command, Entry, Operation, Request, Submission, WriterId};
 use meridian_replication::MemoryDisk;
-use meridian_world::{Cause, Moment, RegionId, ServerId, TimeOfDay, World, timing};
+use meridian_world::{
+    Cause, Change, Edit, Moment, ObjectId, Patch, RegionId, ServerId, Stamp, TimeOfDay, World,
+    limits, timing,
+};
 
 use super::Host;
 use crate::{Config, Instruction, ToHost};
@@ -120,6 +123,11 @@ impl Cluster {
         }
     }
 
+    fn map_for_a_handover(&self) -> Arc<Map> {
+        let placement = vec![[1, 0, 2].map(ServerId).into_iter().collect()];
+        Arc::new(Map { placement, ..Map::clone(&self.hosts[0].0.map) })
+    }
+
     fn causes(&self) -> Vec<Option<Cause>> {
         self.hosts.iter().map(|(host, _)| host.counters().slow_for).collect()
     }
@@ -162,8 +170,7 @@ fn no_server_is_blamed_while_all_links_are_full() {
 #[test]
 fn a_handover_just_after_a_pause_of_all_servers_counts_none_of_it_against_the_grace() {
     let mut cluster = Cluster::running();
-    let placement = vec![[1, 0, 2].map(ServerId).into_iter().collect()];
-    let map = Arc::new(Map { placement, ..Map::clone(&cluster.hosts[0].0.map) });
+    let map = cluster.map_for_a_handover();
     for step in 0..100 {
         cluster.now = cluster.now + timing::STEP;
         if step == 20 {
@@ -179,4 +186,22 @@ fn a_handover_just_after_a_pause_of_all_servers_counts_none_of_it_against_the_gr
         }
     }
     panic!("there was no handover");
+}
+
+#[test]
+fn a_copy_that_is_far_behind_when_it_is_handed_the_lead_catches_up_in_short_turns() {
+    let mut cluster = Cluster::running();
+    let edit = Edit::Update(Patch { data: Some([7; 1024][..].into()), ..Patch::default() });
+    let change = Submission::new(Change { id: ObjectId(1), edit, expected: None }, 1);
+    let requests = vec![Request::new(WriterId(2), Operation::Change(change)); 256];
+    let batch = Batch { gateway: ServerId(0), number: 1, sent: Stamp(1), requests };
+    let entry = Bytes::from(Entry::encode(Stamp(1), &Command::Serve(batch).encode()));
+    let (map, unapplied) = (cluster.map_for_a_handover(), &mut cluster.hosts[1].0.unapplied);
+    (0..100).for_each(|_| unapplied.entry(REGION).or_default().push(cluster.now, entry.clone(), 0));
+    cluster.hosts.iter_mut().for_each(|it| it.0.handle_map(cluster.now, map.clone()));
+    for _ in 0..200 {
+        cluster.run(20);
+        assert!(cluster.hosts[1].0.effort < 3 * limits::EFFORT_PER_TURN);
+    }
+    assert_eq!(cluster.hosts[1].0.owned_regions().count(), 1);
 }

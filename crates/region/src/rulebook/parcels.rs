@@ -1,6 +1,6 @@
 //! The parcels in and around one region.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use meridian_world::{Account, Area, Parcel, Place, Stamp};
 use rstar::{AABB, RTree, primitives::Rectangle};
@@ -10,6 +10,7 @@ use super::Rank;
 
 /// With no accounts at all, the area has been freed.
 type Rulings = BTreeMap<Area, (Rank, Option<Vec<Account>>)>;
+pub(crate) type ListedParcel = (Area, (Rank, Option<Vec<Account>>));
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(from = "(bool, Rulings)")]
@@ -35,6 +36,10 @@ impl Parcels {
             let (_, accounts) = &self.rulings[&Area { min, max }];
             accounts.as_ref().is_some_and(|all| account.is_none_or(|it| !all.contains(it)))
         })
+    }
+
+    pub(super) fn list(&self) -> VecDeque<ListedParcel> {
+        self.rulings.iter().map(|(&area, ruling)| (area, ruling.clone())).collect()
     }
 
     pub(super) fn begin_use(&mut self) {
