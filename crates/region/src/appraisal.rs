@@ -4,7 +4,8 @@
 //! one part takes a walk through all that hangs from it. No outcome depends on an appraisal, so it may be rough.
 
 use meridian_world::{
-    Bounds, Change, ControlChange, Edit, HashMap, MAX_GROUP_RADIUS_MM, ObjectId, ServerId,
+    Bounds, Change, ControlChange, Edit, HashMap, MAX_GROUP_OBJECTS, MAX_GROUP_RADIUS_MM, ObjectId,
+    ServerId,
 };
 
 use crate::{
@@ -16,6 +17,9 @@ use crate::{
 const BYTES_A_VISIT: usize = 8;
 /// The length of a batch is bound enough for objects with no more data than this.
 const FREE_BYTES: usize = 128;
+/// Among more children than this, each few are taken to be alike. Or an appraisal would cost as much as its change.
+const MANY_CHILDREN: usize = 64;
+const SAMPLES: usize = 16;
 
 /// The [work](crate::Cost::work) that one command will take.
 #[derive(Debug, Default)]
@@ -73,7 +77,6 @@ struct Appraiser<'a> {
     region: &'a Region,
     forest: &'a Forest,
     newly_reaches: Option<NewlyReaches<'a>>,
-    /// Without this, a batch would take as long to appraise as to serve.
     subtrees: HashMap<ObjectId, Subtree>,
     /// A run of changes to one root is published once. This is the last root, and what its run was charged for that.
     told: Option<(ObjectId, usize)>,
@@ -198,10 +201,21 @@ impl Appraiser<'_> {
         if forest[id].children().is_empty() {
             return Subtree { descendants: 0, telling: telling(&forest[id]) };
         }
-        *self.subtrees.entry(id).or_insert_with(|| {
-            let all = Vec::from_iter(forest.downward(id).map(|it| telling(it.record)));
-            Subtree { descendants: all.len() - 1, telling: all.iter().sum() }
-        })
+        if let Some(&known) = self.subtrees.get(&id) {
+            return known;
+        }
+        let children = forest[id].children();
+        let stride = if children.len() > MANY_CHILDREN { children.len() / SAMPLES } else { 1 };
+        let mut all = Subtree { descendants: 0, telling: telling(&forest[id]) };
+        for alike in children.chunks(stride) {
+            let first = self.subtree(alike[0]);
+            all.descendants += alike.len() * (1 + first.descendants);
+            all.telling += alike.len() * first.telling;
+        }
+        // No group has more, so the samples were not typical.
+        let excess = all.descendants.div_ceil(MAX_GROUP_OBJECTS);
+        let all = Subtree { descendants: all.descendants / excess, telling: all.telling / excess };
+        *self.subtrees.entry(id).or_insert(all)
     }
 }
 

@@ -14,7 +14,7 @@ use crate::{
     effort::Effort,
     paged_list::PagedList,
     record::Record,
-    snapshot::{PART_RECORDS, PartialSnapshot},
+    snapshot::{PART_RECORDS, PartialSnapshot, Tail},
 };
 
 pub(crate) type Records = PagedList<(ObjectId, Record)>;
@@ -109,7 +109,7 @@ impl RecordTable {
     }
 
     /// Begins a snapshot of the records as they are now, to lie between `head` and `tail`.
-    pub fn begin_snapshot(&mut self, head: Vec<u8>, tail: crate::snapshot::Tail) {
+    pub fn begin_snapshot(&mut self, head: Vec<u8>, tail: Tail) {
         self.snapshot = Some(Box::new(PartialSnapshot::new(head, self.records.len(), tail)));
     }
 
@@ -226,7 +226,7 @@ mod tests {
             let before = Vec::from_iter((0..count).map(|id| (ObjectId(id), record(id))));
             let mut table = RecordTable::default();
             before.iter().for_each(|(id, record)| table.insert(*id, record.clone()));
-            table.begin_snapshot(vec![1], vec![2]);
+            table.begin_snapshot(vec![1], Tail { after_parcels: vec![2], ..Tail::default() });
             let mut snapshot = None;
             for (kind, near, is_at_end) in steps {
                 let id = ObjectId(if is_at_end { (count + 5).saturating_sub(near) } else { near });

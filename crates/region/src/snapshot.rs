@@ -17,7 +17,7 @@ const RECORDS_A_LOOK: usize = 64;
 const USUAL_RECORD_BYTES: usize = 128;
 
 /// What is to follow the records. Parcels may take hundreds of megabytes too, but share their memory with a copy.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Tail {
     pub before_parcels: Vec<u8>,
     pub parcels: VecDeque<ListedParcel>,
