@@ -1,6 +1,6 @@
 //! Between the world's types and the schema's, for the conditions of an import's changes.
 
-use meridian_world::{Account, Edit, Likeness, ObjectId, Proviso, Version};
+use meridian_world::{Account, Edit, Likeness, ObjectId, Provenance, Proviso, Stamp, Version};
 
 use crate::{
     Malformed,
@@ -10,8 +10,13 @@ use crate::{
 impl From<&Proviso> for wire::Proviso {
     fn from(proviso: &Proviso) -> Self {
         let kind = match proviso {
-            Proviso::Missing => Kind::Missing(proviso::Missing {}),
-            &Proviso::Unruled(lasting) => Kind::Unruled(lasting.into()),
+            Proviso::Missing(life, past) => {
+                Kind::Missing(proviso::Missing { life: life.0, provenance: Some(past.into()) })
+            }
+            &Proviso::Unruled(lasting, Stamp(read_at)) => {
+                Kind::Unruled(proviso::Unruled { lasting: Some(lasting.into()), read_at })
+            }
+            Proviso::Ungranted(read_at) => Kind::Ungranted(read_at.0),
             Proviso::Unridden { parts, vehicles } => {
                 let [parts, vehicles] =
                     [parts, vehicles].map(|it| it.iter().map(|id| id.0).collect());
@@ -32,8 +37,13 @@ impl wire::Proviso {
     /// What it says of a change that makes this `edit`.
     pub(crate) fn of(self, edit: &Edit) -> Result<Proviso, Malformed> {
         let proviso = match self.kind.ok_or("a proviso is empty, or of an unknown kind")? {
-            Kind::Missing(_) => Proviso::Missing,
-            Kind::Unruled(lasting) => Proviso::Unruled(lasting.into()),
+            Kind::Missing(it) => {
+                Proviso::Missing(Version(it.life), it.provenance.unwrap_or_default().into())
+            }
+            Kind::Unruled(it) => {
+                Proviso::Unruled(it.lasting.unwrap_or_default().into(), Stamp(it.read_at))
+            }
+            Kind::Ungranted(read_at) => Proviso::Ungranted(Stamp(read_at)),
             Kind::Unridden(it) => {
                 let [parts, vehicles] =
                     [it.parts, it.vehicles].map(|it| it.into_iter().map(ObjectId).collect());
@@ -48,5 +58,17 @@ impl wire::Proviso {
         };
         let problem = "a proviso is too long, or is for another kind of change";
         Ok(Some(proviso).filter(|it| it.suits(edit)).ok_or(problem)?)
+    }
+}
+
+impl From<&Provenance> for wire::Provenance {
+    fn from(&Provenance { ref fell_from, is_hung_by_player }: &Provenance) -> Self {
+        Self { id: 0, fell_from: fell_from.as_ref().map(Account::to_string), is_hung_by_player }
+    }
+}
+
+impl From<wire::Provenance> for Provenance {
+    fn from(wire::Provenance { fell_from, is_hung_by_player, .. }: wire::Provenance) -> Self {
+        Self { fell_from: fell_from.map(|it| it[..].into()), is_hung_by_player }
     }
 }
