@@ -181,7 +181,10 @@ fn relayed_packets() {
                         iter::from_fn(|| front.poll_views())
                             .for_each(|it| views.handle_front(town.now, it));
                         let rest = mutant.get(header.len()..).unwrap_or_default();
-                        postcard::take_from_bytes::<meridian_relay::Message>(rest).is_ok()
+                        // Each item begins with its kind, and a message is the first kind.
+                        let item =
+                            postcard::take_from_bytes::<(u32, meridian_relay::Message)>(rest);
+                        matches!(item, Ok(((0, _), _)))
                     });
                 }
                 front.handle_packet(town.now, from, [&header(), messages].concat().into());
