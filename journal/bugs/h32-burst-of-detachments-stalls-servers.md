@@ -1,6 +1,6 @@
 # H32. A burst of detachments stalls servers
 
-**State:** fixed, but for bursts of small updates of large objects and groups.
+**State:** fixed. [A full window of each request](../full-windows.md) has the figures.
 
 **Found by** a model tester of load, on real processes.
 
