@@ -13,3 +13,5 @@
 **Test.** `a_call_does_not_overtake_one_that_went_to_the_services_old_connection`, in `talk/src/tests.rs`.
 
 **Cost.** When its service changes, a caller with a slow call open waits up to 5 s for its next.
+
+That wait comes out of the service's 30 s, as a tester showed. Counting from the placing left the caller without an answer for 35 s, which the exchange's random test doesn't allow.

@@ -43,7 +43,7 @@ pub(crate) struct Calls {
 /// One connection's unanswered calls. Two addresses may be one service's old and new connections, so the calls go to one at a time.
 #[derive(Default)]
 struct Lane {
-    /// By their turns, each with when it was made or returned.
+    /// By their turns, each with since when it may have lacked a service.
     waiting: BTreeMap<u64, (Call, Moment)>,
     /// Where its latest call went, and when.
     latest: Option<(Address, Moment)>,
@@ -99,7 +99,9 @@ impl Calls {
             match service {
                 None if now - first.get().1 <= PATIENCE => return,
                 None => mail.settle(first.remove().0.id, Err(Failure::NoListener)),
-                Some(_) if lane.latest.is_some_and(may_overtake) => return,
+                Some(_) if lane.latest.is_some_and(may_overtake) => {
+                    return first.into_mut().1 = now;
+                }
                 Some(service) => {
                     let ((turn, (call, _)), number) = (first.remove_entry(), mail.fresh_number());
                     let (caller, payload) = (call.caller.clone(), call.payload.clone());
