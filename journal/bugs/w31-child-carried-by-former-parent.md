@@ -11,6 +11,8 @@
 **Fix.** A parent's state lists its absent children too, and is published when an absence ends. If a client holds a child that its parent neither has nor awaits, that parent and its ancestors are held back until the child's news comes (`view/src/admission/former_parents.rs`).
 If a stopped region has the news, the wait ends once that region has had no owner for 3 s.
 
+A brought child that is hidden counts as parted too, since a view may not look at what hangs from it. In `477100837 --hostile --links internet` a hidden avatar had carried a grandchild on for 140 ms.
+
 **Options.** Dropping the child at once would flicker whenever one feed is a step behind another. Holding the parent for as long as a region is stopped would freeze a bus, and its passengers' frames. Treating every absent child as parted would take from sets a crate that is, for all that anyone knows, still on its bus.
 
 **Tests.** `crates/view/tests/view/partings.rs`. The checker now reports a child on an ancestor's version from after their parting (`proof/checker/src/witness/partings.rs`).

@@ -17,6 +17,7 @@ We put that fix back to trace the lower versions. One run had 959 drops for no c
 So a drop for no cause, with an enter of the same state, is also reported as out of order. That explains the report without any fault of the floor. A second run, which would have printed all 32, had no drops at all.
 
 The present fix first read that fact from the set's bookmark, which a session drops when a view fails to open. Its test then failed about once in ten runs.
+And in `477100075 --hostile --links internet` it closed viewers after a forced recovery, whose entries had been stamped before the clock was set. No pause now counts until a recovered region's next collection.
 
 **Test.** `a_viewer_outlasts_a_restart_of_the_site_unless_that_has_undone_what_it_saw`, in `crates/cli/tests/operating/histories.rs`.
 

@@ -11,20 +11,48 @@ use serde::{Deserialize, Serialize};
 /// Far more changes of owner than follow a restart, in the time for which a client can wait.
 const MAX_KEPT: usize = 16;
 
-/// A region's latest pauses, oldest first: each with the stamps of the entries before and after it.
+/// A region's latest pauses.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pauses(VecDeque<[Stamp; 2]>);
+pub struct Pauses {
+    /// Oldest first: the stamps of the entries before and after each.
+    ends: VecDeque<[Stamp; 2]>,
+    /// Viewers outlast a forced recovery, since versions leap. But its entries may be stamped by a clock that has
+    /// yet to be set, and the next pause would then cover what was lost. So none counts until the next collection.
+    pub(crate) is_just_recovered: bool,
+}
 
 impl Pauses {
     pub(crate) fn add(&mut self, ends: [Stamp; 2]) {
-        if self.0.len() >= MAX_KEPT {
-            self.0.pop_front();
+        if self.is_just_recovered {
+            return;
+        } else if self.ends.len() >= MAX_KEPT {
+            self.ends.pop_front();
         }
-        self.0.push_back(ends);
+        self.ends.push_back(ends);
     }
 
     /// Whether `stamp` lies in one, so that the region has no entry with it.
     pub fn cover(&self, stamp: Stamp) -> bool {
-        self.0.iter().any(|&[before, after]| before < stamp && stamp < after)
+        self.ends.iter().any(|&[before, after]| before < stamp && stamp < after)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_world::{Land, RegionId};
+
+    use super::*;
+    use crate::{Command::*, Entry, Region};
+
+    #[test]
+    fn a_change_of_owner_is_a_pause_unless_it_comes_just_after_a_forced_recovery() {
+        let mut region =
+            Region::new(RegionId(0), Land { columns: 1, rows: 1, region_side_mm: 1000 });
+        let commands = [TakeOver, Recover { lineage: 1 << 32 }, TakeOver, Collect, TakeOver];
+        for (command, stamp) in commands.into_iter().zip((10..).step_by(10)) {
+            region.apply(&Entry::join(Stamp(stamp), &[], &command.encode()), &mut crate::Unheard);
+        }
+        let covered = (5..=50).step_by(5).filter(|&it| region.pauses().cover(Stamp(it)));
+        assert_eq!(Vec::from_iter(covered), [5, 45]);
     }
 }

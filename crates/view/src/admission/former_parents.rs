@@ -34,8 +34,12 @@ impl Admission {
         looked: Step,
         gate: &Gate,
     ) -> bool {
+        // Nothing may be learned of a hidden one, so it is waited for just as if it were deleted.
+        let is_secret = || gate.objects.find(child, None) != self.key_of(child, gate);
         self.key_of(parent, gate).is_none_or(|key| {
-            !self.is_respawned((parent, key), looked, gate) && gate.groups.keeps(parent, child)
+            !self.is_respawned((parent, key), looked, gate)
+                && gate.groups.keeps(parent, child)
+                && !is_secret()
         })
     }
 

@@ -88,6 +88,22 @@ fn and_not_with_a_higher_ancestor_that_its_parent_has_come_off() {
 }
 
 #[test]
+fn a_hidden_child_that_is_brought_is_not_carried_before_it_is_dropped() {
+    let mut stage = Stage::new();
+    stage.put(AVATAR, east(0));
+    hang(&mut stage, SEAT, AVATAR, 0);
+    hang(&mut stage, CRATE, SEAT, 0);
+    let (mut client, floor) = (watch(&mut stage, AVATAR), stage.source.stamp);
+    stage.edit(AVATAR, |it| it.data.edit_extras(|it| it.layer = crate::riders::ROOM));
+    stage.remove(CRATE);
+    stage.put(AVATAR, east(40));
+    crate::late_children::reconnect(&mut stage, &mut client, floor);
+    pass(&mut stage, &mut client, 3);
+    let has_moved = client.set.get(ObjectId(AVATAR)).unwrap().pose.place != east(0);
+    assert!(!(has_moved && client.ids().contains(&CRATE)));
+}
+
+#[test]
 fn nor_is_it_carried_in_a_frame_that_shows_a_subscriber_the_state_of_an_event() {
     assert!(!is_carried_for_a_subscriber(|stage| stage.remove(CRATE)));
     assert!(!is_carried_for_a_subscriber(|stage| {

@@ -97,8 +97,12 @@ fn undone_deletions(id: ObjectId, reports: &Reports, skips: &Skips) -> Vec<(u64,
         let original = commits
             .range(..restored)
             .rfind(|&(&version, it)| version as u32 == restored as u32 && it.body.is_some());
+        // A child that comes back without its parent takes the very number that its deletion had.
+        let is_alive = commits.get(&restored).is_some_and(|it| it.body.is_some());
         let later = deletions.filter(|&(version, _)| {
-            *version as u32 > restored as u32 || original.is_some_and(|(it, _)| version > it)
+            *version as u32 > restored as u32
+                || *version as u32 == restored as u32 && is_alive
+                || original.is_some_and(|(it, _)| version > it)
         });
         undone.extend(later.map(|(&version, _)| (skips.close(version), skips.close(reported))));
     }
