@@ -11,7 +11,7 @@
 **Fix.** A parent's state lists its absent children too, and is published when an absence ends. If a client holds a child that its parent neither has nor awaits, that parent and its ancestors are held back until the child's news comes (`view/src/admission/former_parents.rs`).
 If a stopped region has the news, the wait ends once that region has had no owner for 3 s.
 
-A brought child that is hidden counts as parted too, since a view may not look at what hangs from it. In `477100837 --hostile --links internet` a hidden avatar had carried a grandchild on for 140 ms.
+A brought child that is hidden counts as parted too, since a view may not look at what hangs from it. In `477100837 --hostile --links internet` a hidden avatar had carried a grandchild on for 140 ms. The record of `7400886 --rules --links internet`, at 56609182, has the same story.
 
 **Options.** Dropping the child at once would flicker whenever one feed is a step behind another. Holding the parent for as long as a region is stopped would freeze a bus, and its passengers' frames. Treating every absent child as parted would take from sets a crate that is, for all that anyone knows, still on its bus.
 
@@ -36,5 +36,3 @@ A subscriber's extra frame shows the states that one event came from. It also ta
 Its news would bring other groups' newest states, and their own events' states could then not be shown. A test in `partings.rs` shows that, and is expected to fail. Before this change, a checker without the excuse for extra frames failed 68 of 1,200 seeds with `--tumble`.
 
 A new view whose mirror lacks the former parent itself can't tell that the child has gone, and sends a higher ancestor. `9062152 --hostile` showed that, with an ancestor that had not moved. The checker now asks for a move.
-
-In `7400886 --rules --links internet`, at 56609182, a viewer's first frame after a stop of 5 s moved its avatar, with a grandchild that had left 140 ms before. The news of both came 100 ms later. We didn't find out which of these cases that is.
