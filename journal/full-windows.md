@@ -57,4 +57,15 @@ An election is a change of owner that was no hand-over. A busy host still hands 
 - The parcels set off 21 elections, and the deletions of parts one, with a pause of 5.2 s. That was [H65](bugs/h65-long-turns-set-off-elections.md).
 - At first an appraisal walked each group in full, which doubled the cost of a change to it. One such run of the one-byte events had 22 elections and a pause of 6 s, while a build shared its cores. We did not trace that, and two runs since have had none. Large groups are now sampled.
 
+**Steady loads.** Three services change objects of one region ten times a second, on three servers whose fsync takes 10 ms. These are the median times to an answer, one for each run. 0.2.0 is a release build, and the other two are dev builds.
+
+| load | 0.2.0 | with guesses | with appraisals |
+| --- | --- | --- | --- |
+| 16,000 moves with 8 bytes | 0.06 s | | 0.08 s |
+| one byte for 4,000 objects of 1 kB | 0.06 s | | 0.07 s |
+| 16,000 offsets, in groups of 5 | 0.40 s | 3.6 and 0.7 s | 2.2, 2.5 and 2.2 s |
+| the same, in groups of 381 | 0.14 s | | 2.6 s |
+
+So offsets did not keep up as 0.2.0 does. They are appraised as free, and the owner's server took about 14 s of CPU with or without appraisals, against 11 s. How much of that is the build is not known: compare release builds on a quiet machine. Followers took 3 to 14% more CPU with appraisals.
+
 **What is left.** An owner that takes over after a crash publishes the last second's entries in one turn. A snapshot still encodes a region's outbox and its bans in one piece. Neither showed here.
