@@ -15,7 +15,10 @@ const END_MS: u64 = 36_000;
 
 /// Each region has a viewer, and the first so many have an object that keeps moving.
 pub(super) fn town(busy_regions: usize, luck: u64) -> Scenario {
-    let mut scenario = Scenario::strip(SERVERS as u32, SERVERS, luck);
+    town_on(Scenario::strip(SERVERS as u32, SERVERS, luck), busy_regions)
+}
+
+fn town_on(mut scenario: Scenario, busy_regions: usize) -> Scenario {
     (scenario.healed, scenario.quiet) = (after_opening(END_MS), after_opening(END_MS));
     for region in scenario.world.land.regions() {
         let ids = Vec::from_iter(scenario.ids_of(region).take(2));
@@ -140,4 +143,41 @@ fn a_server_that_was_slow_for_a_moment_feeds_every_mirror_once_it_has_its_region
         scenario.strike(Blow::Cut, &[other], after_opening(9500), Duration::from_millis(600));
         assert_on_time(&scenario);
     });
+}
+
+/// The longest that the stage commits nothing after its owner's crash, with no server to take a copy.
+fn longest_pause_among_three_ms(slow: &[usize]) -> u64 {
+    const CRASH_MS: u64 = 20_000;
+    let pause_ms = |luck| {
+        let mut scenario = town_on(Scenario::strip(1, 3, luck), 1);
+        let placement = scenario.placement().swap_remove(STAGE.index());
+        let servers = slow.iter().map(|&it| placement[it]).collect();
+        let fault = Fault::SlowDisk { servers, most_fsync_ms: 1800 };
+        scenario.faults.push((after_opening(SLOW_FROM_MS)..scenario.healed, fault));
+        let from = after_opening(CRASH_MS);
+        scenario.strike(Blow::Kill, &placement[..1], from, scenario.healed - from);
+        let mut simulation = Simulation::new(&scenario);
+        simulation.open();
+        let mut entries_after = |ms| {
+            simulation.play_until(after_opening(CRASH_MS + ms));
+            let processes = simulation.servers.iter().flat_map(|it| &it.process);
+            processes.map(|it| it.host.counters().entries).sum::<u64>()
+        };
+        let before = entries_after(1);
+        (100..END_MS - CRASH_MS).step_by(100).find(|&ms| entries_after(ms) > before).unwrap()
+    };
+    (0..8).into_par_iter().map(pause_ms).max().unwrap()
+}
+
+#[test]
+fn three_servers_go_on_within_5_s_of_a_crash_beside_a_slow_disk() {
+    for slow in [1, 2] {
+        assert!(longest_pause_among_three_ms(&[slow]) <= 5000, "follower {slow}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue H22")]
+fn and_of_one_that_leaves_only_slow_disks() {
+    assert!(longest_pause_among_three_ms(&[1, 2]) <= 5000, "known issue H22");
 }
