@@ -29,6 +29,7 @@ mod merge;
 mod message;
 mod mirror;
 mod observation;
+mod past;
 mod plain_move;
 mod priority;
 mod publisher;
@@ -38,6 +39,7 @@ mod subscriber;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod turns;
 mod withheld;
 
 pub use config::Config;
@@ -47,5 +49,6 @@ pub use merge::{Move, Orphan, Scene, Source};
 pub use message::{Ask, Delivery, Hanging, Takeover, ToPublisher};
 pub use mirror::Mirror;
 pub use observation::Observation;
+pub use past::Fate;
 pub use publisher::Publisher;
 pub use tree::{Bundle, Tree};

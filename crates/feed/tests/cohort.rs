@@ -387,20 +387,31 @@ fn what_is_near_a_viewer_comes_first_if_its_region_takes_long_to_send() {
 }
 
 #[test]
-fn large_objects_that_all_move_into_reach_at_once_come_in_slices() {
+fn large_objects_that_all_move_into_reach_are_there_with_their_commits() {
     for children in [0, 2] {
         let (mut stage, roots) = heavy_stage(children);
         stage.take_on(0, Area { min: [0; 2], max: [100; 2] });
         (0..10).for_each(|_| _ = stage.step());
         assert!(stage.mirrors[0].0.is_complete());
-        for round in 0..100 {
-            roots.iter().filter(|_| round < 3).for_each(|&id| stage.move_to(id, 50 + round));
-            let bytes = stage.step();
-            assert!(bytes < 3 << 20, "{bytes} bytes at once, with {children} children each");
+        let bounds = |x| Bounds { place: Place::new(x, 0, 0), size_mm: 1, radius_mm: 0 };
+        for (from, to, is_new) in [(500, 50, true), (50, 51, false), (500, 400, false)] {
+            assert_eq!(stage.publisher.newly_reaches(RegionId(0))([from, to].map(bounds)), is_new);
         }
-        let Shown(shown) = &stage.mirrors[0].1;
-        assert!(roots.iter().all(|&id| shown[&ObjectId(id)].pose.place.x == 52));
-        assert_eq!(shown.range(ObjectId(100)..).count(), 15_000);
+        roots.iter().for_each(|&id| stage.move_to(id, 50));
+        stage.step();
+        assert_eq!(stage.mirrors[0].1.0.range(ObjectId(100)..).count(), 15_000);
         stage.check_that_nothing_is_invented();
+    }
+}
+
+#[test]
+fn a_step_in_a_group_has_all_of_it_told_only_until_a_mirror_that_is_filling_has_had_it() {
+    let (mut stage, roots) = heavy_stage(2);
+    stage.take_on(0, stage.land.area());
+    (0..5).for_each(|_| _ = stage.step());
+    let (mut edition, Shown(shown)) = (stage.publisher.edition(RegionId(0)), &stage.mirrors[0].1);
+    assert!((500..5000).contains(&shown.len()));
+    for root in roots.into_iter().map(ObjectId) {
+        assert_eq!(edition.has_other_audience(root, None, None), !shown.contains_key(&root));
     }
 }

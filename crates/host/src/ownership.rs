@@ -65,7 +65,7 @@ impl Ownership {
             is_open: false,
             commit_watch: CommitWatch::default(),
             lineage: 0,
-            drafts: Drafts::starting_with(&[]),
+            drafts: Drafts::starting_with(&Command::TakeOver.encode()),
             proposed_at: VecDeque::new(),
             courier: Courier::default(),
             tallies_due: world.land.regions().collect(),
@@ -168,8 +168,13 @@ impl Effects for Consequences<'_> {
         self.edition.add_for_former_audience(bounds, &arrival);
     }
 
-    fn has_other_audience(&mut self, before: Option<Bounds>, after: Option<Bounds>) -> bool {
-        self.edition.has_other_audience(before, after)
+    fn has_other_audience(
+        &mut self,
+        root: ObjectId,
+        before: Option<Bounds>,
+        after: Option<Bounds>,
+    ) -> bool {
+        self.edition.has_other_audience(root, before, after)
     }
 
     fn emitted(&mut self, emitter: Emitter<'_>, event: &Emitted) {

@@ -63,7 +63,7 @@ pub(crate) fn welcome(
     let ticket = ticket.ok_or_else(|| Farewell::new(Reason::BadTicket, problem))?;
     let transfer = check_transfer(hello, cx, shared)?;
     let near = hello.near.map(Place::from).filter(|&place| cx.map.world.land.contains(place));
-    let is_full = shared.backlogs_bytes >= meridian_world::limits::FULL_CLIENT_BACKLOGS_BYTES;
+    let is_full = shared.is_short_of_memory();
     if ticket.bearer.is_none()
         && avatar.is_some()
         && (is_full || refuses_logins(near, ticket.number >> 16, cx))
@@ -81,6 +81,7 @@ pub(crate) fn welcome(
         window: who.window(),
         server: Some(shared.me.0),
         ruling_window: if who.is_player() { 0 } else { RULING_WINDOW as u32 },
+        time_of_day_s: cx.wall_clock.since_1970().as_secs(),
         copies: cx.map.copies() as u32,
         features: features.bits(),
         stride_mm: stride_mm.map_or(0, |it| it.max(1) as u32),

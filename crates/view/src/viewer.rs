@@ -2,7 +2,7 @@
 
 use meridian_index::{Eye, Mask, SEATS, Slot, Square};
 use meridian_protocol::frame::Values;
-use meridian_world::{ObjectId, Place, Stamp, Version};
+use meridian_world::{Layers, ObjectId, Place, Stamp, Version};
 
 use crate::{
     Key, Standpoint, Step,
@@ -26,8 +26,8 @@ pub struct Viewer {
     pub(crate) ration: Ration,
     pub(crate) hearing: Hearing,
     pub(crate) sent_versions: SentVersions,
-    /// Whether the settings in its last frame had any private layer.
-    pub(crate) has_layers: bool,
+    /// The private layers in the settings of its last frame.
+    pub(crate) layers: Layers,
     pub(crate) clearance: Clearance,
     pub(crate) reveals: Reveals,
     /// Of the set that the client holds.
@@ -61,6 +61,9 @@ pub struct Viewer {
     pub(crate) bookmark: Option<Step>,
     /// Its set has an object that must wait as it is. One with a handle can't, so there are no more frames.
     pub(crate) must_reopen: bool,
+    /// Whether its last turn had only a [portion](crate::portions) of what was to enter.
+    pub(crate) has_more_to_enter: bool,
+    pub(crate) is_short_of_memory: bool,
     /// Whether its client reads packed frames.
     pub(crate) packs: bool,
 }
@@ -138,6 +141,11 @@ impl Viewer {
         self.ration.set_spends_budget(spends);
     }
 
+    /// Whether the server at which its frames wait has little memory left for them.
+    pub fn set_short_of_memory(&mut self, is_short: bool) {
+        self.is_short_of_memory = is_short;
+    }
+
     /// Whether it has asked to get all but its nearest objects less often.
     pub fn set_less_detail(&mut self, is_wanted: bool) {
         self.ration.set_less_detail(is_wanted);
@@ -158,9 +166,9 @@ impl Viewer {
         self.ration.is_throttled()
     }
 
-    /// Whether it may see any private layer, as of its last frame.
-    pub fn has_layers(&self) -> bool {
-        self.has_layers
+    /// The private layers that it may see, as of its last frame.
+    pub fn layers(&self) -> &Layers {
+        &self.layers
     }
 
     /// Gives it a frame once in so many steps, from 1 to the view's own `steps_per_tick`.

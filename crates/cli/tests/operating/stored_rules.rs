@@ -44,6 +44,18 @@ fn export(stage: &Stage) -> Backup {
     stage.runtime.block_on(meridian_backup::export(&stage.connect(), |_| ())).unwrap()
 }
 
+/// For comparing worlds that were given the same updates at different times.
+fn undated_export(stage: &Stage) -> Backup {
+    let mut backup = export(stage);
+    for rule in Vec::from_iter(backup.rules.iter().cloned()) {
+        if let SavedRule::Avatar(id, mut saved) = rule {
+            saved.lasting.saved_at = Default::default();
+            backup.rules.insert(SavedRule::Avatar(id, saved));
+        }
+    }
+    backup
+}
+
 fn salvage(stage: &mut Stage, server: usize) -> Backup {
     let land = stage.cluster.map().unwrap().world.land;
     stage.cluster.kill(server);
@@ -150,7 +162,7 @@ fn an_import_leaves_the_rules_that_were_set_while_it_ran() {
         newer(&client).await;
         import.carry_out(&client, |_| ()).await.unwrap();
     });
-    assert_eq!(export(&new), export(&control));
+    assert_eq!(undated_export(&new), undated_export(&control));
 }
 
 #[test]
@@ -222,7 +234,7 @@ fn an_avatar_that_is_paid_while_an_import_runs_keeps_that_and_gets_its_rules() {
         client.update(ADA, payment).await.unwrap();
         import.carry_out(&client, |_| ()).await.unwrap();
     });
-    assert_eq!(export(&new), export(&old));
+    assert_eq!(undated_export(&new), undated_export(&old));
 }
 
 #[test]
@@ -350,13 +362,71 @@ fn an_import_replays_no_update_to_a_player_who_may_have_had_it_and_says_so() {
 }
 
 #[test]
+fn nor_does_it_replay_one_after_her_logout_even_in_a_world_that_was_restored_since() {
+    let (mut old, mut new) = (Stage::new(1), Stage::new(1));
+    let [early, late] = ["early", "late"].map(|it| old.folder.path().join(it));
+    old.runtime.block_on(old.connect().update(ADA, for_avatar(gold(9), None))).unwrap();
+    old.run(&format!("export {}", early.display())).unwrap();
+    old.runtime.block_on(log_in_as_ada(&old).log_out()).unwrap();
+    old.run(&format!("export {}", late.display())).unwrap();
+    new.run(&format!("import {}", late.display())).unwrap();
+    for stage in [&mut old, &mut new] {
+        let said = stage.run(&format!("import {}", early.display())).unwrap();
+        let ada = log_in_as_ada(stage);
+        assert_eq!(gold_of(stage, &ada), 200);
+        assert_says(&said, &format!("left out: {ADA}"));
+        stage.runtime.block_on(ada.log_out()).unwrap();
+    }
+
+    old.runtime.block_on(old.connect().update(ADA, for_avatar(gold(8), None))).unwrap();
+    old.run(&format!("export {}", late.display())).unwrap();
+    new.run(&format!("import {}", late.display())).unwrap();
+    assert_eq!(gold_of(&new, &log_in_as_ada(&new)), 8);
+}
+
+fn large(number: u8) -> ExtrasPatch {
+    ExtrasPatch { properties: [(number, [7; 3900])].into_iter().collect(), ..Default::default() }
+}
+
+#[test]
+fn a_player_cannot_keep_her_rules_out_by_filling_her_own_properties() {
+    let (mut old, mut new) = (Stage::new(1), Stage::new(1));
+    old.runtime.block_on(old.connect().update(ADA, reserving(large(0)).into())).unwrap();
+    let file = old.folder.path().join("world.jsonl").display().to_string();
+    old.run(&format!("export {file}")).unwrap();
+    let ada = log_in_as_ada(&new);
+    new.runtime.block_on(ada.set_properties(ADA, &[(5, &[1; 900])])).unwrap();
+    let said = new.run(&format!("import {file}")).unwrap();
+    assert_eq!(gold_of(&new, &ada), 7);
+    assert_says(&said, &format!("to make room: {ADA}"));
+}
+
+#[test]
+fn an_import_names_each_id_that_it_could_not_load_whatever_the_reason() {
+    let (old, new, [lamp, bob]) = (Stage::new(1), Stage::new(1), [555, 666].map(ObjectId));
+    let (source, client) = (old.connect(), new.connect());
+    let file = old.runtime.block_on(async {
+        for id in [ADA, bob] {
+            source.update(id, reserving(large(0)).into()).await.unwrap();
+        }
+        source.create(lamp, at(20), b"").await.unwrap();
+        Export::take(&source, |_| ()).await.unwrap()
+    });
+    new.runtime.block_on(async {
+        client.update(ADA, for_avatar(large(5), None)).await.unwrap();
+        let import = Import::plan(&client, &file).await.unwrap();
+        for id in [lamp, bob] {
+            client.create(id, at(30), b"another").await.unwrap();
+        }
+        let error = import.carry_out(&client, |_| ()).await.unwrap_err().to_string();
+        [ADA, lamp, bob].iter().for_each(|id| assert_says(&error, &id.to_string()));
+    });
+}
+
+#[test]
 fn an_avatar_that_has_no_room_is_named_and_all_else_is_loaded() {
     let (old, new) = (Stage::new(1), Stage::new(1));
     let (source, client) = (old.connect(), new.connect());
-    let large = |number| ExtrasPatch {
-        properties: [(number, [7; 3000])].into_iter().collect(),
-        ..Default::default()
-    };
     old.runtime.block_on(source.update(ADA, reserving(large(0)).into())).unwrap();
     old.runtime.block_on(source.create(ObjectId(1), at(20), b"")).unwrap();
     let file = old.runtime.block_on(Export::take(&source, |_| ())).unwrap();
@@ -366,4 +436,46 @@ fn an_avatar_that_has_no_room_is_named_and_all_else_is_loaded() {
         assert_says(&error.to_string(), &ADA.to_string());
         client.read(ObjectId(1)).await.unwrap();
     });
+}
+
+#[test]
+fn an_import_undoes_no_grant_and_no_release_that_is_made_while_it_runs() {
+    let (old, new) = (Stage::new(1), Stage::new(1));
+    let (source, client) = (old.connect(), new.connect());
+    (1..=3).for_each(|round| old.runtime.block_on(decree(&source, round)));
+    let file = old.runtime.block_on(Export::take(&source, |_| ())).unwrap();
+    new.runtime.block_on(async {
+        client.set_access(ADA, Access::Grant(Layer(1))).await.unwrap();
+        let import = Import::plan(&client, &file).await.unwrap();
+        for access in [Access::Grant(Layer(2)), Access::Withdraw(Layer(3))] {
+            client.set_access(ADA, access).await.unwrap();
+        }
+        let release = for_avatar(ExtrasPatch::default(), Some(Reserved::NONE));
+        client.update(ADA, release).await.unwrap();
+        import.carry_out(&client, |_| ()).await.unwrap();
+    });
+    let Backup { revoked, rules, .. } = export(&new);
+    assert_eq!(Vec::from_iter(revoked[&ADA].iter()), [Layer(1)]);
+    assert!(rules.iter().all(|it| matches!(it, SavedRule::Ruling(_))));
+}
+
+#[test]
+fn a_world_that_was_imported_still_tells_an_object_from_its_lookalike() {
+    let (mut old, mut new, [chest, chair]) = (Stage::new(1), Stage::new(1), [7, 8].map(ObjectId));
+    let (source, client) = (old.connect(), new.connect());
+    let [early, late] = ["early", "late"].map(|it| old.folder.path().join(it));
+    for id in [chest, chair] {
+        old.runtime.block_on(source.create(id, at(20), b"")).unwrap();
+    }
+    old.run(&format!("export {}", early.display())).unwrap();
+    old.runtime.block_on(async {
+        source.delete(chest).await.unwrap();
+        source.create(chest, at(70), b"").await.unwrap();
+        source.move_to(chair, at(70).place).await.unwrap();
+    });
+    old.run(&format!("export {}", late.display())).unwrap();
+    new.run(&format!("import {}", late.display())).unwrap();
+    new.run(&format!("import {} --area 0,0,30000,30000 --replace", early.display())).unwrap();
+    let poses = [chest, chair].map(|id| new.runtime.block_on(client.read(id)).unwrap().pose);
+    assert_eq!(poses, [at(70), at(20)]);
 }
