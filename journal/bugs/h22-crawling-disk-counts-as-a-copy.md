@@ -63,7 +63,7 @@ These are the pauses after the leader's crash, over 200 seeds of replication's t
 | the second follower's | 4.7 s, 3.5 s | 6.3 s, 4.8 s | 61, 0 |
 | both | 6.1 s, 3.9 s | 8.2 s, 4.9 s | 197, 0 |
 
-With that cluster's usual log of 2 kB, one slow disk gains nothing, probably because it is always being sent a snapshot.
+That was measured while a replica that was saving a snapshot still waited for its disk. With that cluster's usual log of 2 kB, one slow disk then gained nothing, so it no longer waits.
 
 **Tests.** `a_region_goes_on_within_5_s_of_a_crash_that_leaves_two_disks_of_a_second_and_a_half`, in `replication/src/tests/stories.rs`, was expected to fail, and passes.
 `three_servers_go_on_within_5_s_of_a_crash_beside_a_slow_disk`, in the simulator's `slow_disks.rs`, has pauses of 1.9 to 4.6 s, which were 3.7 to 5.3 s.

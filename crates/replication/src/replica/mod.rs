@@ -69,6 +69,8 @@ pub(crate) struct Replica {
     unsaved: VecDeque<Unsaved>,
     /// The commit index in the last write known to be saved.
     saved_commit: u64,
+    /// The term of the last entry then.
+    saved_term: u64,
     /// How long it waited for that write.
     last_write_took: std::time::Duration,
     compaction: Compaction,
@@ -105,6 +107,7 @@ impl Replica {
             placement: SmallVec::new(),
             unsaved: VecDeque::new(),
             saved_commit: 0,
+            saved_term: 0,
             last_write_took: Default::default(),
             compaction: Compaction::default(),
             election_timer: ElectionTimer::new(cx),

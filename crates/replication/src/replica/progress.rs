@@ -65,6 +65,7 @@ impl Replica {
         while let Some(saved) = self.unsaved.pop_front_if(|unsaved| unsaved.write <= write) {
             self.raft.on_persist_entries(saved.last.index, saved.last.term);
             (self.saved_commit, self.last_write_took) = (saved.commit, cx.now - saved.since);
+            self.saved_term = saved.last.term;
             cx.messages.extend(saved.held);
         }
         self.count_early_votes(cx);

@@ -18,9 +18,8 @@ const MAX_UNSAVED_TERMS: u64 = MIN_LEAP / 100;
 impl Replica {
     /// Whether it stands, votes and counts votes with writes under way.
     pub(super) fn outruns_disk(&self, cx: &Context) -> bool {
-        let saved = || self.log().position_at(self.raft.raft_log.persisted);
         self.write_time(cx) >= cx.config.election_timeout
-            && saved().is_some_and(|it| self.raft.term <= it.term.saturating_add(MAX_UNSAVED_TERMS))
+            && self.raft.term <= self.saved_term.saturating_add(MAX_UNSAVED_TERMS)
             && self.is_voter()
             && !self.is_alone(cx)
     }
