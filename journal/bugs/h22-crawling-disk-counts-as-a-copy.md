@@ -1,6 +1,6 @@
 # H22. A server whose disk crawled still counted as a copy
 
-State: partly fixed. It is fixed wherever another server can take the copies in time. Otherwise changes stay late, which can't be helped, and a crash that leaves only slow disks still pauses a region for over 5 s.
+State: partly fixed. It is fixed wherever another server can take the copies in time. Otherwise changes stay late, which can't be helped, and a crash can still pause a region for over 5 s.
 
 ## A disk that takes 8 s over a write
 
@@ -66,14 +66,14 @@ These are the pauses after the leader's crash, over 200 seeds of replication's t
 That was measured while a replica that was saving a snapshot still waited for its disk. With that cluster's usual log of 2 kB, one slow disk then gained nothing, so it no longer waits.
 
 **Tests.** `a_region_goes_on_within_5_s_of_a_crash_that_leaves_two_disks_of_a_second_and_a_half`, in `replication/src/tests/stories.rs`, was expected to fail, and passes.
-`three_servers_go_on_within_5_s_of_a_crash_beside_a_slow_disk`, in the simulator's `slow_disks.rs`, has pauses of 1.9 to 4.6 s, which were 3.7 to 5.3 s.
 
 ## What stays
 
 - **Every change needs the slow disk**, once another server has failed and none can take a copy. It must be on two disks, and there are only two. So it waits for the write under way and then for its own, and no deadline can be kept.
   To commit without that disk would leave an acknowledged change on one machine.
 - **If both remaining disks are slow**, whole servers still pause for 4 to 10 s, where it was 4 to 8 s, in eight simulated runs. Most of the cluster is slow then, so its timeouts are stretched, and so is the time that a write must take to count as crawling.
-  `and_of_one_that_leaves_only_slow_disks`, in `slow_disks.rs`, is expected to fail.
+  One slow disk of up to 1.8 s gave 1.9 to 4.6 s, where it was 3.7 to 5.3 s, but a later build passed 5 s again: three or four writes in a row remain.
+  `three_servers_go_on_within_5_s_of_a_crash_beside_slow_disks`, in the simulator's `slow_disks.rs`, is expected to fail.
 - **The copies need time to move.** That is about 4 s from when one disk turns slow. When two disks of one region turn slow at once, the move needs their help, and took 18 and 25 s in two runs on real processes.
 
 Nothing is lost in any of these cases.

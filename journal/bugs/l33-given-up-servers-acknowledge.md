@@ -7,7 +7,7 @@ State: fixed. Found by a model tester of the operator's tools, on real processes
 **The cause.** A server that its own directory had confirmed took any other identity for a drill's.
 
 **The fix.** A greeting has the number of the last forced recovery. A server halts if the process at a listed address has a later one, and has been confirmed by some directory (`Gate::compare_recoveries`).
-Only a directory that lists that recovery, or has turned that peer away, ends the halt. That covers a directory that was restored from a backup, too.
+Only a directory that lists that recovery ends the halt. That covers a directory that was restored from a backup, too.
 
 **What a tester broke.** A running server had 5 s to read of the recovery in its own directory, and went on acknowledging meanwhile. Reading the code then showed four more ways.
 
@@ -16,7 +16,10 @@ Only a directory that lists that recovery, or has turned that peer away, ends th
 | The 5 s, also with an empty directory | The host stands still until the directory speaks or the server halts. It sends no packet and no answer (`HostThread::run`). |
 | Only the fronts' link had met the peer, or only the peer had dialled. | Every lane tells the host's, and a caller with a later recovery is dialled back at once. |
 | The peer had started without its directory, and so halted in the given-up servers' stead. | Its word counts too, unless this very process knew that server before the recovery. Such a process was not off, as a given-up one must be. That keeps [H28](h28-tested-folder-stops-live-servers.md) closed. The peer stays at its address for a second, to be found. |
-| A halted server was restarted out of the others' reach. | The file `passed-over` in its folder keeps the halt. |
+| A halted server was restarted out of the others' reach. | The file `passed-over` in its folder keeps the halt. It is written as soon as the server stands still. |
+
+A second tester broke two details of that. The file was written only at the halt, so a restart in those 5 s forgot the recovery.
+And the halt ended if the server's own directory turned that peer away, which we took for proof of a drill. An old directory does the same to the true servers, so that rule is gone.
 
 To halt at once instead of standing still would restart most servers in every forced recovery.
 

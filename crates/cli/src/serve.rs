@@ -156,6 +156,7 @@ pub fn run(args: Args) -> Result<()> {
     config.peer_address = Some(peer_address);
     let take_note = membership.note_taker();
     config.take_seats = Box::new(|| take_note().unwrap_or_default());
+    config.remember_recovery = Box::new(membership.recovery_keeper());
     let server = Server::start(config, map.clone())?;
     inspector.attach(id, map.world.clone(), server.probe().clone());
     door.open(&map.world.name);

@@ -419,7 +419,11 @@ impl Ledger {
         let id = self.find(server)?;
         let others = self.available().filter(|(other, _)| *other != id);
         let domains = others.map(|(_, domain)| domain).collect::<BTreeSet<_>>().len();
-        let copies = self.plan.iter().filter(|servers| servers.contains(&id)).map(Servers::len);
+        // It may also be needed for the copies of servers whose drains have no plan yet.
+        let is_heir = self.listings[&id].phase.keeps_copies();
+        let is_leaving =
+            |it: &ServerId| *it == id || is_heir && self.listings[it].phase == Phase::Draining;
+        let copies = self.plan.iter().filter(|it| it.iter().any(is_leaving)).map(Servers::len);
         match copies.max() {
             Some(copies) if copies > domains => {
                 Err(Error::TooFewDomains { name: server.to_owned(), domains, copies })

@@ -15,7 +15,7 @@ use std::{
     time::Duration,
 };
 
-use meridian_placement::{Contact, Halt, Map};
+use meridian_placement::{Contact, Halt, Identity, Map};
 use meridian_world::{Moment, ServerId};
 use parking_lot::{Condvar, Mutex};
 
@@ -25,7 +25,6 @@ use crate::{
     cache::Cache,
     generation::Generation,
     passed_over,
-    report::HALTED,
     reporter::{Claim, Reporter},
     store::Revision,
 };
@@ -40,6 +39,8 @@ pub(crate) struct Member {
     changed: Condvar,
     /// Held while the ledger is read, written and saved, so that no older one is saved last.
     editing: Mutex<()>,
+    /// As the data folder has it (see `passed_over.rs`).
+    unlisted_recovery: Mutex<Option<Identity>>,
 }
 
 impl Member {
@@ -60,8 +61,10 @@ impl Member {
         if let Some(cache) = cache {
             state.set_cache(cache);
         }
-        let (data, state, (changed, editing)) = (data.to_owned(), state.into(), Default::default());
-        let member = Self { directory, data, name, folder, state, changed, editing };
+        let (data, state, (changed, editing, unlisted_recovery)) =
+            (data.to_owned(), state.into(), Default::default());
+        let member =
+            Self { directory, data, name, folder, state, changed, editing, unlisted_recovery };
         if let Some(halt) = passed_over::load(&member.data)? {
             member.halt(halt);
         }
@@ -160,10 +163,8 @@ impl Member {
 
     /// Has the server stop taking part, after which it only says why.
     pub fn halt(&self, why: Halt) {
-        if let Halt::PassedOver { server, identity } = why
-            && let Err(error) = passed_over::save(&self.data, server, identity)
-        {
-            tracing::warn!("{error}");
+        if let Halt::PassedOver { server, identity } = why {
+            self.remember_recovery(server, identity);
         }
         let mut state = self.state.lock();
         if !state.is_halted() {
@@ -372,13 +373,14 @@ impl Member {
                 return Ok(None);
             }
         }
-        let is_recovery_judged = self.settle_passing_over(theirs)?;
+        self.forget_recovery_if_listed(theirs)?;
         let mut state = self.state.lock();
         match &state.life {
             Life::Halted(Halt::Forked { .. } | Halt::ForgottenRestart { .. })
             | Life::Cleared(_)
             | Life::Over => {}
-            Life::Halted(Halt::PassedOver { .. }) if !is_recovery_judged => {}
+            Life::Halted(Halt::PassedOver { identity, .. })
+                if !theirs.history.includes(*identity) => {}
             Life::Halted(why) => state.life = Life::Cleared(why.clone()),
             _ if state.contradicts_orders(theirs) => {
                 tracing::warn!(
@@ -397,23 +399,32 @@ impl Member {
                 }
                 drop(state);
                 self.adopt(theirs)?;
+                // A peer's word may have come while that was being saved.
+                self.forget_recovery_if_listed(theirs)?;
             }
         }
         Ok(None)
     }
 
-    /// Forgets a peer's recovery once this directory has judged it: it lists the recovery, or has
-    /// turned that peer away. Says whether it has.
-    fn settle_passing_over(&self, ledger: &Ledger) -> Result<bool, Error> {
-        let Some(Halt::PassedOver { server, identity }) = self.halted() else { return Ok(false) };
-        let name = ledger.listings.get(&server).map(|it| format!("{}{HALTED}", it.profile.name));
-        let report = name.map(|name| self.directory.read_report(&name)).transpose()?;
-        let is_judged = ledger.history.includes(identity)
-            || report.and_then(|(it, _)| it).is_some_and(|it| it.seen.identity == identity);
-        if is_judged {
-            passed_over::forget(&self.data)?;
+    /// Saves a peer's word of a recovery, until a directory lists that.
+    pub fn remember_recovery(&self, server: ServerId, identity: Identity) {
+        let mut saved = self.unlisted_recovery.lock();
+        let is_listed = self.own_ledger().is_some_and(|it| it.history.includes(identity));
+        if !is_listed
+            && saved.replace(identity) != Some(identity)
+            && let Err(error) = passed_over::save(&self.data, server, identity)
+        {
+            tracing::warn!("{error}");
         }
-        Ok(is_judged)
+    }
+
+    fn forget_recovery_if_listed(&self, ledger: &Ledger) -> Result<(), Error> {
+        let mut saved = self.unlisted_recovery.lock();
+        if saved.is_some_and(|identity| ledger.history.includes(identity)) {
+            passed_over::forget(&self.data)?;
+            *saved = None;
+        }
+        Ok(())
     }
 
     fn go_without_ledger(&self) {

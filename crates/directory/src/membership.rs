@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use meridian_placement::{Halt, Map};
+use meridian_placement::{Halt, Identity, Map};
 use meridian_world::{Moment, ServerId};
 use parking_lot::{Condvar, Mutex};
 use serde::{Serialize, de::DeserializeOwned};
@@ -81,6 +81,12 @@ impl Membership {
     /// Reports from now on that the server has stopped for this reason.
     pub fn halt(&self, why: Halt) {
         self.shared.member.halt(why);
+    }
+
+    /// A call that saves a peer's word of a recovery. Until a directory lists that, the server starts halted.
+    pub fn recovery_keeper(&self) -> impl Fn(ServerId, Identity) + Send + use<> {
+        let shared = self.shared.clone();
+        move |server, identity| shared.member.remember_recovery(server, identity)
     }
 
     /// Why the server is halted. It is `None` again once the directory would let it in, and the

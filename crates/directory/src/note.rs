@@ -18,8 +18,6 @@ use crate::{
 };
 
 const NOTES: &str = "notes/";
-/// Begins the receipt that takes a note's place.
-const TAKEN: &str = "taken by ";
 /// Requests time out while a directory elects a leader. So many in a row outlast that.
 const TRIES: usize = 3;
 
@@ -27,6 +25,12 @@ const TRIES: usize = 3;
 struct Note<T> {
     witnesses: Vec<Witness>,
     contents: T,
+}
+
+/// What takes a note's place.
+#[derive(Serialize, Deserialize)]
+struct Receipt {
+    taken_by: u64,
 }
 
 impl Directory {
@@ -48,11 +52,12 @@ impl Directory {
 
     pub(crate) fn take_note<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, Error> {
         let entry = insist(|| self.read_key(&key(name)))?;
-        let Some(entry) = entry.filter(|it| !it.value.is_empty() && !it.value.starts_with(TAKEN))
-        else {
+        let Some(entry) = entry.filter(|it| {
+            !it.value.is_empty() && document::decode::<Receipt>("", &it.value).is_err()
+        }) else {
             return Ok(None);
         };
-        let receipt = format!("{TAKEN}{}", rand::random::<u64>());
+        let receipt = document::encode(&Receipt { taken_by: rand::random() });
         let take = || {
             Ok(self.write_note(name, receipt.clone(), entry.revision)?
                 || self.read_key(&key(name))?.is_some_and(|it| it.value == receipt))

@@ -27,7 +27,7 @@ use std::{
 
 use bytes::Bytes;
 use meridian_node::LinkEvent;
-use meridian_placement::{Halt, Map};
+use meridian_placement::{Halt, Identity, Map};
 use meridian_socket::{Authority, Buffer, ClientTls, Ended, ServerTls, TlsChannel};
 use meridian_world::{HashMap, Moment, ServerId, Workers, limits};
 use mio::{Registry, Token, event::Event, net::TcpStream};
@@ -206,6 +206,10 @@ impl Peers {
             self.gate.compare_recoveries(now, &theirs);
         }
         self.gate.poll_halt(now)
+    }
+
+    pub fn unlisted_recovery(&self) -> Option<(ServerId, Identity)> {
+        self.gate.unlisted_recovery()
     }
 
     /// Whether it will halt unless its directory speaks first. Its host must say nothing meanwhile.

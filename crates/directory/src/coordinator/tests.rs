@@ -241,3 +241,15 @@ fn so_does_a_world_that_was_recovered_from_one_copy() {
     cluster.run(1);
     assert_eq!(cluster.ledger.map().copies(), 3);
 }
+
+#[test]
+fn drains_that_together_would_cost_a_copy_are_refused_in_any_order() {
+    let world = "name = 'town'\nregions = [1, 1]\nregion_side_m = 256\nthreshold = 0.02";
+    let founders = Vec::from_iter((0..5).map(|server| Report::new(profile(server), 0)));
+    for first in 0..5 {
+        let mut ledger =
+            Ledger::found(7, meridian_world::World::from_toml(world).unwrap(), &founders);
+        let outcomes = [0, 1, 2].map(|it| ledger.drain(&profile((first + it) % 5).name).is_ok());
+        assert_eq!(outcomes, [true, true, false]);
+    }
+}

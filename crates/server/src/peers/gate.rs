@@ -194,6 +194,11 @@ impl Gate {
         !self.recovery_doubts.is_empty() || self.folder_doubt.is_some()
     }
 
+    /// The latest recovery that a peer has told of and the map lacks, with that peer.
+    pub fn unlisted_recovery(&self) -> Option<(ServerId, Identity)> {
+        self.recovery_doubts.last_key_value().map(|(&identity, &(_, server))| (server, identity))
+    }
+
     pub fn poll_halt(&mut self, now: Moment) -> Option<Halt> {
         let mut doubts = self.recovery_doubts.iter();
         if let Some((&identity, &(_, server))) = doubts.find(|(_, (due, _))| *due <= now) {

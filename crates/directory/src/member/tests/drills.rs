@@ -318,23 +318,20 @@ fn a_server_that_a_recovery_passed_over_waits_for_a_directory_that_lists_the_rec
     });
 }
 
+/// An old directory turns the true servers away just as the true one does a drill's.
 #[test]
-fn or_for_its_own_to_turn_the_recovered_folder_away_or_for_an_operator() {
-    for is_by_hand in [false, true] {
-        let cluster = &mut Cluster::found(1, 3);
-        let mut drill = drill_of(cluster, &[0], true);
-        drill.force_recovery(0, &[1, 2]);
-        let identity = drill.ledger().history.identity();
-        let halt = Halt::PassedOver { server: meridian_world::ServerId(0), identity };
-        cluster.process(1).member.halt(halt);
-        cluster.run(5);
-        if is_by_hand {
-            std::fs::remove_file(cluster.data(1).join("passed-over")).unwrap();
-        } else {
-            std::fs::copy(drill.cache_file(0), cluster.cache_file(0)).unwrap();
-        }
-        cluster.start(is_by_hand.into());
-        cluster.run(5);
-        assert_eq!(cluster.id_on(1), Some(1));
-    }
+fn or_for_an_operator_even_if_it_was_restarted_in_doubt_and_its_directory_turns_that_peer_away() {
+    let cluster = &mut Cluster::found(1, 3);
+    let mut elsewhere = drill_of(cluster, &[0], true);
+    elsewhere.force_recovery(0, &[1, 2]);
+    let identity = elsewhere.ledger().history.identity();
+    cluster.process(1).member.remember_recovery(meridian_world::ServerId(0), identity);
+    std::fs::copy(elsewhere.cache_file(0), cluster.cache_file(0)).unwrap();
+    (0..2).for_each(|server| cluster.start(server));
+    cluster.run(10);
+    assert_eq!(cluster.id_on(1), None);
+    std::fs::remove_file(cluster.data(1).join("passed-over")).unwrap();
+    cluster.start(1);
+    cluster.run(5);
+    assert_eq!(cluster.id_on(1), Some(1));
 }

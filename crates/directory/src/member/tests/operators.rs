@@ -29,7 +29,6 @@ struct Play {
     /// The machines that were switched off with their disks.
     off: BTreeSet<usize>,
     may_need_recovery: bool,
-    is_bold: bool,
     directory_backup: BTreeMap<String, Entry>,
     folder_backups: BTreeMap<usize, Vec<u8>>,
 }
@@ -47,15 +46,7 @@ impl Play {
         let regions = cluster.ledger().plan().iter().map(region).collect();
         let (directory_backup, (off, folder_backups)) =
             (cluster.back_directory_up(), Default::default());
-        Self {
-            cluster,
-            regions,
-            off,
-            may_need_recovery: false,
-            is_bold: false,
-            directory_backup,
-            folder_backups,
-        }
+        Self { cluster, regions, off, may_need_recovery: false, directory_backup, folder_backups }
     }
 
     fn run(&mut self, seconds: u64) {
@@ -166,10 +157,7 @@ impl Play {
                 self.may_need_recovery |= !self.cluster.ledger().empty.is_empty();
                 self.cluster.restore_directory(Default::default());
                 self.run(5);
-                match self.is_bold {
-                    true => self.restore(),
-                    false => _ = self.cluster.restore(IfMissing::Proceed).unwrap(),
-                }
+                self.restore();
                 assert!(self.cluster.directory.ledger().is_ok());
             }
             _ => {}
@@ -325,7 +313,7 @@ fn after_any_of_the_guides_actions_the_cluster_becomes_whole_or_the_status_says_
 
 /// Nothing that is off is started unless the status names it.
 fn play_boldly(seed: u64) {
-    let mut play = Play { may_need_recovery: true, is_bold: true, ..Play::new(seed) };
+    let mut play = Play { may_need_recovery: true, ..Play::new(seed) };
     play.run(1);
     for _ in 0..25 {
         if play.cluster.rng.random_bool(0.4) { play.act_boldly() } else { play.act() }
