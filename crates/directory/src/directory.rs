@@ -127,7 +127,7 @@ impl Directory {
 
     /// Fails if the directory takes no writes. One that is full still answers reads.
     pub(crate) fn check_writes(&self) -> Result<(), Error> {
-        let (guards, key, value) = (Vec::new(), PROBE.to_owned(), Some(String::new()));
+        let (guards, key, value) = (Vec::new(), PROBE.to_owned(), Some(document::encode(&())));
         self.store.commit(Commit { guards, key, value, is_durable: false }).map(drop)
     }
 
