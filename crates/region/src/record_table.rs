@@ -14,7 +14,7 @@ use crate::{
     effort::Effort,
     paged_list::PagedList,
     record::Record,
-    snapshot::{PART_RECORDS, PartialSnapshot},
+    snapshot::{PART_RECORDS, PartialSnapshot, Tail},
 };
 
 pub(crate) type Records = PagedList<(ObjectId, Record)>;
@@ -109,14 +109,17 @@ impl RecordTable {
     }
 
     /// Begins a snapshot of the records as they are now, to lie between `head` and `tail`.
-    pub fn begin_snapshot(&mut self, head: Vec<u8>, tail: Vec<u8>) {
+    pub fn begin_snapshot(&mut self, head: Vec<u8>, tail: Tail) {
         self.snapshot = Some(Box::new(PartialSnapshot::new(head, self.records.len(), tail)));
     }
 
     /// Does a part of that work, and returns the snapshot if it is now whole.
     pub fn continue_snapshot(&mut self) -> Option<Vec<u8>> {
-        self.effort.add_encodings(self.records.len().min(PART_RECORDS));
-        self.snapshot.take_if(|it| it.advance(&self.records)).map(|it| it.into_bytes())
+        let snapshot = self.snapshot.as_mut()?;
+        let (before, is_whole) = (snapshot.size_bytes(), snapshot.advance(&self.records));
+        self.effort
+            .add_encodings(self.records.len().min(PART_RECORDS), snapshot.size_bytes() - before);
+        self.snapshot.take_if(|_| is_whole).map(|it| it.into_bytes())
     }
 
     pub fn marks_mut(&mut self) -> &mut Vec<Mark> {
@@ -223,7 +226,7 @@ mod tests {
             let before = Vec::from_iter((0..count).map(|id| (ObjectId(id), record(id))));
             let mut table = RecordTable::default();
             before.iter().for_each(|(id, record)| table.insert(*id, record.clone()));
-            table.begin_snapshot(vec![1], vec![2]);
+            table.begin_snapshot(vec![1], Tail { after_parcels: vec![2], ..Tail::default() });
             let mut snapshot = None;
             for (kind, near, is_at_end) in steps {
                 let id = ObjectId(if is_at_end { (count + 5).saturating_sub(near) } else { near });
