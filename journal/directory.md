@@ -49,3 +49,12 @@ took effect. Now the server asks the kernel for SIGCONT on its parent's death.
 An export can't trust the copy in a region's outbox, though it looks like the cheap way to catch an
 object in mid-handoff: the target may have admitted and deleted it before the export began. Only
 owners' copies count, and whatever they miss is read through its home.
+
+## Random operators
+
+`directory/src/member/tests/operators.rs` asks whether an operator who does what the status says always gets a whole cluster. Its first play had too little: it never put a directory or a folder back, and it started every stopped server unasked.
+A second play adds those, outages of the directory, frozen servers and recoveries in mid-series, and starts only what the status names.
+
+`SEEDS=50000..50400 cargo test -p meridian-directory operators` runs 400 seeds in memory, and 16 each on the embedded store and on etcd. The second play passed those, and `0..400`.
+The first stopped at 50039, where `restore-directory` rightly named two groups of servers and the test's operator didn't act on that. It does now, and that seed passes. The first play also passed `50200..50400`.
+Regions are a model in both, so they say nothing of replication's own waits.

@@ -32,5 +32,16 @@ A process whose memory is put back is beyond these rules anyway, since a running
 - `directories_and_folders_that_are_put_back_together_lose_nothing`, beside it, has random faults. Its directory gives the seat again whenever the servers have had one calm spell since, and otherwise gives none.
   Under the old rules, 51 of its first 1,000 seeds lost a committed entry.
 
+**New seeds**, with `SEEDS=FIRST..END cargo test -p meridian-replication put_back_together`:
+
+| rules | seeds | failed |
+| --- | --- | --- |
+| The old ones: the directory always gives the seat again, and a partner answers any claim | `64000000..64001000` | 67 of 1,000 |
+| The first fix | `61000000..61100000` | 1 of 100,000, which is [L65](l65-returning-partner-vouches-twice.md) |
+| With L65's fix | `62000000..62100000` | 0 of 100,000 |
+| And with [votes that don't wait for a crawling disk](h22-crawling-disk-counts-as-a-copy.md) | `64000000..64100000` | 0 of 100,000, with 707,738 seats taken |
+
+These seeds try the partners' rule. Their directory is a model.
+
 **The cost.** A seat is void if most of etcd's members stop while the server is away, or if `/metrics` can't be read at etcd's client address. The server then rejoins as after a crash, which needs both its partners.
 A stop waits 2 s longer if a member of etcd is silent. Two messages between servers have changed.
