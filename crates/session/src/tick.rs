@@ -1,6 +1,6 @@
 //! How often a viewer gets a frame, given how far away it is.
 //!
-//! Frames are most of what a viewer costs, so each gets as few as the deadline allows.
+//! Frames are most of what a viewer costs, so each gets as few as keep the deadline with time to spare.
 
 use std::time::Duration;
 
@@ -9,16 +9,18 @@ use meridian_world::timing;
 
 /// The steps from one frame to the next, for a viewer at this `round_trip`.
 pub(crate) fn steps_per_tick(config: &Config, round_trip: Duration) -> u32 {
+    // Even in the datacentre a round trip measures one step, since a pong waits for the next.
+    if round_trip <= config.step_length() * 3 / 2 {
+        return config.steps_per_tick;
+    }
     // The change may come from the farthest writer, wherever the viewer is.
     let outside = timing::FARTHEST_ROUND_TRIP / 2 + round_trip.min(timing::FARTHEST_ROUND_TRIP) / 2;
-    let wait = timing::DEADLINE - timing::TIME_INSIDE - outside;
+    let wait = timing::DEADLINE - timing::TIME_INSIDE - timing::TIME_TO_SPARE - outside;
     let allowed = 1 + wait.div_duration_f32(config.step_length()) as u32;
     // A distant viewer's moves arrive out of order with those of what it sees, so for part of each
     // 100 ms an object at the edge of sight is on the wrong side of it. With a tick as long as the
     // movers' own, every frame could fall in that part. A shorter one drifts out of it.
-    // Even in the datacentre a round trip measures one step, since a pong waits for the next.
-    let is_distant = round_trip > config.step_length() * 3 / 2;
-    allowed.min(config.steps_per_tick - u32::from(is_distant)).max(1)
+    allowed.min(config.steps_per_tick - 1).max(1)
 }
 
 #[cfg(test)]
@@ -28,6 +30,6 @@ mod tests {
     #[test]
     fn a_farther_viewer_gets_frames_more_often_up_to_the_promised_distance() {
         let steps = |ms| steps_per_tick(&Config::default(), Duration::from_millis(ms));
-        assert_eq!([0, 21, 40, 85, 125, 5000].map(steps), [5, 5, 4, 4, 3, 3]);
+        assert_eq!([0, 21, 40, 85, 125, 5000].map(steps), [5, 5, 4, 3, 2, 2]);
     }
 }

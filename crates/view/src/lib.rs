@@ -18,6 +18,7 @@ mod config;
 mod debts;
 mod digest;
 mod districts;
+mod early_turns;
 mod earshot;
 mod event_log;
 mod export;

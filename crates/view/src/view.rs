@@ -12,6 +12,7 @@ use crate::{
     Bug, Config, DigestKey, Heard, HeldSet, Key, Reading, Source, Step, Viewer,
     admission::{Admission, Feeds, READ_STEPS},
     clearance::{Clearance, Reveals},
+    early_turns::Attachments,
     event_log::{EventLog, Logged},
     groups::Groups,
     hearing::Hearing,
@@ -57,6 +58,7 @@ pub struct View {
     pub(crate) index: Index,
     pub(crate) objects: Objects,
     pub(crate) groups: Groups,
+    pub(crate) attachments: Attachments,
     pub(crate) records: Records,
     pub(crate) property_changes: PropertyChanges,
     pub(crate) events: EventLog,
@@ -93,6 +95,7 @@ impl View {
             index: Index::new(world),
             objects: Objects::default(),
             groups: Groups::new(world.land, world.threshold),
+            attachments: Attachments::default(),
             records: Records::new(&config),
             property_changes: PropertyChanges::default(),
             events: EventLog::default(),
@@ -326,6 +329,7 @@ impl View {
     pub fn step(&mut self, due: &mut [&mut Viewer]) {
         self.now += 1;
         self.portions = Default::default();
+        self.attachments.clear();
         self.neighbourhoods.close();
         for viewers in due.chunks_mut(LOOKAHEAD) {
             viewers.iter().for_each(|viewer| prefetch::<Viewer>(viewer));
@@ -523,6 +527,9 @@ impl Scene for View {
         };
         self.index_extras(key);
         self.place(key);
+        if self.objects.entry(key).object.data.parent().is_some() {
+            self.attachments.note(key, None);
+        }
         key
     }
 
@@ -538,9 +545,12 @@ impl Scene for View {
 
     fn update(&mut self, key: Key, to: Version, pose: &Pose, data: Option<Data>, source: Source) {
         self.horizon = self.horizon.max(source.stamp);
-        let entry = self.objects.entry_mut(key);
-        let old_parent = entry.object.data.parent();
+        let old_parent = self.objects.entry(key).object.data.parent();
         let parent = data.as_ref().map_or(old_parent, Data::parent);
+        if parent.is_some() && parent != old_parent {
+            self.attachments.note(key, self.objects.observe_key(key, &self.index).pose);
+        }
+        let entry = self.objects.entry_mut(key);
         // Without its data, an event doesn't say whether its place is an offset.
         if !if parent.is_some() { pose.fits_a_child() } else { self.land.contains(pose.place) } {
             return;

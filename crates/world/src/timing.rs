@@ -35,6 +35,8 @@ pub const FARTHEST_ROUND_TRIP: Duration = ms(130);
 /// What a change takes inside the cluster, apart from waiting for the viewer's turn: up to a step
 /// until it is read, two until it is committed and mirrored, and the writing of the frame.
 pub const TIME_INSIDE: Duration = ms(75);
+/// A distant viewer's tick leaves this much of the deadline over, for a handoff, a change of owner or a late step.
+pub const TIME_TO_SPARE: Duration = STEP;
 /// A writer that is this near has over a step to spare, which its moves may spend on sharing a packet and an entry.
 pub const NEAR_ROUND_TRIP: Duration = FARTHEST_ROUND_TRIP.saturating_sub(times(3, STEP));
 /// A message that isn't pressing waits this long at most, for a packet that is leaving anyway.
@@ -207,7 +209,8 @@ const _: () = {
     // The views step once in each beat, after its slot.
     rising(&[SLOT_PHASE, FIRST_LOOK, LAST_LOOK, STEP]);
     // The farthest viewer still has a turn that is longer than a step.
-    rising(&[TIME_INSIDE.saturating_add(FARTHEST_ROUND_TRIP).saturating_add(STEP), DEADLINE]);
+    let taken = TIME_INSIDE.saturating_add(TIME_TO_SPARE).saturating_add(FARTHEST_ROUND_TRIP);
+    rising(&[taken.saturating_add(STEP), DEADLINE]);
     // A broken link is bypassed before its server is given up. A region has its new owner by the time
     // that views are opened elsewhere, and those are running before any client gives up.
     rising(&[
