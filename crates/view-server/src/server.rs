@@ -303,7 +303,7 @@ impl ViewServer {
     /// or shouldn't go on. New views wait for [`Self::admit`].
     pub fn write_frames(&mut self, workers: &impl Workers, served: Served) {
         let state = &mut self.state;
-        state.view.bring_turns_forward(self.views.iter_mut().map(|(_, view)| view.viewer_mut()));
+        state.view.give_early_turns(self.views.iter_mut().map(|(_, view)| view.viewer_mut()));
         let checks_all =
             state.view.take_has_an_avatar_jumped() | mem::take(&mut self.has_coverage_changed);
         let is_concerned =

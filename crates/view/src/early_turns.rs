@@ -1,57 +1,84 @@
-//! A viewer's turn comes early if something in its sight has been attached.
+//! A viewer gets an extra, early turn when an attachment in its sight has been made or refused.
 //!
 //! A tick is as long as a change that takes one commit can afford. An attachment may have taken five or more,
-//! and so may the object's later changes, which waited behind it. So it doesn't wait out a tick as well.
+//! and so may the object's later changes, which waited behind it. So those don't wait out a tick as well.
 
-use meridian_world::{Pose, Viewpoint};
+use meridian_world::{Pose, Version, Viewpoint, timing};
 
 use crate::{Key, Step, View, Viewer};
 
-/// An early frame is at least this far from the frames before and after it.
+/// An early turn is at least this long after the viewer's last.
 const SHORTEST_GAP: Step = 2;
-/// An early frame shares no work with the viewer's neighbours, so one step brings only so many forward.
+/// An early turn shares no work with the viewer's neighbours, so one step gives only so many.
 const MOST_TURNS: usize = 64;
-/// And it looks at only so many attachments.
+/// And only so many attachments are followed at once.
 const MOST_ATTACHMENTS: usize = 32;
 
-/// The objects that have got a parent since the last step, each with its pose in the world before that.
+/// The attachments that are under way, or have ended since the last step.
 #[derive(Debug, Default)]
-pub(crate) struct Attachments(Vec<(Key, Option<Pose>)>);
+pub(crate) struct Attachments(Vec<(Key, Attachment)>);
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Attachment {
+    /// The object has set out for a parent in another region.
+    Begun { version: Version, since: Step },
+    /// It has a new parent, and had this pose in the world before.
+    Made { before: Option<Pose> },
+}
 
 impl Attachments {
-    pub fn note(&mut self, key: Key, before: Option<Pose>) {
+    pub fn note(&mut self, key: Key, attachment: Attachment) {
         if self.0.len() < MOST_ATTACHMENTS {
-            self.0.push((key, before));
+            self.0.push((key, attachment));
         }
-    }
-
-    pub fn clear(&mut self) {
-        self.0.clear();
     }
 }
 
 impl View {
-    /// Before a step: gives an early turn to those of the `viewers` that have an attachment to see.
-    pub fn bring_turns_forward<'a>(&self, viewers: impl Iterator<Item = &'a mut Viewer>) {
-        // Both places count with the new layer, so that no frame's timing tells of a hidden parent.
-        let places = self.attachments.0.iter().flat_map(|&(key, before)| {
+    /// Before a step: gives an early turn to those of the `viewers` that have an attachment's outcome to see.
+    pub fn give_early_turns<'a>(&mut self, viewers: impl Iterator<Item = &'a mut Viewer>) {
+        let mut places = Vec::new();
+        for (key, attachment) in std::mem::take(&mut self.attachments.0) {
+            let before = match attachment {
+                Attachment::Begun { version, since } if self.is_still_away(key, version) => {
+                    if self.now < since + self.config.steps_in(timing::DEADLINE.as_millis() as u32)
+                    {
+                        self.attachments.note(key, attachment);
+                    }
+                    continue;
+                }
+                Attachment::Begun { .. } => None,
+                Attachment::Made { before } => before,
+            };
+            // Both places count with the new layer, so that no frame's timing tells of a hidden parent.
             let after = self.objects.observe_key(key, &self.index);
-            let poses = [after.pose, after.pose.and(before)];
-            poses.into_iter().flatten().map(move |pose| (pose, after.layer))
-        });
-        let places = Vec::from_iter(places);
+            let poses = [after.pose, after.pose.and(before)].into_iter().flatten();
+            places.extend(poses.map(|pose| (pose, after.layer)));
+        }
         if places.is_empty() || self.delays.overload.is_some() {
             return;
         }
         let sees_any = |from: Viewpoint| places.iter().any(|(pose, layer)| from.sees(pose, *layer));
         let soonest = |viewer: &Viewer| (self.now + 1).max(viewer.looked + SHORTEST_GAP);
         let waiting = viewers.filter(|viewer| {
-            soonest(viewer) + SHORTEST_GAP <= viewer.due
+            soonest(viewer) < viewer.due
                 && !viewer.is_throttled()
                 && self.viewpoint_of(viewer).is_some_and(sees_any)
         });
         for viewer in waiting.take(MOST_TURNS) {
             viewer.due = soonest(viewer);
         }
+    }
+
+    /// An object has left its region or its group, though it has not changed.
+    pub(crate) fn note_setting_out(&mut self, key: Key) {
+        let version = self.objects.entry(key).object.version;
+        self.attachments.note(key, Attachment::Begun { version, since: self.now });
+    }
+
+    fn is_still_away(&self, key: Key, version: Version) -> bool {
+        let entry = self.objects.entry(key);
+        entry.object.version == version
+            && (entry.source.region.is_none() || self.groups.awaited_since(key).is_some())
     }
 }

@@ -12,7 +12,7 @@ use crate::{
     Bug, Config, DigestKey, Heard, HeldSet, Key, Reading, Source, Step, Viewer,
     admission::{Admission, Feeds, READ_STEPS},
     clearance::{Clearance, Reveals},
-    early_turns::Attachments,
+    early_turns::{Attachment, Attachments},
     event_log::{EventLog, Logged},
     groups::Groups,
     hearing::Hearing,
@@ -329,7 +329,6 @@ impl View {
     pub fn step(&mut self, due: &mut [&mut Viewer]) {
         self.now += 1;
         self.portions = Default::default();
-        self.attachments.clear();
         self.neighbourhoods.close();
         for viewers in due.chunks_mut(LOOKAHEAD) {
             viewers.iter().for_each(|viewer| prefetch::<Viewer>(viewer));
@@ -366,6 +365,7 @@ impl View {
     fn shrink_if_unused(&mut self) {
         if self.viewer_count == 0 && self.objects.are_all_gone() {
             self.objects = Objects::default();
+            self.attachments = Attachments::default();
             self.index.clear();
             self.records.clear();
             self.property_changes = PropertyChanges::default();
@@ -528,7 +528,7 @@ impl Scene for View {
         self.index_extras(key);
         self.place(key);
         if self.objects.entry(key).object.data.parent().is_some() {
-            self.attachments.note(key, None);
+            self.attachments.note(key, Attachment::Made { before: None });
         }
         key
     }
@@ -545,10 +545,16 @@ impl Scene for View {
 
     fn update(&mut self, key: Key, to: Version, pose: &Pose, data: Option<Data>, source: Source) {
         self.horizon = self.horizon.max(source.stamp);
-        let old_parent = self.objects.entry(key).object.data.parent();
+        let old = self.objects.entry(key);
+        let old_parent = old.object.data.parent();
         let parent = data.as_ref().map_or(old_parent, Data::parent);
         if parent.is_some() && parent != old_parent {
-            self.attachments.note(key, self.objects.observe_key(key, &self.index).pose);
+            let before = self.objects.observe_key(key, &self.index).pose;
+            self.attachments.note(key, Attachment::Made { before });
+        } else if let (None, None, Some(_)) = (source.region, parent, old.source.region)
+            && to == old.object.version
+        {
+            self.note_setting_out(key);
         }
         let entry = self.objects.entry_mut(key);
         // Without its data, an event doesn't say whether its place is an offset.
@@ -618,6 +624,9 @@ impl Scene for View {
 
     fn set_hanging(&mut self, key: Key, Hanging { layer, is_away }: Hanging) {
         self.note_exposure(key, layer);
+        if is_away && self.groups.awaited_since(key).is_none() {
+            self.note_setting_out(key);
+        }
         self.groups.set_away(key, is_away, self.now + 1, &self.objects, &mut self.index);
     }
 
