@@ -267,6 +267,11 @@ impl<K: Copy> Merge<K> {
         self.objects.count()
     }
 
+    /// Whether some of `region`'s last snapshot is still to come, so that the scene may have old states.
+    pub fn is_in_snapshot(&self, region: RegionId) -> bool {
+        self.regions[region.index()].is_in_snapshot
+    }
+
     /// Takes in a snapshot, or the page that follows the region's last one. Returns whether
     /// all of it made sense.
     pub fn apply(&mut self, now: Moment, page: &Page, scene: &mut impl Scene<Key = K>) -> bool {

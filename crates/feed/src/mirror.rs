@@ -480,12 +480,18 @@ impl<K: Copy> Mirror<K> {
 
     /// Whether the mirror is sure to have all that could be seen from `place` and had been acknowledged by a `moment`
     /// of the steady clock. The regions that have yet to say so are asked. A silent one may be running elsewhere.
-    pub fn confirm_around(&mut self, moment: Moment, place: Place) -> bool {
+    ///
+    /// The interest has covered `place` `since` that revision, so slices of newer ground are not waited for.
+    pub fn confirm_around(&mut self, moment: Moment, place: Place, since: Option<u64>) -> bool {
         let mut is_sure = true;
         for (region, feed) in self.land.regions().zip(&self.feeds) {
             let gap_squared = self.land.area_of(region).gap_squared(Area::under(place));
             if gap_squared <= self.longest_sight_mm.saturating_pow(2) {
-                is_sure &= self.echoes.require(moment, region) && !feed.is_partial;
+                let has_the_ground = !feed.is_partial
+                    || since.is_some()
+                        && feed.revision >= since
+                        && !self.merge.is_in_snapshot(region);
+                is_sure &= self.echoes.require(moment, region) && has_the_ground;
             }
         }
         is_sure

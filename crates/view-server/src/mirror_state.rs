@@ -4,7 +4,9 @@ use meridian_feed::{Delivery, Mirror, Observation};
 use meridian_region::Answer;
 use meridian_relay::Clearance;
 use meridian_view::{Bookmark, Config, DigestKey, HeldSet, Key, Reading, Step, View, Viewer};
-use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp, TimeoutClock, World, timing};
+use meridian_world::{
+    Moment, ObjectId, Place, RegionId, ServerId, Stamp, TimeoutClock, World, timing,
+};
 
 use crate::{
     coverage::Coverage,
@@ -164,6 +166,11 @@ impl MirrorState {
     /// Returns whether that changed what is mirrored.
     pub fn assign(&mut self, now: Moment, regions: impl Iterator<Item = RegionId>) -> bool {
         self.coverage.assign((now, self.view.steps()), regions, |it| self.mirror.set_interest(it))
+    }
+
+    /// Whether the mirror is sure to have all that was in sight of `place` at a `moment`. If not, it finds out.
+    pub fn confirm_around(&mut self, moment: Moment, place: Place) -> bool {
+        self.mirror.confirm_around(moment, place, self.coverage.revision_covering(place))
     }
 
     /// Whether every feed has delivered what is seen from a view's place, given the `delivered` revision.

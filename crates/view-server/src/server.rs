@@ -175,7 +175,7 @@ impl ViewServer {
             self.views.get_mut(name_of(session)).filter(|it| heir.is_none() && it.is_opening())
         {
             // The echoes can be on their way while the view waits for its avatar.
-            state.mirror.confirm_around(asked, view.place());
+            state.confirm_around(asked, view.place());
             return self.denials.put_off(question);
         }
         let is_cleared = clearance.as_ref().is_none_or(|it| state.may_show((avatar, None), it));
@@ -186,7 +186,7 @@ impl ViewServer {
             let view = self.views.get_mut(heir.unwrap_or(name_of(session)));
             if view.is_none_or(|it| state.view.awaits_news_of(it.viewer(), id)) {
                 return;
-            } else if !state.mirror.confirm_around(asked, from.place) {
+            } else if !state.confirm_around(asked, from.place) {
                 return self.denials.put_off(question);
             }
         }
