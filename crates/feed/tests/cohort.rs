@@ -137,6 +137,7 @@ impl Stage {
         let mut requests = Vec::new();
         for (at, (mirror, _)) in self.mirrors.iter_mut().enumerate() {
             let asked = mirror.poll_requests(self.now, Duration::MAX).into_iter();
+            let asked = asked.chain(mirror.poll_renewals(self.now));
             let grants = mirror.grants().filter(|_| !self.busy.contains(&at));
             requests.extend(asked.chain(grants).map(|(_, it)| (ServerId(at as u32), it)));
         }
@@ -147,8 +148,9 @@ impl Stage {
                     self.publisher.subscribe(from, (subscription, revision, interest), owned);
                 }
                 ToPublisher::Grant { shared_by } => self.publisher.grant(from, shared_by),
-                ToPublisher::Renew { .. } | ToPublisher::Echo { .. } => {
-                    panic!("no lease is needed")
+                ToPublisher::Renew { .. } => panic!("no lease is needed"),
+                ToPublisher::Echo { asked_at, .. } => {
+                    self.publisher.echo(from, &self.region, asked_at)
                 }
                 ToPublisher::Ask(mut asks) => {
                     _ = self.publisher.ask(from, &self.region, asks.remove(0).1)
@@ -234,6 +236,31 @@ fn an_object_that_moves_waits_for_its_slice_unless_it_comes_into_sight_of_the_ol
     assert_eq!(count_after_moves_to(0), OBJECTS as usize);
     (0..15).for_each(|_| _ = stage.step());
     assert!(stage.has_everything(0));
+}
+
+#[test]
+fn a_mirror_is_sure_of_its_old_ground_while_new_ground_comes_but_not_while_a_snapshot_does() {
+    let (mut stage, [old, new]) = (Stage::new(0), [0, 500].map(|x| Place::new(x, 0, 0)));
+    (1..=OBJECTS).for_each(|id| stage.move_to(id, new.x));
+    let is_soon_sure = |stage: &mut Stage, place, since| {
+        let asked = stage.now;
+        let is_sure = (0..3).any(|_| {
+            stage.step();
+            stage.mirrors[0].0.confirm_around(asked, place, Some(since))
+        });
+        assert!(stage.mirrors[0].0.grants().count() > 0, "the slices have all come");
+        is_sure
+    };
+    let first = stage.mirrors[0].0.set_interest(Interest::new([Area::under(old)]));
+    (0..5).for_each(|_| _ = stage.step());
+    let second = stage.mirrors[0].0.set_interest(Interest::new([stage.land.area()]));
+    assert!(is_soon_sure(&mut stage, old, first));
+    assert!(!is_soon_sure(&mut stage, new, second));
+
+    (0..20).for_each(|_| _ = stage.step());
+    stage.publisher.unsubscribe(ServerId(0));
+    stage.mirrors[0].0.request_again();
+    assert!(!is_soon_sure(&mut stage, old, first));
 }
 
 #[test]
