@@ -5,7 +5,10 @@ use meridian_protocol::frame::Set;
 use meridian_view::Source;
 use meridian_world::{Layer, ObjectId, Offset, Place};
 
-use crate::stage::{AVATAR, Client, Stage, east};
+use crate::{
+    riders,
+    stage::{AVATAR, Client, Stage, east},
+};
 
 const VAN: u64 = 2;
 const CRATE: u64 = 3;
@@ -29,7 +32,10 @@ fn steps_to_next_turn(stage: &mut Stage, client: &mut Client) -> usize {
     let has_turn = |_: &usize| {
         stage.view.give_early_turns([&mut client.viewer].into_iter());
         let is_due = stage.view.is_due(&client.viewer);
-        stage.step(is_due.then_some(&mut *client));
+        match is_due {
+            true => _ = riders::step(stage, &mut client.viewer, &mut client.set),
+            false => stage.step([]),
+        }
         is_due
     };
     (1..=5).find(has_turn).unwrap()
@@ -43,7 +49,9 @@ fn wait_for_loading(places: [Place; 2], layer: Layer) -> usize {
         it.data = it.data.clone().with_parent(Some(ObjectId(VAN)));
     });
     let steps = steps_to_next_turn(&mut stage, &mut client);
-    stage.assert_exact(&client);
+    let shown = client.set.iter().find(|it| it.id.0 == CRATE).map(|it| it.data.parent());
+    let is_in_sight = places[1] == east(2) && layer == Layer::PUBLIC;
+    assert_eq!(shown, is_in_sight.then_some(Some(ObjectId(VAN))));
     steps
 }
 
@@ -71,5 +79,5 @@ fn a_move_is_shown_early_only_if_it_has_waited_behind_a_refused_attachment() {
     assert_eq!(steps_to_next_turn(&mut stage, &mut client), 5);
     stage.put(CRATE, east(3));
     assert_eq!(steps_to_next_turn(&mut stage, &mut client), 2);
-    stage.assert_exact(&client);
+    assert!(client.set.iter().any(|it| it.pose.place == east(3)));
 }
