@@ -33,7 +33,7 @@ tick is 60 ms for everyone, and [had no violation](distance.md#afterwards), with
 The fitted tick. It costs 5 to 8% more CPU than 100 ms, which breaks the promise. 60 ms for everyone costs 23 to 29% more. It also made the servers heavy enough to
 ask each other for help, so their mirrors grew by 14 to 24%. Bytes an update differ by under 2%.
 
-Later, the 100 ms tick was [kept only for viewers in the datacentre](real-networks.md#a-tick-of-100-ms-locks-step-with-the-movers).
+Later, the 100 ms tick was [kept only for viewers in the datacentre](real-networks.md#a-tick-of-100-ms-locks-step-with-the-movers), and distant viewers' ticks were [cut by a step](bugs/d30-no-time-to-spare.md).
 
 A client can get the short tick by answering pings late. That costs no more than an honest distant player does.
 

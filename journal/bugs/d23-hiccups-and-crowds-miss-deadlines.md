@@ -8,6 +8,6 @@
 
 **Cause.** Not traced. One suspect is the time between a view's step and its last send.
 
-**Fix.** None has been tried.
+**Fix.** Distant viewers now have [a step to spare](d30-no-time-to-spare.md). These runs have not been repeated since.
 
 **Test.** None yet.

@@ -8,6 +8,6 @@
 
 **Cause.** Not traced for drains.
 
-**Fix.** None has been tried.
+**Fix.** Distant viewers now have [a step to spare](d30-no-time-to-spare.md), and [one wait in a drain](d31-refusal-waits-for-other-ground.md) is gone. These runs have not been repeated since.
 
 **Test.** None yet.

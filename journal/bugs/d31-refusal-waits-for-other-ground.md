@@ -1,0 +1,15 @@
+# D31. A refusal waited while the mirror took on other ground
+
+**State:** fixed for new ground. A refusal still waits while a region near the player is sent afresh, since the mirror's states may then be old.
+
+**Found by** the simulator, in `263007097 --hostile --links internet`, once [D30](d30-no-time-to-spare.md)'s fix had changed its course.
+
+**How it showed.** During a drain, a player tried to board something that it didn't see. The refusal took 270 ms, and the player's next moves waited behind it. Others saw them 40 ms late.
+
+**Cause.** A view says "not in sight" only once its mirror is sure to have missed nothing. It was never sure while any nearby region had slices to send, even if those were all of ground that the server had just taken on for other viewers.
+
+**Fix.** A feed keeps the old interest exact while such slices come. So the mirror now waits only for the revision of the interest that first covered the player's place (`Mirror::confirm_around`).
+
+**Test.** `a_mirror_is_sure_of_its_old_ground_while_new_ground_comes_but_not_while_a_snapshot_does`, in `crates/feed/tests/cohort.rs`.
+
+**Cost.** None.
