@@ -33,7 +33,7 @@ impl Echoes {
         }
     }
 
-    /// The regions to ask each owner about now. None is asked more than once a step.
+    /// The regions to ask each owner about now. One that has yet to answer is asked at most once a step.
     pub fn poll(
         &mut self,
         now: Moment,
@@ -42,7 +42,8 @@ impl Echoes {
         let mut by_owner = BTreeMap::<_, Vec<_>>::new();
         for (region, wanted) in std::mem::take(&mut self.wanted) {
             let is_due = self.asked.get(&region).is_none_or(|&then| {
-                now - then >= if then < wanted { timing::STEP } else { timing::FEED_ASK_AGAIN }
+                let patience = if then < wanted { timing::STEP } else { timing::FEED_ASK_AGAIN };
+                then < wanted && self.heard.get(&region) == Some(&then) || now - then >= patience
             });
             if let Some(owner) = owner_of(region).filter(|_| is_due) {
                 self.asked.insert(region, now);
