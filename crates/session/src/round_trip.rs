@@ -39,6 +39,11 @@ impl RoundTrip {
         self.samples.map_or(Duration::ZERO, |[older, newer]| older.min(newer))
     }
 
+    /// Whether a pong has measured it while the server was on time.
+    pub fn is_confirmed(&self) -> bool {
+        self.has_believed_a_pong
+    }
+
     pub fn is_due(&self, now: Moment) -> bool {
         now >= self.next_ping
     }

@@ -8,14 +8,17 @@ use meridian_view::Config;
 use meridian_world::timing;
 
 /// The steps from one frame to the next, for a viewer at this `round_trip`.
-pub(crate) fn steps_per_tick(config: &Config, round_trip: Duration) -> u32 {
+///
+/// Until that `is_confirmed` it may be a busy server's own delay, and more frames would only add to it.
+pub(crate) fn steps_per_tick(config: &Config, round_trip: Duration, is_confirmed: bool) -> u32 {
     // Even in the datacentre a round trip measures one step, since a pong waits for the next.
     if round_trip <= config.step_length() * 3 / 2 {
         return config.steps_per_tick;
     }
     // The change may come from the farthest writer, wherever the viewer is.
     let outside = timing::FARTHEST_ROUND_TRIP / 2 + round_trip.min(timing::FARTHEST_ROUND_TRIP) / 2;
-    let wait = timing::DEADLINE - timing::TIME_INSIDE - timing::TIME_TO_SPARE - outside;
+    let spare = if is_confirmed { timing::TIME_TO_SPARE } else { Duration::ZERO };
+    let wait = timing::DEADLINE - timing::TIME_INSIDE - spare - outside;
     let allowed = 1 + wait.div_duration_f32(config.step_length()) as u32;
     // A distant viewer's moves arrive out of order with those of what it sees, so for part of each
     // 100 ms an object at the edge of sight is on the wrong side of it. With a tick as long as the
@@ -29,7 +32,13 @@ mod tests {
 
     #[test]
     fn a_farther_viewer_gets_frames_more_often_up_to_the_promised_distance() {
-        let steps = |ms| steps_per_tick(&Config::default(), Duration::from_millis(ms));
+        let steps = |ms| steps_per_tick(&Config::default(), Duration::from_millis(ms), true);
         assert_eq!([0, 21, 40, 85, 125, 5000].map(steps), [5, 5, 4, 3, 2, 2]);
+    }
+
+    #[test]
+    fn a_slow_hello_alone_brings_no_more_frames_than_the_deadline_needs() {
+        let steps = |ms| steps_per_tick(&Config::default(), Duration::from_millis(ms), false);
+        assert_eq!([0, 21, 40, 85, 125, 5000].map(steps), [5, 5, 4, 4, 3, 3]);
     }
 }
