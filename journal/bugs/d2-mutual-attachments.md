@@ -75,7 +75,7 @@ It was no regression: of the 4,000 seeds from 400030000, nine missed a deadline 
 
 **Cost.** An attachment of a summoned group may wait for two or three commits.
 
-**What is open.** That seed is again only `stale`, and none of these rules passes it. One of its objects has a [queue](queue-of-attachments.md) of nine attachments, and each parent may still leave once or twice.
+**What is open.** None of these rules passed that seed, which has passed only since viewers have had [time to spare](d30-no-time-to-spare.md). One of its objects has a [queue](queue-of-attachments.md) of nine attachments, and each parent may still leave once or twice.
 
 ## The changes that seemed to take seconds
 

@@ -12,15 +12,15 @@ In `400000635` two attachments were refused after their visits, and an event wai
 **Fix.**
 
 - A distant viewer's tick leaves a step over (`timing::TIME_TO_SPARE`). It is 60 ms from a round trip of 60 ms, and 40 ms from 100. So the farthest get the 25 updates a second that the guides promise.
+  That begins once a pong has confirmed the distance, about a second after the login, since a busy server takes new clients for distant ones.
+- No move waits to share a packet if its region has a crowd. The simulated reference concert had come to be 2 ms late.
 - A viewer gets an extra turn within a step when an attachment in its sight has been made, or has come back refused (`view/src/early_turns.rs`). An attachment to a hidden parent gives none, since its timing would tell of that parent.
   Nor does a throttled viewer or an overloaded server get any, and one step gives at most 64.
 
-**Tests.** `crates/view/tests/view/early_turns.rs`, and the test in `session/src/tick.rs`. With this and [D31](d31-refusal-waits-for-other-ground.md), those three seeds, `263007097` and `263007671` passed a checker whose deadline was cut by 15 ms.
-
-SWEEP
+**Tests.** `crates/view/tests/view/early_turns.rs`, the tests in `session/src/tick.rs`, and `the_reference_concert_keeps_its_deadlines_on_eight_servers`. With this and [D31](d31-refusal-waits-for-other-ground.md), those three seeds, `263007097` and `263007671` passed a checker whose deadline was cut by 10 ms, and all but the first one cut by 15.
 
 **Cost.** A viewer 60 to 100 ms away gets a third more frames, and a farther one half as many again. An early frame shares no work with neighbours. Where things in sight are attached all the time, a viewer gets up to 33 frames a second.
-A viewer within 60 ms that sees no attachment, as in `city` on loopback, gets the frames that it did. We have not measured the CPU.
+A viewer within 60 ms that sees no attachment, as in `city` on loopback, gets the frames that it did. A crowd's moves take more packets. We have measured neither those nor the CPU.
 
 **What failed.** At first only an attachment that was made gave an early turn, and only if that left two steps until the next. `400000635` then had 1 ms to spare.
-We also suspected the waits that share packets (`can_wait`). They apply only to near writers' plain moves, and were in none of these traces.
+The waits that share packets were in none of those seeds' traces, so outside crowds they stay.

@@ -12,4 +12,7 @@
 
 **Test.** `a_mirror_is_sure_of_its_old_ground_while_new_ground_comes_but_not_while_a_snapshot_does`, in `crates/feed/tests/cohort.rs`.
 
-**Cost.** None.
+**A second wait.** A region was asked for an echo only once a step, so a refusal that closely followed another took up to two steps more. It is now asked again as soon as it has answered.
+`nor_does_it_stand_still_if_it_tries_to_board_what_it_cannot_see_as_its_connection_moves`, in `stories/distance.rs`, failed without that.
+
+**Cost.** More echoes while refusals follow each other closely: one for each round trip between a mirror and a region, at most.
