@@ -19,6 +19,9 @@ In `400000635` two attachments were refused after their visits, and an event wai
 
 **Tests.** `crates/view/tests/view/early_turns.rs`, the tests in `session/src/tick.rs`, and `the_reference_concert_keeps_its_deadlines_on_eight_servers`. With this and [D31](d31-refusal-waits-for-other-ground.md), those three seeds, `263007097` and `263007671` passed a checker whose deadline was cut by 10 ms, and all but the first one cut by 15.
 
+**New seeds.** Few are late at all, so these counts show little. Of the 1,000 from `477100000 --hostile --links internet`, five missed a deadline that was cut by 20 ms before the fix, and three after it.
+Two miss the real one, before and after: 477100578 and 477100932. Neither has been traced. Of the 1,500 from `2000771000000 --links internet`, none was late for this cause, before or after.
+
 **Cost.** A viewer 60 to 100 ms away gets a third more frames, and a farther one half as many again. An early frame shares no work with neighbours. Where things in sight are attached all the time, a viewer gets up to 33 frames a second.
 A viewer within 60 ms that sees no attachment, as in `city` on loopback, gets the frames that it did. A crowd's moves take more packets. We have measured neither those nor the CPU.
 
