@@ -1116,18 +1116,79 @@ The last column is the verdict of a model tester that had not written the change
 | `region/tests/rights.rs` | A rider that can't pay is left behind, where the move was refused (W38). | As strict. |
 | `host/src/wall_clocks.rs` | A starting server waits before it breaks a tie. | The assertions are the same, but none says which clock wins at a start. |
 | `directory/src/member/tests/names.rs` | One test asserted H43, and now demands that every id is right. | Stricter. |
-| The checker: fallen parts | It accepts `NOT_OWNER` for a hidden thing that was ever under another's (S16). | **Wider than its cause.** It never demands that refusal. |
-| The checker: slow parts | A part with a rule may come off at the edge, and a service's change to one may renew a passage. | **Wider than its cause.** |
-| The checker: `WRONG_KIND` | It accepts that for any id of which something is saved. | **Wider than its cause**, if all the values were cleared. |
+| The checker: fallen parts | It accepts `NOT_OWNER` for a hidden thing that was ever under another's (S16). | **Wider than its cause.** It never demands that refusal. Since [narrowed](narrower-excuses.md) enough, and the refusal is demanded. |
+| The checker: slow parts | A part with a rule may come off at the edge, and a service's change to one may renew a passage. | **Wider than its cause.** Since narrowed enough. |
+| The checker: `WRONG_KIND` | It accepts that for any id of which something is saved. | **Wider than its cause**, if all the values were cleared. Since narrowed enough. |
 | The simulator: `outages.rs` | A player's move may be refused with a later one into a stopped region (H44). | Too wide at first. It now needs the region to have been stopped just then. |
-| The checker and the audit: lost children | A lost child may leave while its parent goes on without it (W31). **The guarantee's exception is wider by that.** | **Wider than its cause.** The audit accepts a mere attempt to change parents. The checker also accepts a parent that a new view may have sent again, since no history shows a repeat. |
-| The checker: false alarms | It accepts a respawn within one entry, an offset with a change of holder, and a child whose parting a recovery undid. The simulator accepts two more causes of `UNAVAILABLE`. | |
-| The checker's stories | A respawn is sent as a leave and an enter. Two stories that show W31 now expect `wrong_state` too. | |
-| `client/tests/moving.rs` | One test demanded W43's fault. It now demands a Renew on both connections. | |
-| `node`: the test of a step's intake | It sends moves, since deletions now go 2,048 at a time and can't use the intake up twice. | |
-| `known-failures.txt` | `263007097` must now pass, though only its course has changed. **`400030935 --tumble` now also misses `late` and `leaked`**, which is not traced. | |
+| The checker and the audit: lost children | A lost child may leave while its parent goes on without it (W31). **The guarantee's exception is wider by that.** | **Wider than its cause.** The audit accepts a mere attempt to change parents. The checker also accepts a parent that a new view may have sent again, since no history shows a repeat. Since taken out of both, and out of the guarantee. |
+| The checker: false alarms | It accepts a respawn within one entry, an offset with a change of holder, and a child whose parting a recovery undid. The simulator accepts two more causes of `UNAVAILABLE`. | The checker was wrong, and each mend needs its cause. The simulator's two ask slightly less, and each still needs a stopped region that the change may have waited for. |
+| The checker's stories | A respawn is sent as a leave and an enter. Two stories that show W31 now expect `wrong_state` too. | Stricter. |
+| `client/tests/moving.rs` | One test demanded W43's fault. It now demands a Renew on both connections. | The old one was wrong. The new one also follows the token to the next connection. |
+| `node`: the test of a step's intake | It sends moves, since deletions now go 2,048 at a time and can't use the intake up twice. | As strict. It still fails unless the writer was held up. |
+| `known-failures.txt` | `263007097` must now pass, though only its course has changed. **`400030935 --tumble` now also misses `late` and `leaked`**, which is not traced. | The first asks more. The second asked less, and is back to `stale` alone. |
 | `2000022004750 --links internet` | It must now pass, though only its course has changed. | Asks more |
 | `gateway`: the test of small batches | **Its case of one-byte updates is now expected to fail**, as H32. That bound made steady updates late, and was undone. | Asks less |
-| The checker: partings | Its new check passes over a later version of an ancestor whose pose is the same. | |
-| The checker: lives | Its new check passes over a deletion or a loss that a forced recovery has undone. | |
-| Backups | The test of renewed marks moved to `region`. Old fixtures are compared without the new fields. The unknown format is 4. | |
+| The checker: partings | Its new check passes over a later version of an ancestor whose pose is the same. | Right: that ancestor has carried nothing. The check also gives a subscriber 250 ms, for an open case of W31, and judges no recovered run. |
+| The checker: lives | Its new check passes over a deletion or a loss that a forced recovery has undone. | Right. It passes over only those deletions, where its first form passed over any restoration. |
+| Backups | The test of renewed marks moved to `region`. Old fixtures are compared without the new fields. The unknown format is 4. | As strict. Marks are now looked at 1 s after they lapse, and not at that very moment. |
+
+## With the session's lease, quotes for dear batches, and narrower excuses
+
+Each verdict is that of a model tester that had not written the change. It read the old test, the new one and the promise, and ran nothing.
+
+### Changes that ask less
+
+| change | what now gets through | how to narrow it |
+| --- | --- | --- |
+| The checker lets a former parent carry a child from 0.5 s after it set out, beside a stop. It allowed that after 3 s, with or without a fault, and never for a detachment or a deletion | Stricter with no fault. But any stop counts, wherever it is. So does all of a storm after its first 2.5 s, and a cut of 0.5 s that has long healed | Have `Run::stops` name regions, and ask that the child's had no owner for 3 s |
+| `lives.rs` and the view's `partings.rs` expect that child to stay on, where it had to leave | Stricter on `flicker`. But they now pass on an open case of W31, which no expected failure shows | Add one, which demands that the child is not carried |
+| `outages.rs` counts the avatar's regions among those that a change needs | A refusal of a change to a running region, which is [the lease's price](bugs/s15-a-split-keeps-an-old-session.md). Beyond that, the avatar's *home* counts, though the avatar is elsewhere and the server knows where | Count that home only around a login, a new connection or a handoff |
+| `check_fence` waits 2 s after the heal before its second deletion | A refusal in those 2 s. The guide allows 5 s, but the old test passed with no wait | Submit as soon as the front knows of the region's owner |
+| The gateway's test of small batches sends back any of over 128, with quotes | Its helper returns only batches of up to 128, so that assertion can't fail. A gateway that needs many rounds passes, and one that ignores quotes hangs the test. The window's bound stands, and H32's case must pass | Assert that no request is sent back twice |
+| The feed's test of large objects that move into reach wants all 15,000 in one step. It allowed 3 MiB a step | No test bounds those bytes. `drafts/tests.rs` shows only that a batch of 8,000 such moves is sent back | Apply what `Drafts` takes of those moves, and hold each entry's pages to 3 MiB |
+| The checker lets a part that was slowed or sold on a parcel come off a thing that goes back | The rule is new. The checker never demands it, and still allows it once the thing has been clear again. `carrying.rs` tests both | Demand it where it is sure, and end it at a move that is surely clear |
+| S13's test puts the slow part on the parcel before it is hung there | It demands both exact places. But its first case, a part that is fetched from outside, is no longer played | Play both |
+| W47's expected failure in `node` is now a test of real processes, which demands a close | Stricter for a directory that was restored. The case of one that is still empty is gone | Resume once before `restore-directory` |
+| The expected failures of S15, W34, W37, W47 and D25 must pass | Stricter. But each bug has a remainder, which no test shows | Add an expected failure for each |
+
+### The others
+
+| change | verdict |
+| --- | --- |
+| [Seven narrower excuses](narrower-excuses.md), and the lost child's leave in the checker and the audit | Stricter |
+| The checker rounds a thing that is put down, and lets a load come off first beyond the edge | The old one was wrong. It still demands an exact pose and layer |
+| The checker lets a vehicle go back to where it stood before a doubtful move | The old one was wrong, since it may have become clear there. Before a player's move, a place that was surely closed is still refused |
+| The checker lets an id be created once all its saved values are cleared | As strict: it now objects to the refusal instead |
+| The checker counts a deletion as undone if a live version with its number is restored | The old one was wrong: a restored orphan takes that number |
+| `what_only_the_last_server_could_hear_of…` renews the lease first | As strict. The creation only sets the scene, and the assertions are the same |
+| A returning session is kept from its avatar's region for 3 s, and not 0.8 s. S18's and H22's tests must pass | Stricter |
+| `peers/tests.rs`: a server that has just started halts beside an unconfirmed peer with a later recovery | The old two rows asserted L33. A new test keeps their verdict for a server that knew that peer before |
+| `drills.rs`: a halt outlasts a restart, and a directory that turns the peer away | Stricter |
+| W34's stories board by an offset, and the giant's has a server for each region | The giant's was wrong: its group was too large. The faults and the assertions are the same |
+| W37's story of 4,000 events asks for an exact count, and for no deadline | Stricter. The expected failure stopped at 2,000, which must now keep every promise |
+| The tests of `cost.rs`, `drafts.rs` and the follower count work, and not walks | As strict. The bounds are the same, and the objects are real |
+| Two worlds' exports are compared without the date of a saving, and old fixtures without two more fields | As strict. Two worlds' dates differ, and the old files lack those fields |
+| `stored_things.rs` expects an imported life to be kept | As strict. Other lives need only be above 0, and must still come through unchanged |
+| The fuzzer of relayed packets counts a mutant as accepted by the real format | The old count was wrong. The servers get the same mutants |
+| `tick.rs` expects more frames at a confirmed distance, and the feed's cohort answers echoes | As strict. The old figures are kept for an unconfirmed one |
+| `400030935 --tumble` may miss only `stale`, and more seeds are kept | Stricter |
+
+## Older changes that asked less, as they stand
+
+The same tester read these again.
+
+| change | now |
+| --- | --- |
+| Three seeds that became known failures, or missed more | `263007097` and `2000022004750` must pass. **`400030935 --tumble` is still listed** |
+| Three stories that passed in 0.1.0 are expected failures of D21 | **Still weaker** |
+| After a recovery among parcels, an orphan could skip a version, and an object end at a later one | Narrowed enough. Each has a story |
+| A change that followed a late one could be made again after a recovery | Narrowed enough: its client must have lost its server meanwhile |
+| A restored record with no object excused a refused login | Narrowed enough, and it has a story |
+| The excuse for lost children | Ground level is no longer an edge. **The rest is as wide, and now excuses a carried child too.** `Run::stops` names no regions, a storm counts throughout, and five of the feed's tests have no successor |
+| The audit takes `UNAVAILABLE` for `FORBIDDEN`, and paced walkers are no witnesses | The first is what the guide says. **The second still asks less**: one who ever dawdled may hear an earlier life's event at any time. It should be allowed only in the frame that ends that life |
+| The concert of luck 3 is judged within its team | **Still weaker**, for fairness alone. It must keep every promise |
+| Stories cut the power where they killed, and a kill need not hurt | As strict. **A bus that is deleted or hidden after a known stop still has no story** |
+| The sleeping client's socket no longer fills | **Still weaker.** A client that never reads must be closed, but no test of the front has one wake to a full socket |
+| The TLS fuzzer forges no alerts or handshake messages | It lost only the cases of a parser that is gone |
+| In `names.rs`, a returning server could lose its id, and a placement could differ | Each id is demanded again. No promise is about the placement |
+| A dead server's regions go to exactly two. A starvation needs a refusal in three lucks of four. The balancer's hot spot is full | The first and the last follow rules that were changed on purpose. The second is as strict: three lucks must refuse, as before |
