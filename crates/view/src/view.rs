@@ -12,6 +12,7 @@ use crate::{
     Bug, Config, DigestKey, Heard, HeldSet, Key, Reading, Source, Step, Viewer,
     admission::{Admission, Feeds, READ_STEPS},
     clearance::{Clearance, Reveals},
+    early_turns::{Attachment, Attachments},
     event_log::{EventLog, Logged},
     groups::Groups,
     hearing::Hearing,
@@ -57,6 +58,7 @@ pub struct View {
     pub(crate) index: Index,
     pub(crate) objects: Objects,
     pub(crate) groups: Groups,
+    pub(crate) attachments: Attachments,
     pub(crate) records: Records,
     pub(crate) property_changes: PropertyChanges,
     pub(crate) events: EventLog,
@@ -93,6 +95,7 @@ impl View {
             index: Index::new(world),
             objects: Objects::default(),
             groups: Groups::new(world.land, world.threshold),
+            attachments: Attachments::default(),
             records: Records::new(&config),
             property_changes: PropertyChanges::default(),
             events: EventLog::default(),
@@ -362,6 +365,7 @@ impl View {
     fn shrink_if_unused(&mut self) {
         if self.viewer_count == 0 && self.objects.are_all_gone() {
             self.objects = Objects::default();
+            self.attachments = Attachments::default();
             self.index.clear();
             self.records.clear();
             self.property_changes = PropertyChanges::default();
@@ -523,6 +527,9 @@ impl Scene for View {
         };
         self.index_extras(key);
         self.place(key);
+        if self.objects.entry(key).object.data.parent().is_some() {
+            self.attachments.note(key, Attachment::Made { before: None });
+        }
         key
     }
 
@@ -538,9 +545,18 @@ impl Scene for View {
 
     fn update(&mut self, key: Key, to: Version, pose: &Pose, data: Option<Data>, source: Source) {
         self.horizon = self.horizon.max(source.stamp);
-        let entry = self.objects.entry_mut(key);
-        let old_parent = entry.object.data.parent();
+        let old = self.objects.entry(key);
+        let old_parent = old.object.data.parent();
         let parent = data.as_ref().map_or(old_parent, Data::parent);
+        if parent.is_some() && parent != old_parent {
+            let before = self.objects.observe_key(key, &self.index).pose;
+            self.attachments.note(key, Attachment::Made { before });
+        } else if let (None, None, Some(_)) = (source.region, parent, old.source.region)
+            && to == old.object.version
+        {
+            self.note_setting_out(key);
+        }
+        let entry = self.objects.entry_mut(key);
         // Without its data, an event doesn't say whether its place is an offset.
         if !if parent.is_some() { pose.fits_a_child() } else { self.land.contains(pose.place) } {
             return;
@@ -608,6 +624,9 @@ impl Scene for View {
 
     fn set_hanging(&mut self, key: Key, Hanging { layer, is_away }: Hanging) {
         self.note_exposure(key, layer);
+        if is_away && self.groups.awaited_since(key).is_none() {
+            self.note_setting_out(key);
+        }
         self.groups.set_away(key, is_away, self.now + 1, &self.objects, &mut self.index);
     }
 
