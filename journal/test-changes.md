@@ -1125,7 +1125,7 @@ The last column is the verdict of a model tester that had not written the change
 | The checker's stories | A respawn is sent as a leave and an enter. Two stories that show W31 now expect `wrong_state` too. | Stricter. |
 | `client/tests/moving.rs` | One test demanded W43's fault. It now demands a Renew on both connections. | The old one was wrong. The new one also follows the token to the next connection. |
 | `node`: the test of a step's intake | It sends moves, since deletions now go 2,048 at a time and can't use the intake up twice. | As strict. It still fails unless the writer was held up. |
-| `known-failures.txt` | `263007097` must now pass, though only its course has changed. **`400030935 --tumble` now also misses `late` and `leaked`**, which is not traced. | The first asks more. The second asked less, and is back to `stale` alone. |
+| `known-failures.txt` | `263007097` must now pass, though only its course has changed. **`400030935 --tumble` now also misses `late` and `leaked`**, which is not traced. | The first asks more. The second asked less, and must now pass too. |
 | `2000022004750 --links internet` | It must now pass, though only its course has changed. | Asks more |
 | `gateway`: the test of small batches | **Its case of one-byte updates is now expected to fail**, as H32. That bound made steady updates late, and was undone. | Asks less |
 | The checker: partings | Its new check passes over a later version of an ancestor whose pose is the same. | Right: that ancestor has carried nothing. The check also gives a subscriber 250 ms, for an open case of W31, and judges no recovered run. |
@@ -1149,6 +1149,7 @@ Each verdict is that of a model tester that had not written the change. It read 
 | The checker lets a part that was slowed or sold on a parcel come off a thing that goes back | The rule is new. The checker never demands it, and still allows it once the thing has been clear again. `carrying.rs` tests both | Demand it where it is sure, and end it at a move that is surely clear |
 | S13's test puts the slow part on the parcel before it is hung there | It demands both exact places. But its first case, a part that is fetched from outside, is no longer played | Play both |
 | W47's expected failure in `node` is now a test of real processes, which demands a close | Stricter for a directory that was restored. The case of one that is still empty is gone | Resume once before `restore-directory` |
+| The play of operators' actions stops all groups but one if `restore-directory` finds several. That failed the test | The ledger must still be restored. But a false report of several groups passes, in any seed | Allow it only if the play has really parted their histories |
 | The expected failures of S15, W34, W37, W47 and D25 must pass | Stricter. But each bug has a remainder, which no test shows | Add an expected failure for each |
 
 ### The others
@@ -1161,7 +1162,7 @@ Each verdict is that of a model tester that had not written the change. It read 
 | The checker lets an id be created once all its saved values are cleared | As strict: it now objects to the refusal instead |
 | The checker counts a deletion as undone if a live version with its number is restored | The old one was wrong: a restored orphan takes that number |
 | `what_only_the_last_server_could_hear_of…` renews the lease first | As strict. The creation only sets the scene, and the assertions are the same |
-| A returning session is kept from its avatar's region for 3 s, and not 0.8 s. S18's and H22's tests must pass | Stricter |
+| A returning session is kept from its avatar's region for 3 s, and not 0.8 s. S18's test and replication's story of H22 must pass | Stricter |
 | `peers/tests.rs`: a server that has just started halts beside an unconfirmed peer with a later recovery | The old two rows asserted L33. A new test keeps their verdict for a server that knew that peer before |
 | `drills.rs`: a halt outlasts a restart, and a directory that turns the peer away | Stricter |
 | W34's stories board by an offset, and the giant's has a server for each region | The giant's was wrong: its group was too large. The faults and the assertions are the same |
@@ -1171,7 +1172,7 @@ Each verdict is that of a model tester that had not written the change. It read 
 | `stored_things.rs` expects an imported life to be kept | As strict. Other lives need only be above 0, and must still come through unchanged |
 | The fuzzer of relayed packets counts a mutant as accepted by the real format | The old count was wrong. The servers get the same mutants |
 | `tick.rs` expects more frames at a confirmed distance, and the feed's cohort answers echoes | As strict. The old figures are kept for an unconfirmed one |
-| `400030935 --tumble` may miss only `stale`, and more seeds are kept | Stricter |
+| `400030935 --tumble` must pass, and more seeds are kept | Stricter |
 
 ## Older changes that asked less, as they stand
 
@@ -1179,7 +1180,7 @@ The same tester read these again.
 
 | change | now |
 | --- | --- |
-| Three seeds that became known failures, or missed more | `263007097` and `2000022004750` must pass. **`400030935 --tumble` is still listed** |
+| Three seeds that became known failures, or missed more | `400030935`, `263007097` and `2000022004750` must all pass |
 | Three stories that passed in 0.1.0 are expected failures of D21 | **Still weaker** |
 | After a recovery among parcels, an orphan could skip a version, and an object end at a later one | Narrowed enough. Each has a story |
 | A change that followed a late one could be made again after a recovery | Narrowed enough: its client must have lost its server meanwhile |
