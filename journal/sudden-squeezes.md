@@ -118,6 +118,22 @@ With the old cadence, seed 33 passes by 455 ms with it, and by 67 without. That 
 
 **Seed 17 is the first seconds.** In those two, its nine servers are charged 0.8 s for spares' connections, and about 0.3 s more than usual for messages. They can pay for under 0.5 s a second. No server can warn its clients in time, so only cheaper or later spares would help.
 
+## Seed 33 again
+
+A few more bytes in each record moved seed 33 to 5.9 s. We traced the walker's changes, and found a new cause. **Its credit waits for a frame to ride with**, and while its view moves there is none. The sign of life goes by the stretched clock, so the client held its moves for 4 s.
+Behind that is the old cause: its view's move takes four hops of a second each. The fresh seeds are the 300 from 9910000.
+
+| rule | 33 | 12 | fresh: over 5 s | longest |
+| --- | --- | --- | --- | --- |
+| none | 5.86 | 4.51 | 8 | 10.9 |
+| credit never waits for a frame | 6.03 | 6.25 | 9 | 10.9 |
+| credit doesn't wait while the view moves | 5.61 | 4.49 | | |
+| **`peers`** | 4.94 | 4.46 | 8 | 10.5 |
+| `peers`, and the second rule for credit | 4.95 | 4.62 | 7 | 10.5 |
+| those two, `moves` and `nostop` | 4.66 | 4.51 | | |
+
+We kept `peers` alone, as the smallest. It was chosen among 15 combinations on this seed, **which passes by 57 ms, and it makes D3 no rarer.**
+
 ## On real servers
 
 Each row is one run of 7ef4e741 on 32 cores, with its switches `tick`, `elect` and `propose` on. The squeezes are of `city --servers 16 --tls --server-load 60`, for 10 s.

@@ -50,7 +50,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [L42](l42-import-undoes-acknowledged-rules.md) | An import undoes what is acknowledged while it runs. | fixed |
 | [L43](l43-import-meets-logged-out-avatar.md) | An import gives a logged-out avatar's id to an object. | fixed |
 | [L44](l44-replace-deletes-a-boarded-vehicle.md) | `--replace` deletes a vehicle that is boarded while it runs. | fixed |
-| [L45](l45-avatars-expire-after-a-pause.md) | Avatars expire early after a pause of all servers. | partly fixed |
+| [L45](l45-avatars-expire-after-a-pause.md) | Avatars expire early after a pause of all servers. | fixed |
 | [L46](l46-import-skips-gold.md) | An import skips an avatar's rules after a saved update. | fixed |
 | [L47](l47-overlapping-imports-take-groups-apart.md) | Overlapping imports take groups apart. | fixed |
 | [L48](l48-replace-drops-a-balcony.md) | `--replace` drops a balcony. | fixed |
@@ -58,6 +58,9 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [L50](l50-repeated-import-rolls-a-player-back.md) | A repeated import rolls a player back. | fixed |
 | [L51](l51-imported-values-outlast-their-rule.md) | Imported values outlast their rule. | fixed |
 | [L52](l52-area-drops-the-parts-of-a-put-back-car.md) | An area takes a car that is put back, but not its parts. | fixed |
+| [L60](l60-replace-deletes-an-imported-lookalike.md) | Restoring an area deletes a lookalike in a world that was imported. | partly fixed |
+| [L61](l61-import-undoes-a-grant.md) | An import undoes a grant that is made while it runs. | partly fixed |
+| [L65](l65-returning-partner-vouches-twice.md) | A partner that was no voter for a while vouches for a second successor. | fixed |
 | **Wrong answers** | | |
 | [W1](w1-flipped-ledger-spreads.md) | One flipped bit in a ledger changes the world's threshold on every server. | fixed |
 | [W2](w2-two-servers-one-id.md) | An old or stale directory gives two servers one id. | fixed |
@@ -96,7 +99,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [W35](w35-fresh-changes-are-forgotten.md) | Fresh changes are `FORGOTTEN` after a server has started cut off. | fixed |
 | [W36](w36-logout-is-never-answered.md) | A logout is made, and never answered. | fixed |
 | [W37](w37-events-vanish-uncounted.md) | Acknowledged events vanish uncounted. | partly fixed |
-| [W38](w38-legal-changes-are-refused.md) | Legal logins and changes are refused under a game's rules. | fixed |
+| [W38](w38-legal-changes-are-refused.md) | Legal logins and changes are refused under a game's rules. | partly fixed |
 | [W39](w39-a-sale-moves-or-glues.md) | A sale glues a thing to a hand, or sends a car off its buyer's parcel. | fixed |
 | [W40](w40-old-step-undoes-a-teleport.md) | An old step undoes a service's teleport, or the player can't move. | fixed |
 | [W41](w41-delivered-messages-never-arrive.md) | Messages that are `DELIVERED` never reach the game. | fixed |
@@ -105,11 +108,19 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [W44](w44-unusable-keys-and-line-ends.md) | Keys that verify nothing, a key that is passed over, and line ends. | fixed |
 | [W45](w45-health-misjudged.md) | `/ready` and the status misjudge health. | fixed |
 | [W46](w46-faults-of-the-town.md) | Five faults of the example town. | fixed |
-| [W47](w47-resumed-session-keeps-undone-states.md) | A session that resumes in a restored site keeps states that were undone. | open |
+| [W47](w47-resumed-session-keeps-undone-states.md) | A session that resumes in a restored site keeps states that were undone. | partly fixed |
 | [W48](w48-import-merges-reserved-fields.md) | An import merges reserved fields with a player's. | fixed |
 | [W49](w49-area-restore-strips-a-spared-car.md) | Restoring an area strips a car that it spares. | fixed |
 | [W50](w50-commands-ignore-the-operator-key.md) | Commands ignore the operators' key. | fixed |
 | [W60](w60-clocks-step-back.md) | Walkers are refused after the clocks step back. | fixed |
+| [W53](w53-drain-fails-a-subscribers-calls.md) | A drain fails the calls to a service that has a subscription. | fixed |
+| [W54](w54-drain-reorders-calls.md) | A drain reorders a caller's calls. | fixed |
+| [W55](w55-gentle-stop-interrupts-calls.md) | A gentle stop interrupts the calls that are on their way. | fixed |
+| [W56](w56-ban-goes-by-the-commands-clock.md) | `meridian ban` goes by its own machine's clock. | fixed |
+| [W57](w57-drain-loses-a-slow-readers-messages.md) | A drain loses the messages of a player who is over 5 s behind. | fixed |
+| [W58](w58-slow-transfer-loses-messages.md) | A transfer on a slow link loses messages. | fixed |
+| [W65](w65-rider-hears-by-way-of-the-next-life.md) | A rider hears an event by way of its emitter's next life. | fixed |
+| [W66](w66-subscriber-is-shown-a-life-outside.md) | A subscriber is shown a new life that was never over its area. | fixed |
 | **Security** | | |
 | [S1](s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed |
 | [S2](s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed |
@@ -127,9 +138,9 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [S13](s13-riders-escape-their-rules.md) | Riders escape their movement rules. | partly fixed |
 | [S14](s14-import-leaves-things-on-parcels.md) | An import leaves visitors' things on parcels. | fixed |
 | [S15](s15-a-split-keeps-an-old-session.md) | In a split, a superseded session still writes. | partly fixed |
-| [S16](s16-sellers-and-cameras-see-too-much.md) | A seller finds what it has sold, and a camera gets a subscriber's frames. | partly fixed |
+| [S16](s16-sellers-and-cameras-see-too-much.md) | A seller finds what it has sold, and a camera gets a subscriber's frames. | fixed |
 | [S17](s17-gaps-in-bans.md) | Some accounts cannot be banned, and a ban can take 6 s. | fixed |
-| [S18](s18-healed-split-frees-old-session.md) | A healed split makes a superseded session's changes. | partly fixed |
+| [S18](s18-healed-split-frees-old-session.md) | A healed split makes a superseded session's changes. | fixed |
 | **Crashes and hangs** | | |
 | [H1](h1-large-entry-sets-off-elections.md) | One large entry sets off elections without end. | fixed |
 | [H2](h2-snapshot-is-one-packet.md) | A snapshot is one packet, and one write. | fixed |
@@ -164,8 +175,8 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [H31](h31-burst-of-scans-stops-a-region.md) | A burst of scans stops a region. | fixed |
 | [H32](h32-burst-of-detachments-stalls-servers.md) | A burst of detachments stalls servers. | fixed |
 | [H33](h33-parcels-set-off-elections.md) | Large parcels set off elections. | fixed |
-| [H34](h34-heavy-region-freezes-viewers.md) | A failover freezes the players of a heavy region. | partly fixed |
-| [H35](h35-feeds-restart-without-end.md) | After one restart, feeds break over and over. | partly fixed |
+| [H34](h34-heavy-region-freezes-viewers.md) | A failover freezes the players of a heavy region. | fixed |
+| [H35](h35-feeds-restart-without-end.md) | After one restart, feeds break over and over. | fixed |
 | [H36](h36-memory-of-logins-and-huge-worlds.md) | Logins to a full place, and huge worlds, use up the memory. | fixed |
 | [H37](h37-etcd-loses-seats.md) | On etcd, only a server's first restart keeps its votes. | fixed |
 | [H38](h38-newcomer-that-peers-cannot-reach.md) | A newcomer gets regions though peers can't reach it. | fixed |
@@ -179,8 +190,10 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [H46](h46-full-network-is-never-found-slow.md) | A server whose network is full is never found slow. | fixed |
 | [H47](h47-rulings-hold-up-reads.md) | Rulings that wait for a stopped region hold up a service's reads. | fixed |
 | [H48](h48-upgrade-gate-was-off.md) | A server that is upgraded too soon can't go back. | fixed |
-| [H49](h49-seat-is-void-after-etcds-election.md) | A seat is void after etcd's election. | open |
+| [H49](h49-seat-is-void-after-etcds-election.md) | A seat is void after etcd's election. | partly fixed |
 | | [Smaller faults of operation](operations-leads.md). | partly fixed |
+| [H60](h60-drain-that-never-ends.md) | A drain that would cost copies never ends. | fixed |
+| [H65](h65-long-turns-set-off-elections.md) | Large snapshots and hand-overs under load set off elections. | fixed |
 | **Deadlines, and other promises** | | |
 | [D1](d1-attachments-wait-a-step-at-each-hop.md) | Attachments missed the 250 ms on an idle cluster. | partly fixed |
 | [D2](d2-mutual-attachments.md) | Roots that attach to each other passed on the way. | partly fixed |
@@ -211,6 +224,8 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [D23](d23-hiccups-and-crowds-miss-deadlines.md) | Hiccups and crowds miss deadlines. | open |
 | [D24](d24-drains-and-exports-make-players-late.md) | Drains and exports make players late. | open |
 | [D27](d27-other-missed-deadlines.md) | Other missed deadlines. | open |
+| [D30](d30-no-time-to-spare.md) | Distant players and attachments had no time to spare. | partly fixed |
+| [D31](d31-refusal-waits-for-other-ground.md) | A refusal waited while the mirror took on other ground. | partly fixed |
 | **Holes in the tests** | | |
 | [T1](t1-failing-seeds-were-swapped.md) | Failing seeds were swapped, and not fixed. | partly fixed |
 | [T2](t2-checker-overlooks-a-lost-object.md) | The checker passed the loss of an object that it could not trace. | fixed |

@@ -134,3 +134,12 @@ fn its_logout_does_not_overtake_a_change_that_waits_for_the_region() {
     let outcomes = Vec::from_iter(town.farewells[0].notices().flat_map(|it| it.outcomes));
     assert_eq!(outcomes, [2, 2]);
 }
+
+#[test]
+#[should_panic(expected = "known issue S15")]
+fn on_the_large_side_it_is_sent_away_in_the_end_too() {
+    let town = &mut Town::quiet();
+    far_from_her_avatar(town, &[]);
+    town.step_apart(750);
+    assert!(!town.farewells.is_empty(), "known issue S15");
+}
