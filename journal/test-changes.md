@@ -1193,3 +1193,5 @@ The same tester read these again.
 | The TLS fuzzer forges no alerts or handshake messages | It lost only the cases of a parser that is gone |
 | In `names.rs`, a returning server could lose its id, and a placement could differ | Each id is demanded again. No promise is about the placement |
 | A dead server's regions go to exactly two. A starvation needs a refusal in three lucks of four. The balancer's hot spot is full | The first and the last follow rules that were changed on purpose. The second is as strict: three lucks must refuse, as before |
+
+Since that reading, the gateway's test asserts that no change is sent back twice, and what is left of S15 has an expected failure. The simulator's front hears its peers again in a late step, as the real one now does. Nobody else has read those three.

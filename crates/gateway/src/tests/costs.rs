@@ -15,12 +15,19 @@ impl Stage {
 
     /// The batches that a region takes, if each request walks a full group there.
     fn flush_dear(&mut self) -> Vec<(RegionId, Batch)> {
-        let mut taken = Vec::new();
+        let (mut taken, mut quoted) = (Vec::new(), std::collections::BTreeSet::new());
         loop {
             let mut batches = self.flush_all();
             taken.extend(batches.extract_if(.., |(_, it)| it.requests.len() <= 128));
             if batches.is_empty() {
                 return taken;
+            }
+            for request in batches.iter().flat_map(|(_, it)| &it.requests) {
+                let Operation::Change(it) = &request.operation else { continue };
+                assert!(
+                    quoted.insert(it.sequence),
+                    "a quoted change is in a batch that is too dear"
+                );
             }
             self.answer_all(&batches, &Answer::Quote(384));
         }
