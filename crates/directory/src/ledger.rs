@@ -271,7 +271,7 @@ impl Ledger {
 
     /// This ledger under a new identity, for a directory that the `live` servers report to.
     pub(crate) fn restored(self, live: &[Report], random: u64) -> Self {
-        let mut next = self.put_back(0);
+        let mut next = self.clone().put_back(0);
         next.part_from_original(random);
         for report in live {
             let is_listed = |id: &ServerId| next.folder_of(*id) == Some(report.folder);
@@ -280,7 +280,24 @@ impl Ledger {
             next.listings.entry(id).and_modify(|listing| listing.profile = profile);
             next.unheard.remove(&id);
         }
+        let has_stayed = |id: &ServerId| next.address_of(*id) == self.address_of(*id);
+        let heard = Vec::from_iter(next.listings.keys().filter(|id| !next.unheard.contains(id)));
+        if !heard.is_empty() && !heard.into_iter().any(has_stayed) {
+            // As in a drill, where the live world answers at the addresses of the missing.
+            let missing = next.listings.iter_mut().filter(|(id, _)| next.unheard.contains(id));
+            missing.for_each(|(_, listing)| listing.profile.peer_address.clear());
+        }
         next
+    }
+
+    pub(crate) fn address_of(&self, id: ServerId) -> Option<&str> {
+        self.listings.get(&id).map(|listing| listing.profile.peer_address.as_str())
+    }
+
+    /// Whether this has another identity than `original`, and none of its servers at the same address.
+    pub(crate) fn stands_apart_from(&self, original: &Self) -> bool {
+        self.history.identity() != original.history.identity()
+            && original.listings.keys().all(|&id| self.address_of(id) != original.address_of(id))
     }
 
     /// Makes this a cluster of its own, in case the one that it was copied from still runs. Clients

@@ -351,6 +351,12 @@ impl Member {
         // Only then is its ledger known to have come from this very directory.
         let is_witness = state.contact.was_confirmed() && !state.is_halted();
         let cache = state.cache.clone();
+        // Only a restore moves a halted server. One that moves them all makes a cluster of its own.
+        let is_drill = cache.as_ref().is_some_and(|own| {
+            state.is_halted()
+                && theirs.address_of(own.id) == Some(&state.report.profile.peer_address)
+                && theirs.stands_apart_from(&own.ledger)
+        });
         drop(state);
         if let Some(own @ Cache { id, ledger: ours }) = &cache {
             ours.check_same_world(theirs)?;
@@ -373,14 +379,14 @@ impl Member {
                 return Ok(None);
             }
         }
-        self.forget_recovery_if_listed(theirs)?;
+        let is_settled = |recovery| is_drill || theirs.history.includes(recovery);
+        self.forget_recovery_if(is_settled)?;
         let mut state = self.state.lock();
         match &state.life {
             Life::Halted(Halt::Forked { .. } | Halt::ForgottenRestart { .. })
             | Life::Cleared(_)
             | Life::Over => {}
-            Life::Halted(Halt::PassedOver { identity, .. })
-                if !theirs.history.includes(*identity) => {}
+            Life::Halted(Halt::PassedOver { identity, .. }) if !is_settled(*identity) => {}
             Life::Halted(why) => state.life = Life::Cleared(why.clone()),
             _ if state.contradicts_orders(theirs) => {
                 tracing::warn!(
@@ -400,7 +406,7 @@ impl Member {
                 drop(state);
                 self.adopt(theirs)?;
                 // A peer's word may have come while that was being saved.
-                self.forget_recovery_if_listed(theirs)?;
+                self.forget_recovery_if(is_settled)?;
             }
         }
         Ok(None)
@@ -418,9 +424,9 @@ impl Member {
         }
     }
 
-    fn forget_recovery_if_listed(&self, ledger: &Ledger) -> Result<(), Error> {
+    fn forget_recovery_if(&self, is_settled: impl Fn(Identity) -> bool) -> Result<(), Error> {
         let mut saved = self.unlisted_recovery.lock();
-        if saved.is_some_and(|identity| ledger.history.includes(identity)) {
+        if saved.is_some_and(is_settled) {
             passed_over::forget(&self.data)?;
             *saved = None;
         }

@@ -335,3 +335,49 @@ fn or_for_an_operator_even_if_it_was_restarted_in_doubt_and_its_directory_turns_
     cluster.run(5);
     assert_eq!(cluster.id_on(1), Some(1));
 }
+
+/// A drill of these servers, which has heard from server 2 of a recovery that was forced after the copy.
+fn drill_that_met_a_later_recovery(servers: &[usize], has_directory: bool) -> Cluster {
+    let live = &mut Cluster::found(1, 3);
+    let mut drill = drill_of(live, servers, has_directory);
+    live.force_recovery(2, &[]);
+    let identity = live.ledger().history.identity();
+    for &server in servers {
+        let halt = Halt::PassedOver { server: meridian_world::ServerId(2), identity };
+        drill.process(server).member.halt(halt);
+    }
+    drill.run(5);
+    drill
+}
+
+#[test]
+fn a_restore_at_other_addresses_frees_a_drill_from_the_live_worlds_recoveries() {
+    for servers in [&ALL[..], &ALL[..2]] {
+        let drill = &mut drill_that_met_a_later_recovery(servers, false);
+        let ledger = drill.restore(IfMissing::Proceed).unwrap();
+        assert_eq!(drill.process(0).member.halted(), None);
+        assert!(ledger.listings.values().all(|it| !it.profile.peer_address.contains("live")));
+        ALL.into_iter().for_each(|server| drill.start(server));
+        drill.run(10);
+        assert_eq!(contacts(drill), [Some(Contact::Confirmed); 3]);
+    }
+}
+
+#[test]
+fn a_restore_that_leaves_any_server_at_its_address_frees_none() {
+    let drill = &mut drill_that_met_a_later_recovery(&[0, 1], false);
+    drill.site = "live";
+    drill.start(1);
+    drill.run(5);
+    drill.restore(IfMissing::Proceed).unwrap();
+    for server in [0, 1] {
+        assert!(matches!(drill.process(server).member.halted(), Some(Halt::PassedOver { .. })));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue L33")]
+fn a_drill_with_a_copy_of_the_directory_runs_though_it_has_met_a_later_recovery() {
+    let drill = &mut drill_that_met_a_later_recovery(&[0, 1], true);
+    assert_eq!(drill.process(0).member.halted(), None, "known issue L33");
+}
