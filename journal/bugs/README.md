@@ -38,7 +38,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [L30](l30-welcome-says-three-copies.md) | The Welcome says three copies while there is one. | fixed |
 | [L31](l31-login-erases-what-is-saved.md) | A service's login, or a creation, erases what is saved for an avatar. | fixed |
 | [L32](l32-seat-given-twice.md) | A seat is given twice. | fixed |
-| [L33](l33-given-up-servers-acknowledge.md) | Servers that were given up acknowledge changes. | fixed |
+| [L33](l33-given-up-servers-acknowledge.md) | Servers that were given up acknowledge changes. | partly fixed |
 | [L34](l34-flipped-bit-in-last-write.md) | A flipped bit in the last write undoes an acknowledged change. | fixed |
 | [L35](l35-tested-folder-deletes-live-objects.md) | One folder from a test in place deletes live objects. | fixed |
 | [L36](l36-command-for-a-drill-hits-the-live-world.md) | A command for a drill acts on the live world. | fixed |
@@ -55,7 +55,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [L47](l47-overlapping-imports-take-groups-apart.md) | Overlapping imports take groups apart. | fixed |
 | [L48](l48-replace-drops-a-balcony.md) | `--replace` drops a balcony. | fixed |
 | [L49](l49-export-drops-a-saved-update.md) | An export drops a saved update. | fixed |
-| [L50](l50-repeated-import-rolls-a-player-back.md) | A repeated import rolls a player back. | fixed |
+| [L50](l50-repeated-import-rolls-a-player-back.md) | A repeated import rolls a player back. | partly fixed |
 | [L51](l51-imported-values-outlast-their-rule.md) | Imported values outlast their rule. | fixed |
 | [L52](l52-area-drops-the-parts-of-a-put-back-car.md) | An area takes a car that is put back, but not its parts. | fixed |
 | [L60](l60-replace-deletes-an-imported-lookalike.md) | Restoring an area deletes a lookalike in a world that was imported. | partly fixed |

@@ -1,6 +1,6 @@
 # L50. A repeated import rolls a player back
 
-**State:** fixed.
+**State:** partly fixed. A tester imported one file, logged in, and imported a later one with one more saved value. The player got the earlier values again, since one date covers them all. No fix has been tried.
 
 **Found by** a model tester of the operator's tools, on real processes.
 

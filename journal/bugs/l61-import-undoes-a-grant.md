@@ -1,6 +1,6 @@
 # L61. An import undoes a grant that is made while it runs
 
-**State:** fixed, for an import that gets from reading the world to its revocations within the retry limit.
+**State:** fixed, for an import that gets from reading the world to its revocations within the retry limit. **A grant that is made while the file is still being read is still undone**, since the world is read after that.
 
 **Found by** a model tester of the operator's tools, on real processes.
 
@@ -13,3 +13,5 @@
 **Test.** `an_import_undoes_no_grant_and_no_release_that_is_made_while_it_runs`, in `crates/cli/tests/operating/stored_rules.rs`.
 
 **Cost.** About ten bytes in an avatar's record for each layer that was lately granted or withdrawn, up to 256 of them.
+
+**What a tester broke.** Lifting a movement rule during an import had the player's whole line passed over, with her reserved gold. The two kinds of rule are now lifted apart. The test is `a_release_from_jail_while_it_runs_costs_the_player_no_gold`.

@@ -1,6 +1,6 @@
 # S13. Riders escape their movement rules
 
-**State:** fixed.
+**State:** partly fixed. A tester moved the flag from a stand to the pack that the stand hung on, and it went back with the pack. A move within one whole gets no passage of its own. No fix has been tried.
 
 **Found by** a model tester of a game's rules, on real processes.
 

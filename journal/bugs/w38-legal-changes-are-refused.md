@@ -1,6 +1,6 @@
 # W38. Legal logins and changes are refused under a game's rules
 
-**State:** fixed, but for one moment. Before a connection's first frame, a player can't change a part of its own that has fallen off another's hidden thing in another region, though it has the layer. A second try succeeds.
+**State:** fixed, but for one moment. Before a connection's first frame, a player can't change a part of its own that has fallen off another's hidden thing in another region, though it has the layer. A second try succeeds. And a player whose record was collected before the upgrade has no last place, so a halt doesn't pin it.
 
 **Found by** a model tester of a game's rules, on real processes.
 

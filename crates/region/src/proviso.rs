@@ -28,9 +28,14 @@ pub(crate) fn check(
             let new = Object { id, version: Version(0), pose, data: data.clone() };
             !is_like(id, record, &Likeness::of(&new, life))
         }
-        (&Proviso::Unruled(_, read_at), _) => {
-            !has_avatars_rules(record)
-                && !record.saved.has_repeal_since(Restriction::Rules, read_at)
+        (&Proviso::Unruled(_, read_at), edit) => {
+            let reserved = edit.extras_patch().and_then(|it| it.rules.reserved);
+            // A release from a jail must not cost the player its reserved values.
+            let decisive = match reserved.unwrap_or(Reserved::NONE) == Reserved::NONE {
+                true => Restriction::Movement,
+                false => Restriction::Reserved,
+            };
+            !has_avatars_rules(record) && !record.saved.has_repeal_since(decisive, read_at)
         }
         (&Proviso::Ungranted(read_at), edit) => edit.lone_access().is_none_or(|access| {
             !record.saved.has_repeal_since(Restriction::Revocation(access.layer()), read_at)
@@ -72,7 +77,7 @@ fn saved_of(record: &Record) -> Option<SavedAvatar> {
 /// has had.
 #[inline]
 pub(crate) fn trimmed(submission: &Submission, forest: &Forest) -> Option<Box<Submission>> {
-    let Proviso::Unruled(lasting, _) = submission.proviso.as_deref()? else { return None };
+    let Proviso::Unruled(lasting, read_at) = submission.proviso.as_deref()? else { return None };
     let record = forest.get(submission.change.id)?;
     let mut trimmed = Box::new(submission.clone());
     let Edit::Update(patch) = &mut trimmed.change.edit else { return None };
@@ -84,6 +89,11 @@ pub(crate) fn trimmed(submission: &Submission, forest: &Forest) -> Option<Box<Su
     patch.size_mm.take_if(|_| saved.size_mm.is_some());
     patch.data.take_if(|_| saved.data.is_some());
     let extras = patch.extras.as_mut()?;
+    if record.saved.has_repeal_since(Restriction::Movement, *read_at)
+        && extras.rules.movement.replace(Movement::NONE) != Some(Movement::NONE)
+    {
+        patch.place = None;
+    }
     let is_unsaved = |(number, _): &(u8, _)| saved.properties.iter().all(|it| it.0 != *number);
     extras.properties = extras.properties.iter().filter(is_unsaved).collect();
     let garments = extras.outfit.iter().filter(|&(slot, _)| saved.outfit.get(slot).is_none());
@@ -146,11 +156,11 @@ fn note_repeals(update: &ExtrasPatch, record: &mut Record, now: Stamp) {
     if let Some(Access::Grant(layer) | Access::Withdraw(layer)) = update.access {
         record.saved.note_repeal(Restriction::Revocation(layer), now);
     }
-    if (update.rules.reserved.is_some() || update.rules.movement.is_some())
-        && (record.is_avatar() || record.body.is_none())
-        && !has_avatars_rules(record)
-    {
-        record.saved.note_repeal(Restriction::Rules, now);
+    let named = update.rules.reserved.map(|_| Restriction::Reserved).into_iter();
+    for lifted in named.chain(update.rules.movement.map(|_| Restriction::Movement)) {
+        if (record.is_avatar() || record.body.is_none()) && !has_avatars_rules(record) {
+            record.saved.note_repeal(lifted, now);
+        }
     }
 }
 

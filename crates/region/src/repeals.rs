@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Restriction {
-    /// Its reserved fields and its movement rule.
-    Rules,
+    Reserved,
+    Movement,
     Revocation(Layer),
 }
 

@@ -5,8 +5,8 @@ use std::fs;
 use meridian_backup::{Backup, Export, Import};
 use meridian_client::{Client, Config};
 use meridian_world::{
-    Access, Area, Ban, Data, Extras, ExtrasPatch, Garment, Layer, ObjectId, Outfit, Parcel, Patch,
-    Reserved, RulesPatch, Ruling, SavedRule,
+    Access, Area, Ban, Data, Extras, ExtrasPatch, Garment, Layer, Movement, ObjectId, Outfit,
+    Parcel, Patch, Reserved, RulesPatch, Ruling, SavedRule,
 };
 
 use crate::{
@@ -457,6 +457,26 @@ fn an_import_undoes_no_grant_and_no_release_that_is_made_while_it_runs() {
     let Backup { revoked, rules, .. } = export(&new);
     assert_eq!(Vec::from_iter(revoked[&ADA].iter()), [Layer(1)]);
     assert!(rules.iter().all(|it| matches!(it, SavedRule::Ruling(_))));
+}
+
+#[test]
+fn a_release_from_jail_while_it_runs_costs_the_player_no_gold() {
+    let (old, new) = (Stage::new(1), Stage::new(1));
+    let (source, client) = (old.connect(), new.connect());
+    let (mut jail, mut release) = (reserving(gold(7)), ExtrasPatch::default());
+    release.rules.is_for_avatar = true;
+    jail.rules.movement = Some(Movement { forbids_teleports: true, ..Movement::NONE });
+    release.rules.movement = Some(Movement::NONE);
+    old.runtime.block_on(source.update(ADA, jail.into())).unwrap();
+    let file = old.runtime.block_on(Export::take(&source, |_| ())).unwrap();
+    new.runtime.block_on(async {
+        let import = Import::plan(&client, &file).await.unwrap();
+        client.update(ADA, release.into()).await.unwrap();
+        import.carry_out(&client, |_| ()).await.unwrap();
+    });
+    let rules = export(&new).rules;
+    let Some(SavedRule::Avatar(_, saved)) = rules.iter().next() else { panic!("her gold is lost") };
+    assert_eq!((saved.properties.get(0), saved.movement), (Some(&[7][..]), Movement::NONE));
 }
 
 #[test]
