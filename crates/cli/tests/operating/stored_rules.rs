@@ -476,7 +476,7 @@ fn a_release_from_jail_while_it_runs_costs_the_player_no_gold() {
     });
     let rules = export(&new).rules;
     let Some(SavedRule::Avatar(_, saved)) = rules.iter().next() else { panic!("her gold is lost") };
-    assert_eq!((saved.properties.get(0), saved.movement), (Some(&[7][..]), Movement::NONE));
+    assert_eq!((saved.properties.get(0), saved.movement), (&[7][..], Movement::NONE));
 }
 
 #[test]
@@ -498,4 +498,25 @@ fn a_world_that_was_imported_still_tells_an_object_from_its_lookalike() {
     new.run(&format!("import {} --area 0,0,30000,30000 --replace", early.display())).unwrap();
     let poses = [chest, chair].map(|id| new.runtime.block_on(client.read(id)).unwrap().pose);
     assert_eq!(poses, [at(70), at(20)]);
+}
+
+#[test]
+#[should_panic(expected = "known issue L50")]
+fn a_later_file_brings_no_value_that_an_earlier_one_has_delivered() {
+    let (mut old, mut new) = (Stage::new(1), Stage::new(1));
+    let (source, files) = (old.connect(), ["early", "late"].map(|it| old.folder.path().join(it)));
+    let growth = Patch { size_mm: Some(2000), ..for_avatar(ExtrasPatch::default(), None) };
+    for (update, file) in [for_avatar(gold(9), None), growth].into_iter().zip(&files) {
+        old.runtime.block_on(source.update(ADA, update)).unwrap();
+        old.run(&format!("export {}", file.display())).unwrap();
+    }
+    let [first, second] = files.map(|file| {
+        new.run(&format!("import {}", file.display())).unwrap();
+        let ada = log_in_as_ada(&new);
+        let avatar = new.runtime.block_on(ada.read(ADA)).unwrap();
+        new.runtime.block_on(ada.log_out()).unwrap();
+        avatar.data.extras().properties.get(0).to_vec()
+    });
+    assert_eq!(first, [9]);
+    assert!(second.is_empty(), "known issue L50");
 }
