@@ -25,3 +25,14 @@ We repeated that last seed, 3932590571, on 6ca4472b and 5b0cb1e8 in turn. All si
 | 5b0cb1e8 | 9.58, 10.74, 9.94 | 2,370, 2,419, 2,366 | 2, 557, 3 |
 
 The medians are 3% more CPU and 1% more memory, both within the older commit's range. Each commit had one run that displaced hundreds of views, so that is not new.
+
+## With leases, appraisals and portions
+
+Seed 77102 ran on 6ca4472b and 4159c512 in turn, on a quiet host.
+
+| commit | violations | server cores | memory, MB | worst teleport lag, ms |
+| --- | --- | --- | --- | --- |
+| 6ca4472b | 0, 1 leak, 0 | 9.92, 9.71, 9.81 | 2,337, 2,340, 2,341 | 83 to 107 |
+| 4159c512 | 0, 0, 0 | 10.42, 10.42, 10.89 | 2,453, 2,457, 2,461 | 140 to 178 |
+
+The medians are 6% more CPU and 5% more memory, and the ranges don't overlap. One run of 4159c512 had a worst sight lag of 441 ms, against 242 to 248 in the others. We did not trace it.

@@ -121,6 +121,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [W58](w58-slow-transfer-loses-messages.md) | A transfer on a slow link loses messages. | fixed |
 | [W65](w65-rider-hears-by-way-of-the-next-life.md) | A rider hears an event by way of its emitter's next life. | fixed |
 | [W66](w66-subscriber-is-shown-a-life-outside.md) | A subscriber is shown a new life that was never over its area. | fixed |
+| [W59](w59-rationed-child-on-a-next-life.md) | A rationed viewer is shown an old child on its parent's next life. | open |
 | **Security** | | |
 | [S1](s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed |
 | [S2](s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed |
