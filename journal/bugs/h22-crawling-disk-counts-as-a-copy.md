@@ -1,6 +1,6 @@
 # H22. A server whose disk crawled still counted as a copy
 
-State: partly fixed. It is fixed wherever another server can take the copies in time. Otherwise changes stay late, which can't be helped, and a crash can still pause a region for over 5 s.
+State: partly fixed. It is fixed wherever another server can take the copies in time. Otherwise open.
 
 ## A disk that takes 8 s over a write
 
@@ -45,35 +45,27 @@ The plan above now pauses for 0.8 s, and breaks no promise.
 **Cost.** The links' format rises to 16. A disk that is slow for only a few seconds has all its copies moved away and back. While they are away, the other servers keep more copies, and the coordinator doesn't balance the load.
 A change may wait for an empty write, but only while some disk is slow.
 
-## An election beside such a disk
+## What stays
 
-Where no server can take the copies, the slow disk must help to elect the next leader. That took four writes in a row: the one under way, the vote, the new leader's first entry, and the first change.
+- **There may be no server to take a copy**, as in a cluster of three. If another server then fails, every change needs the slow disk, since it must be on two. No deadline can be kept then. The region also stands still for the vote, the new leader's first entry and the first change.
+  Each of those may wait for the write that is under way and then for its own. That took 7 to 12 s in 24 simulated runs, and the election alone took 12 s in a run on real processes.
+  Only the vote's write might be saved, and we left it: no leader may write in a term that a majority hasn't saved, or a recovery could use that term again.
+- **The copies need time to move.** That is about 4 s from when one disk turns slow. When two disks of one region turn slow at once, the move needs their help, and took 18 and 25 s in two runs on real processes. A crash in that time is as bad as before.
 
-**A first attempt failed.** A follower stood while its writes were under way, and asked for votes before its term was saved. The vote's write remained, so over 200 seeds the median pause with one slow disk went from 5.9 s to 5.8 s.
-
-**Fix.** A replica whose write has taken an election timeout saves neither its vote nor its term (`replication/src/replica/unsaved_votes.rs`). No vote outlives its process, so none needs a disk.
-A term must not be used again by a restart, but that leaps at least 1,000 terms past every log, and a replica goes only 10 past its last saved entry. Such a leader's unsaved entries count towards no commit.
-The first change doesn't wait behind a snapshot either.
-
-These are the pauses after the leader's crash, over 200 seeds of replication's test cluster, with writes of 0.75 to 1.5 s and a log of 1 MiB:
+We tried to shorten the election. A follower stood while its writes were under way, and asked for votes before its term was saved. These are the pauses after the leader's crash, over 200 seeds of replication's test cluster, with writes of 0.75 to 1.5 s:
 
 | slow disks | median, before and after | longest | runs over 5 s |
 | --- | --- | --- | --- |
-| the first follower's | 4.8 s, 3.6 s | 6.4 s, 5.1 s | 77, 1 |
-| the second follower's | 4.7 s, 3.5 s | 6.3 s, 4.8 s | 61, 0 |
-| both | 6.1 s, 3.9 s | 8.2 s, 4.9 s | 197, 0 |
+| the first follower's | 5.9 s, 5.8 s | 8.5 s, 8.1 s | 167, 168 |
+| the second follower's | 5.6 s, 5.6 s | 8.0 s, 8.0 s | 154, 154 |
+| both | 7.2 s, 6.4 s | 12.1 s, 10.0 s | 200, 200 |
 
-That was measured while a replica that was saving a snapshot still waited for its disk. With that cluster's usual log of 2 kB, one slow disk then gained nothing, so it no longer waits.
+It brought no more runs within 5 s, and split more votes, so we took it out. Four writes in a row remain, which is up to 6 s. To commit without the slow disk would leave an acknowledged change on one machine.
 
-**Tests.** `a_region_goes_on_within_5_s_of_a_crash_that_leaves_two_disks_of_a_second_and_a_half`, in `replication/src/tests/stories.rs`, was expected to fail, and passes.
+Nothing is lost in either case. `a_region_goes_on_within_5_s_of_a_crash_that_leaves_two_disks_of_a_second_and_a_half`, in `replication/src/tests/stories.rs`, has no host to move the copies, and is still expected to fail.
 
-## What stays
+## Votes that don't wait for the disk: taken out again
 
-- **Every change needs the slow disk**, once another server has failed and none can take a copy. It must be on two disks, and there are only two. So it waits for the write under way and then for its own, and no deadline can be kept.
-  To commit without that disk would leave an acknowledged change on one machine.
-- **If both remaining disks are slow**, whole servers still pause for 4 to 10 s, where it was 4 to 8 s, in eight simulated runs. Most of the cluster is slow then, so its timeouts are stretched, and so is the time that a write must take to count as crawling.
-  One slow disk of up to 1.8 s gave 1.9 to 4.6 s, where it was 3.7 to 5.3 s, but a later build passed 5 s again: three or four writes in a row remain.
-  `three_servers_go_on_within_5_s_of_a_crash_beside_slow_disks`, in the simulator's `slow_disks.rs`, is expected to fail.
-- **The copies need time to move.** That is about 4 s from when one disk turns slow. When two disks of one region turn slow at once, the move needs their help, and took 18 and 25 s in two runs on real processes.
-
-Nothing is lost in any of these cases.
+f3d6384e and 5f52fae6 let a replica with a crawling disk vote and lead before it had saved. In replication's own cluster, pauses of over 5 s fell from 335 of 600 runs to 1.
+On real processes a tester found next to no gain. With fsyncs of 0.7, 1, 1.5 and 1.8 s and a kill, the pauses were 4.7, 8.7, 11.3 and 13.9 s before, and 6.0, 8.7, 9.8 and 13.9 s after. Why is not traced.
+It also let a follower name a commit that it had not saved, which a drain might have taken for saved. So we took it out.

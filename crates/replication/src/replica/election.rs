@@ -118,9 +118,9 @@ impl Replica {
         if self.raft.state == StateRole::Candidate && self.election_timer.vacancy.is_some() {
             self.wait_for_election(cx);
         }
-        if self.is_free_to_elect(cx)
-            && let Some(vacancy) = &mut self.election_timer.vacancy
+        if let Some(vacancy) = &mut self.election_timer.vacancy
             && (vacancy.next_bid..vacancy.ends).contains(&cx.now)
+            && self.unsaved.is_empty()
         {
             vacancy.next_bid = cx.now + timing::STEP / 2;
             return self.command(MessageType::MsgHup, self.id());
@@ -135,7 +135,7 @@ impl Replica {
             _ => self.wait_for_election(cx),
         }
         // With a write in flight, the last election may be waiting for this very disk.
-        if self.is_free_to_elect(cx) {
+        if self.unsaved.is_empty() {
             self.election_timer.failed_elections +=
                 u32::from(self.raft.state == StateRole::Candidate);
             self.election_timer.jitter = cx.up_to(cx.config.heartbeat);

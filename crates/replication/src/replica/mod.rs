@@ -17,7 +17,6 @@ mod recovery;
 mod seat;
 mod slow_voters;
 mod transfer;
-mod unsaved_votes;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -69,10 +68,6 @@ pub(crate) struct Replica {
     unsaved: VecDeque<Unsaved>,
     /// The commit index in the last write known to be saved.
     saved_commit: u64,
-    /// The term of the last entry then.
-    saved_term: u64,
-    /// How long it waited for that write.
-    last_write_took: std::time::Duration,
     compaction: Compaction,
     election_timer: ElectionTimer,
     /// When the last of the library's messages came, other than of a pre-vote.
@@ -107,8 +102,6 @@ impl Replica {
             placement: SmallVec::new(),
             unsaved: VecDeque::new(),
             saved_commit: 0,
-            saved_term: 0,
-            last_write_took: Default::default(),
             compaction: Compaction::default(),
             election_timer: ElectionTimer::new(cx),
             raft_heard_at: cx.now,
@@ -279,7 +272,7 @@ impl Replica {
         if is_response(kind) && self.is_being_dropped(from) {
             return;
         }
-        if self.is_early_vote(cx, &message) {
+        if self.is_early_vote(&message) {
             self.early_votes.insert(from.server(), message);
             return;
         }
@@ -303,8 +296,6 @@ impl Replica {
         }
         if self.leader_state.is_some() && term == self.raft.term {
             self.hear_follower(cx, message);
-        } else if kind == MessageType::MsgRequestVoteResponse {
-            self.count_vote(message);
         } else {
             self.step(message);
         }

@@ -1,6 +1,6 @@
 //! An entry's way through a replica: to the log, to the disk, to the caller, into a snapshot.
 
-use std::{mem, time::Duration};
+use std::mem;
 
 use bytes::Bytes;
 use meridian_world::Moment;
@@ -64,8 +64,7 @@ impl Replica {
     pub fn handle_saved(&mut self, cx: &mut Context, write: WriteId) {
         while let Some(saved) = self.unsaved.pop_front_if(|unsaved| unsaved.write <= write) {
             self.raft.on_persist_entries(saved.last.index, saved.last.term);
-            (self.saved_commit, self.last_write_took) = (saved.commit, cx.now - saved.since);
-            self.saved_term = saved.last.term;
+            self.saved_commit = saved.commit;
             cx.messages.extend(saved.held);
         }
         self.count_early_votes(cx);
@@ -132,12 +131,6 @@ impl Replica {
         cx.is_disk_behind() || self.unsaved.front().is_some_and(is_late)
     }
 
-    /// How long its last write took, or the present one has so far.
-    pub(super) fn write_time(&self, cx: &Context) -> Duration {
-        let so_far = self.unsaved.front().map(|oldest| cx.now - oldest.since);
-        so_far.unwrap_or_default().max(self.last_write_took)
-    }
-
     /// Sends a message that vouches for the disk, once the disk has all that this replica knows.
     pub(super) fn send_when_saved(
         &mut self,
@@ -170,7 +163,7 @@ impl Replica {
             entries.iter().for_each(|entry| self.raft.mut_store().append(entry.clone()));
             self.raft.raft_log.stable_entries(last.position.index, last.position.term);
             self.save(cx, Base::Earlier, entries);
-        } else if self.raft.term != self.header.term && !self.outruns_disk(cx) {
+        } else if self.raft.term != self.header.term {
             self.save_header(cx);
         }
     }
@@ -181,7 +174,7 @@ impl Replica {
         if applied == committed {
             return;
         }
-        let (mut new_voters, mut has_opened) = (None::<Voters>, false);
+        let mut new_voters: Option<Voters> = None;
         let is_leading =
             self.leader_state.as_ref().is_some_and(|leader_state| leader_state.is_serving);
         let published_early = is_leading && cx.config.has_bug(Bug::PublishBeforeCommit);
@@ -189,7 +182,7 @@ impl Replica {
             self.compaction.bytes_left =
                 self.compaction.bytes_left.saturating_sub(entry.size_bytes());
             match &entry.payload {
-                Payload::Opening => has_opened = true,
+                Payload::Opening => {}
                 Payload::Data(_) if published_early => {}
                 Payload::Data(data) => {
                     self.leader_state
@@ -202,9 +195,7 @@ impl Replica {
         }
         self.raft.raft_log.applied = committed;
         let is_snapshot_due = self.compaction.bytes_left == 0 && cx.health.thrift == Thrift::None;
-        // A new leader's first change would wait behind it.
-        let is_in_the_way = has_opened && self.outruns_disk(cx);
-        if is_snapshot_due && !is_in_the_way && self.compaction.wanted_at.is_none() {
+        if is_snapshot_due && self.compaction.wanted_at.is_none() {
             self.compaction.wanted_at = Some(committed);
             cx.events.push_back(Event::WantSnapshot { region });
         }
@@ -242,7 +233,7 @@ impl Replica {
             } else if kind == MessageType::MsgTimeoutNow {
                 message.index = self.raft.raft_log.last_index();
             }
-            let is_urgent = is_successors_request(&message) || self.may_send_unsaved(cx, &message);
+            let is_urgent = is_successors_request(&message);
             let is_in_parts = message.get_snapshot().data.len() > cx.config.part_bytes;
             let mut message = RaftMessage::from(message);
             if kind == MessageType::MsgSnapshot {

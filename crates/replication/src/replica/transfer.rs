@@ -163,11 +163,11 @@ impl Replica {
     }
 
     /// Whether this is a vote that must wait for the candidate's own disk. No leader may write in
-    /// a term that a recovery could use again (see `unsaved_votes.rs`).
-    pub(super) fn is_early_vote(&self, cx: &Context, message: &eraftpb::Message) -> bool {
+    /// a term that a majority hasn't saved, or a recovery could use that term again.
+    pub(super) fn is_early_vote(&self, message: &eraftpb::Message) -> bool {
         message.msg_type == MessageType::MsgRequestVoteResponse
             && self.raft.state == StateRole::Candidate
-            && !self.is_free_to_elect(cx)
+            && !self.unsaved.is_empty()
     }
 
     pub(super) fn count_early_votes(&mut self, cx: &mut Context) {
