@@ -15,7 +15,10 @@ const END_MS: u64 = 36_000;
 
 /// Each region has a viewer, and the first so many have an object that keeps moving.
 pub(super) fn town(busy_regions: usize, luck: u64) -> Scenario {
-    let mut scenario = Scenario::strip(SERVERS as u32, SERVERS, luck);
+    town_on(Scenario::strip(SERVERS as u32, SERVERS, luck), busy_regions)
+}
+
+fn town_on(mut scenario: Scenario, busy_regions: usize) -> Scenario {
     (scenario.healed, scenario.quiet) = (after_opening(END_MS), after_opening(END_MS));
     for region in scenario.world.land.regions() {
         let ids = Vec::from_iter(scenario.ids_of(region).take(2));
@@ -141,7 +144,6 @@ fn a_server_that_was_slow_for_a_moment_feeds_every_mirror_once_it_has_its_region
         assert_on_time(&scenario);
     });
 }
-<<<<<<< ours
 
 /// The longest that the stage commits nothing after its owner's crash, with no server to take a copy.
 fn longest_pause_among_three_ms(slow: &[usize]) -> u64 {
@@ -173,5 +175,3 @@ fn three_servers_go_on_within_5_s_of_a_crash_beside_slow_disks() {
     let pauses_ms = [&[1][..], &[2], &[1, 2]].map(longest_pause_among_three_ms);
     assert!(pauses_ms.iter().all(|&it| it <= 5000), "known issue H22: {pauses_ms:?}");
 }
-=======
->>>>>>> theirs
