@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 
 use meridian_client::{Client, Error};
 use meridian_world::{
-    Access, Area, Edit, ExtrasPatch, Land, Object, ObjectId, Provenance, Proviso, Stamp, Version,
+    Access, Area, Edit, ExtrasPatch, Land, Object, ObjectId, Provenance, Proviso, Refusal, Stamp,
+    Version,
 };
 
 use crate::{
-    Export, ExportError, Item, Revoked, TempFileError,
+    Baseline, Export, ExportError, Item, Revoked, TempFileError,
     depths::Depths,
     missing_rules::{Exceptions, MissingRules},
     pipeline::{Outcome, Pipeline, Write},
@@ -50,10 +51,25 @@ pub enum ImportError {
     Interrupted(ObjectId, Error),
     #[error("stopped at a parcel or a ban ({0}); the same command goes on from here")]
     Ruling(Error),
+    #[error(
+        "stopped at {0}, before any object was created: so much has happened since the import began \
+         that the world can't tell whether that was lifted meanwhile; put the file on a disk, take \
+         out any rule that must stay lifted, and import it again"
+    )]
+    Outdated(String),
     #[error("the file has only the area from {:?} to {:?}; nothing was changed", .0.min, .0.max)]
     BeyondFile(Area),
     #[error(transparent)]
     TempFile(#[from] TempFileError),
+}
+
+impl ImportError {
+    pub(crate) fn at_ruling(error: Error) -> Self {
+        match error {
+            Error::Refused(Refusal::Forgotten) => Self::Outdated("a parcel or a ban".to_owned()),
+            error => Self::Ruling(error),
+        }
+    }
 }
 
 /// Creates an export's objects, or none if any id is taken. Their versions start afresh.
@@ -77,7 +93,12 @@ pub struct Import<'a> {
 impl<'a> Import<'a> {
     /// Reads the world, and changes nothing.
     pub async fn plan(client: &Client, export: &'a Export) -> Result<Self, ImportError> {
-        Ok(Self { export, world: read_world(client).await? })
+        Ok(Self::new(export, Baseline::read(client).await?))
+    }
+
+    /// The same, if the world has been read already.
+    pub fn new(export: &'a Export, Baseline(world): Baseline) -> Self {
+        Self { export, world }
     }
 
     /// Loads the export. Whatever others have created or ruled since the world was read stays.
@@ -106,15 +127,6 @@ fn left_out(taken: &[ObjectId], crowded: &[ObjectId]) -> String {
     let lists = [("other objects took these ids meanwhile", taken), (no_room, crowded)];
     let lists = lists.iter().filter(|(_, ids)| !ids.is_empty());
     Vec::from_iter(lists.map(|(what, ids)| format!("{what}: {}; ", list_ids(ids)))).concat()
-}
-
-pub(crate) async fn read_world(client: &Client) -> Result<Export, ImportError> {
-    let world = Export::take(client, |_| ()).await.map_err(ImportError::Unreadable)?;
-    // Such servers would make each change whatever its proviso says.
-    if world.ruled_until.is_empty() {
-        return Err(ImportError::Unreadable(ExportError::OldServers));
-    }
-    Ok(world)
 }
 
 impl Export {
@@ -156,15 +168,14 @@ pub(crate) async fn load(
             let item = item?;
             let fallen =
                 Provenance { fell_from: item.falls_from.clone(), is_hung_by_player: false };
-            let put_down = creation(item.detached(), item.life, fallen);
+            let life = item.imported_life();
+            let put_down = creation(item.detached(), life, fallen);
             let is_orphan = item.object.data.parent().is_some_and(|it| taken.contains(&it));
             if depth == 0 || is_orphan || item.put_back.is_some() {
                 imported.detached += usize::from(item.object.data.parent().is_some());
                 pipeline.push(put_down, None).await?;
             } else {
-                pipeline
-                    .push(creation(item.object, item.life, item.provenance), Some(put_down))
-                    .await?;
+                pipeline.push(creation(item.object, life, item.provenance), Some(put_down)).await?;
             }
             imported.created += 1;
             on_progress((imported.created + imported.present + imported.avatars) as u64);

@@ -3,6 +3,7 @@
 mod area;
 mod assembly;
 mod backup;
+mod baseline;
 mod cut;
 mod demolition;
 mod depths;
@@ -23,6 +24,7 @@ mod sorter;
 use std::collections::BTreeMap;
 
 pub use backup::Backup;
+pub use baseline::Baseline;
 pub use export::{ExportError, export};
 pub use file::FileError;
 pub use import::{Import, ImportError, Imported, import, list_ids};

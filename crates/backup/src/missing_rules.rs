@@ -47,23 +47,24 @@ impl MissingRules {
                 (_, Some(rival @ SavedRule::Avatar(_, it)))
                     if rival == rule || it.clone().protected().is_some() => {}
                 (SavedRule::Avatar(id, saved), rival) => {
-                    let is_delivered = matches!(rival, Some(SavedRule::Avatar(_, it)) if it.lasting.delivered >= saved.lasting.date());
-                    missing.add_avatar(*id, saved.clone(), is_delivered || logged_in.contains(id));
+                    let delivered = match rival {
+                        _ if logged_in.contains(id) => Stamp(u64::MAX),
+                        Some(SavedRule::Avatar(_, it)) => it.lasting.delivered,
+                        _ => Stamp(0),
+                    };
+                    missing.add_avatar(*id, saved, delivered);
                 }
             }
         }
         missing
     }
 
-    /// If it `is_too_late` for the values that awaited the player, only the protected ones are set.
-    fn add_avatar(&mut self, id: ObjectId, mut saved: SavedAvatar, is_too_late: bool) {
-        if is_too_late {
-            let unprotected = Lasting::default().pending_in(saved.clone());
-            self.undelivered.extend((unprotected != SavedAvatar::default()).then_some(id));
-            saved = SavedAvatar { lasting: saved.lasting, ..saved.protected().unwrap_or_default() };
-        }
-        if !is_too_late || saved.gives_anything() || saved.lasting.delivered > Stamp(0) {
-            self.avatars.insert(id, saved);
+    /// It is too late for the unprotected values that were saved up to the date `delivered`.
+    fn add_avatar(&mut self, id: ObjectId, saved: &SavedAvatar, delivered: Stamp) {
+        let due = saved.clone().without_delivered(delivered);
+        self.undelivered.extend((due != *saved).then_some(id));
+        if due.fields().count() > 0 || due.gives_anything() || due.lasting.delivered > Stamp(0) {
+            self.avatars.insert(id, due);
         }
     }
 
@@ -89,7 +90,7 @@ impl MissingRules {
             patiently(|| client.rule_unless(ruling.clone(), read_at)).await
         };
         let answers = stream::iter(&rulings).map(make).buffered(RULINGS_AT_ONCE);
-        answers.try_collect::<()>().await.map_err(ImportError::Ruling)?;
+        answers.try_collect::<()>().await.map_err(ImportError::at_ruling)?;
         Ok(Exceptions { undelivered, trimmed, crowded, taken })
     }
 }
@@ -104,7 +105,7 @@ async fn update(
         let update = |patch| Write {
             id,
             edit: Edit::Update(patch),
-            proviso: Some(Proviso::Unruled(saved.lasting, read_at)),
+            proviso: Some(Proviso::Unruled(saved.lasting.clone(), read_at)),
         };
         // A player who is logged in already may have filled the reserved fields that are empty in `saved`.
         let reserved = saved.reserved;
@@ -122,11 +123,14 @@ fn making_room(saved: &SavedAvatar, Object { mut pose, data: before, .. }: Objec
     saved.impose_on(&mut pose.size_mm, &mut after);
     after.edit_extras(|extras| saved.make_room_in(extras));
     let (before, after) = (before.extras(), after.extras());
-    clearing(
+    let mut roomier = clearing(
         saved,
         |number| before.properties.get(number) != after.properties.get(number),
         |slot| before.outfit.get(slot) != after.outfit.get(slot),
-    )
+    );
+    let added = &BTreeSet::from_iter(roomier.fields()) - &BTreeSet::from_iter(saved.fields());
+    roomier.lasting.other_dates.extend(added.into_iter().map(|field| (field, Lasting::AT_ONCE)));
+    roomier
 }
 
 /// `saved`, with empty values for those of some properties and slots that it has none for.

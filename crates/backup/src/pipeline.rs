@@ -155,6 +155,11 @@ impl<'a> Pipeline<'a> {
             {
                 self.outcome.crowded.push(change.id)
             }
+            (Err(Error::Refused(Refusal::Forgotten)), _)
+                if matches!(proviso, Some(Proviso::Unruled(..) | Proviso::Ungranted(_))) =>
+            {
+                return Err(ImportError::Outdated(format!("a rule of avatar {}", change.id)));
+            }
             (Err(error), _) => return Err(ImportError::Interrupted(change.id, error)),
         }
         Ok(())

@@ -6,10 +6,10 @@ use meridian_client::Client;
 use meridian_world::{Area, HashSet, Likeness, ObjectId};
 
 use crate::{
-    Export, ImportError, Imported, Item,
+    Baseline, Export, ImportError, Imported, Item,
     area::{Groups, ancestors, with_descendants},
     demolition::{Demolished, Demolition, Doomed, Method},
-    import::{load, read_world},
+    import::load,
 };
 
 /// What a [`Replacement`] did.
@@ -21,7 +21,9 @@ pub struct Replaced {
     pub deleted: usize,
     /// The backup's ids whose objects are elsewhere or have become others. It left those alone.
     pub taken: Vec<ObjectId>,
-    /// Vehicles in the area that are not the backup's and that somebody rides, with their parts. So are these.
+    /// Those of them whose objects look the same, and may be, since the backup names no life for them.
+    pub doubtful: Vec<ObjectId>,
+    /// Vehicles in the area that are not the backup's and that somebody rides, with their parts. It left those alone too.
     pub ridden: Vec<ObjectId>,
 }
 
@@ -34,6 +36,7 @@ pub struct Replacement {
     demolition: Demolition,
     wanted: HashSet<ObjectId>,
     taken: BTreeSet<ObjectId>,
+    doubtful: Vec<ObjectId>,
     ridden: BTreeSet<ObjectId>,
 }
 
@@ -42,14 +45,30 @@ type Items = BTreeMap<ObjectId, Item>;
 impl Replacement {
     /// Reads the world, and changes nothing.
     pub async fn plan(client: &Client, export: &Export, area: Area) -> Result<Self, ImportError> {
+        Self::new(export, area, Baseline::read(client).await?).await
+    }
+
+    /// The same, if the world has been read already.
+    pub async fn new(
+        export: &Export,
+        area: Area,
+        Baseline(world): Baseline,
+    ) -> Result<Self, ImportError> {
         let part = export.within(area).await?;
         let wanted = part.select(|_| true).await?.load()?.items;
-        let world = read_world(client).await?;
         let found = world.select(|it| wanted.contains_key(&it.object.id)).await?.load()?.items;
         let groups = world.groups_in(area, |_| None).await?;
 
         let inside = with_descendants(groups.roots.clone(), &groups.parents);
         let mut taken = left_alone(&wanted, &found, &inside);
+        let is_doubtful = |(id, now): &(&ObjectId, &Item)| {
+            let then = &wanted[*id];
+            taken.contains(*id)
+                && then.life.0 == 0
+                && then.looks_like(now)
+                && !then.lives_on_as(now)
+        };
+        let doubtful = found.iter().filter(is_doubtful).map(|(&id, _)| id).collect();
         taken.extend(world.rules.avatars().filter(|id| wanted.contains_key(id)));
         let is_fetched =
             |id: &ObjectId| found.contains_key(id) && !inside.contains(id) && !taken.contains(id);
@@ -88,6 +107,7 @@ impl Replacement {
             demolition: Demolition::new(area, doomed.into_iter().map(doom).collect()),
             wanted: wanted.into_keys().collect(),
             taken: taken.into_iter().collect(),
+            doubtful,
             ridden: ridden.into_iter().collect(),
         })
     }
@@ -98,7 +118,7 @@ impl Replacement {
         client: &Client,
         on_progress: impl Fn(u64),
     ) -> Result<Replaced, ImportError> {
-        let Self { part, kept, demolition, wanted, mut taken, mut ridden } = self;
+        let Self { part, kept, demolition, wanted, mut taken, doubtful, mut ridden } = self;
         let Demolished { deleted, spared, boarded } = demolition.carry_out(client).await?;
         taken.extend(spared.intersection(&wanted));
         ridden.extend(boarded.difference(&wanted));
@@ -108,7 +128,7 @@ impl Replacement {
         let loaded = load(client, &free, kept, on_progress).await?;
         taken.extend(loaded.taken);
         let [taken, ridden] = [taken, ridden].map(Vec::from_iter);
-        Ok(Replaced { imported: loaded.imported, deleted, taken, ridden })
+        Ok(Replaced { imported: loaded.imported, deleted, taken, doubtful, ridden })
     }
 }
 

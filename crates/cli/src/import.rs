@@ -1,13 +1,15 @@
 //! `meridian import`: creates the objects in a file.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{self, Read},
     path::PathBuf,
 };
 
 use anyhow::Context;
-use meridian_backup::{Export, ImportError, Imported, Replaced, Replacement, list_ids};
+use meridian_backup::{
+    Baseline, Export, Import, ImportError, Imported, Replaced, Replacement, list_ids,
+};
 use meridian_world::Area;
 
 use crate::{
@@ -31,42 +33,52 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     crate::signals::survive_file_size_limit()?;
-    let (name, file): (String, Box<dyn Read>) = if args.file == *STANDARD_STREAM {
-        ("the standard input".to_owned(), Box::new(io::stdin()))
-    } else {
-        let name = args.file.display().to_string();
-        let file = File::open(&args.file).with_context(|| format!("can't read {name}"))?;
-        (name, Box::new(file))
+    let path = Some(&args.file).filter(|it| **it != *STANDARD_STREAM);
+    let name = path.map_or("the standard input".to_owned(), |it| it.display().to_string());
+    let unreadable = || format!("can't read {name}");
+    path.map(fs::metadata).transpose().with_context(unreadable)?;
+    // Even opening the file may wait, if it is a named pipe.
+    let (land, baseline) = args.connection.run(async |client| {
+        let land = client.world().land;
+        check_area(args.area, &land)?;
+        Ok((land, Baseline::read_since_connecting(&client).await?))
+    })?;
+    let file: Box<dyn Read> = match path {
+        Some(path) => Box::new(File::open(path).with_context(unreadable)?),
+        None => Box::new(io::stdin()),
     };
-    let land = args.connection.run(async |client| Ok(client.world().land))?;
-    check_area(args.area, &land)?;
     let export =
         Export::read(file, &land).with_context(|| format!("nothing was loaded from {name}"))?;
 
-    let Replaced { imported, deleted, taken, ridden } = args.connection.run(async |client| {
-        let export = match args.area {
-            Some(area) => export.within(area).await?,
-            None => export,
-        };
-        let bar = progress(export.objects(), "objects");
-        let show = |done| bar.set_position(done);
-        let outcome = match args.area.filter(|_| args.replace) {
-            Some(area) => {
-                async {
-                    Replacement::plan(&client, &export, area).await?.carry_out(&client, show).await
+    let Replaced { imported, deleted, taken, doubtful, ridden } =
+        args.connection.run(async |client| {
+            let export = match args.area {
+                Some(area) => export.within(area).await?,
+                None => export,
+            };
+            let bar = progress(export.objects(), "objects");
+            let show = |done| bar.set_position(done);
+            let outcome = match args.area.filter(|_| args.replace) {
+                Some(area) => {
+                    async {
+                        Replacement::new(&export, area, baseline)
+                            .await?
+                            .carry_out(&client, show)
+                            .await
+                    }
+                    .await
                 }
-                .await
+                None => Import::new(&export, baseline)
+                    .carry_out(&client, show)
+                    .await
+                    .map(|imported| Replaced { imported, ..Replaced::default() }),
+            };
+            bar.finish_and_clear();
+            if let Err(ImportError::Incomplete { imported, .. }) = &outcome {
+                report(imported);
             }
-            None => meridian_backup::import(&client, &export, show)
-                .await
-                .map(|imported| Replaced { imported, ..Replaced::default() }),
-        };
-        bar.finish_and_clear();
-        if let Err(ImportError::Incomplete { imported, .. }) = &outcome {
-            report(imported);
-        }
-        Ok(outcome?)
-    })?;
+            Ok(outcome?)
+        })?;
     if args.replace {
         println!("Deleted {deleted} objects.");
     }
@@ -77,6 +89,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         if !ids.is_empty() {
             println!("{what}, and are left alone: {}", list_ids(&ids));
         }
+    }
+    if !doubtful.is_empty() {
+        let ids = list_ids(&doubtful);
+        println!(
+            "The file has no `created`, so these may be its own or others that look the same: {ids}"
+        );
     }
     report(&imported);
     Ok(())

@@ -1,9 +1,15 @@
 //! The timestamp of each unanswered change: the last one read before it was first sent.
 
+use meridian_world::Stamp;
 use smallvec::SmallVec;
 
 /// A server's signed time. Today's have 18 bytes.
 pub(crate) type Timestamp = SmallVec<[u8; 24]>;
+
+/// The reading of the logical clock that a server has signed.
+pub(crate) fn stamp_in(timestamp: &[u8]) -> Option<Stamp> {
+    timestamp.first_chunk().map(|&bytes| Stamp(u64::from_le_bytes(bytes)))
+}
 
 /// Each timestamp, after the first sequence number that it is for. Oldest first.
 #[derive(Debug, Default)]

@@ -2,7 +2,7 @@
 
 use meridian_world::{
     Blob, Data, Edit, ExtrasPatch, Land, Lasting, Layer, Movement, ObjectRules, Outfit, Patch,
-    Place, Pose, Properties, Refusal, Reserved, SavedAvatar, Stamp,
+    Place, Pose, Properties, Refusal, Reserved, SavedAvatar, SavedField, Stamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -90,14 +90,11 @@ impl Inheritance {
 
     fn pending_after(&self, patch: &Patch, date: Stamp) -> SavedAvatar {
         let (reserved, movement) = (Reserved::NONE, Movement::NONE);
-        let mut pending = SavedAvatar { reserved, movement, ..self.pending.clone().after(patch) };
+        let mut named = SavedAvatar { reserved, movement, ..SavedAvatar::default().after(patch) };
         if !patch.extras.as_ref().is_some_and(|it| it.rules.is_for_avatar) {
-            pending = pending.in_place_of(&self.pending);
+            named = named.with_only(|it| it != SavedField::Place && has(&self.pending, it));
         }
-        if pending != self.pending {
-            pending.lasting.saved_at = date;
-        }
-        pending
+        overlaid(&self.pending, &named.dated(date, |_| date), self.saved_at())
     }
 
     /// The date of the newest value that awaits the player, or 0 if none does.
@@ -125,11 +122,10 @@ impl Inheritance {
         SavedAvatar { lasting: Lasting::of(&whole, &self.pending), ..whole }
     }
 
-    /// The same, in which the `earlier` one's pending values are laid over a backup's.
-    pub fn with_pending(self, of_backup: SavedAvatar, earlier: &Self) -> Self {
-        let mut pending = of_backup.after(&earlier.pending.to_patch());
-        pending.lasting.saved_at = pending.lasting.saved_at.max(earlier.saved_at());
-        Self { pending, ..self }
+    /// The same, in which the `earlier` one's pending values are laid over a backup's. The login that gets them is past
+    /// all that the backup had, which was `saved_at` that date.
+    pub fn with_pending(self, of_backup: SavedAvatar, saved_at: Stamp, earlier: &Self) -> Self {
+        Self { pending: overlaid(&of_backup, &earlier.pending, saved_at), ..self }
     }
 
     /// Where its player's login puts the avatar, whatever place or parent that names. A service's login must name a place, so
@@ -192,6 +188,20 @@ impl Inheritance {
 pub(crate) fn pinned_place(attempt: Attempt, forest: &Forest, land: &Land) -> Option<Place> {
     attempt.player().filter(|_| matches!(attempt.edit(), Edit::Login(..)))?;
     Inheritance::at_login(attempt, forest, land, Rules::Current).place()
+}
+
+/// Two sets of pending values as one, in which each value keeps its date.
+fn overlaid(below: &SavedAvatar, above: &SavedAvatar, newest: Stamp) -> SavedAvatar {
+    let source = |field| if has(above, field) { above } else { below };
+    let newest = newest.max(above.lasting.saved_at);
+    below
+        .clone()
+        .after(&above.to_patch())
+        .dated(newest, |field| source(field).lasting.date_of(field))
+}
+
+fn has(saved: &SavedAvatar, field: SavedField) -> bool {
+    saved.fields().any(|it| it == field)
 }
 
 /// Gives a login each kind of rule that it hasn't `named`.

@@ -30,16 +30,24 @@ pub(crate) fn check(
         }
         (&Proviso::Unruled(_, read_at), edit) => {
             let reserved = edit.extras_patch().and_then(|it| it.rules.reserved);
-            // A release from a jail must not cost the player its reserved values.
-            let decisive = match reserved.unwrap_or(Reserved::NONE) == Reserved::NONE {
-                true => Restriction::Movement,
-                false => Restriction::Reserved,
-            };
-            !has_avatars_rules(record) && !record.saved.has_repeal_since(decisive, read_at)
+            let is_lifted = |kind| record.saved.has_repeal_since(kind, read_at);
+            if has_avatars_rules(record) {
+                false
+            } else if reserved.unwrap_or(Reserved::NONE) == Reserved::NONE {
+                !is_lifted(Restriction::Movement)?
+            } else {
+                // A release from a jail must not cost the player its reserved values. It is only trimmed from
+                // the update, for which it must be known.
+                is_lifted(Restriction::Movement)?;
+                !is_lifted(Restriction::Reserved)?
+            }
         }
-        (&Proviso::Ungranted(read_at), edit) => edit.lone_access().is_none_or(|access| {
-            !record.saved.has_repeal_since(Restriction::Revocation(access.layer()), read_at)
-        }),
+        (&Proviso::Ungranted(read_at), edit) => match edit.lone_access() {
+            Some(it) => {
+                !record.saved.has_repeal_since(Restriction::Revocation(it.layer()), read_at)?
+            }
+            None => true,
+        },
         (Proviso::Alike(seen), _) => record.body.is_none() || is_like(id, record, seen),
         (Proviso::Unridden { vehicles, .. }, &Edit::DeleteInArea(area))
             if forest.stands_in(id, area) =>
@@ -81,15 +89,16 @@ pub(crate) fn trimmed(submission: &Submission, forest: &Forest) -> Option<Box<Su
     let record = forest.get(submission.change.id)?;
     let mut trimmed = Box::new(submission.clone());
     let Edit::Update(patch) = &mut trimmed.change.edit else { return None };
-    if lasting.date() <= record.saved.delivered() {
-        *patch = SavedAvatar::default().after(patch).protected().unwrap_or_default().to_patch();
+    if record.saved.delivered() > Stamp(0) {
+        let whole = SavedAvatar { lasting: lasting.clone(), ..SavedAvatar::default().after(patch) };
+        *patch = whole.without_delivered(record.saved.delivered()).to_patch();
     }
     let saved = saved_of(record).unwrap_or_default();
     patch.place.take_if(|_| saved.place.is_some());
     patch.size_mm.take_if(|_| saved.size_mm.is_some());
     patch.data.take_if(|_| saved.data.is_some());
     let extras = patch.extras.as_mut()?;
-    if record.saved.has_repeal_since(Restriction::Movement, *read_at)
+    if record.saved.has_repeal_since(Restriction::Movement, *read_at) == Ok(true)
         && extras.rules.movement.replace(Movement::NONE) != Some(Movement::NONE)
     {
         patch.place = None;
@@ -117,15 +126,17 @@ pub(crate) fn carry_out(
             let earlier = Inheritance::of(&forest[id], None, site.rules);
             let version = permit.carry_out(forest, site, now);
             let record = &mut forest[id];
-            let is_new = lasting.date() > record.saved.delivered();
-            let pending = is_new.then(|| lasting.pending_in(SavedAvatar::default().after(patch)));
-            let pending = pending.unwrap_or_default();
+            let pending =
+                lasting.pending_in(SavedAvatar::default().after(patch), record.saved.delivered());
             record.saved = record.saved.with_delivery(lasting.delivered);
             if record.login().is_some_and(|login| login.is_player) {
                 record.saved = record.saved.with_delivery(pending.lasting.saved_at);
             } else {
-                let saved =
-                    Inheritance::of(record, None, site.rules).with_pending(pending, &earlier);
+                let saved = Inheritance::of(record, None, site.rules).with_pending(
+                    pending,
+                    lasting.saved_at,
+                    &earlier,
+                );
                 record.saved = record.saved.with_inheritance(saved);
             }
             return version;
@@ -156,9 +167,10 @@ fn note_repeals(update: &ExtrasPatch, record: &mut Record, now: Stamp) {
     if let Some(Access::Grant(layer) | Access::Withdraw(layer)) = update.access {
         record.saved.note_repeal(Restriction::Revocation(layer), now);
     }
-    let named = update.rules.reserved.map(|_| Restriction::Reserved).into_iter();
-    for lifted in named.chain(update.rules.movement.map(|_| Restriction::Movement)) {
-        if (record.is_avatar() || record.body.is_none()) && !has_avatars_rules(record) {
+    let reserved = (update.rules.reserved == Some(Reserved::NONE)).then_some(Restriction::Reserved);
+    let movement = (update.rules.movement == Some(Movement::NONE)).then_some(Restriction::Movement);
+    if record.is_avatar() || record.body.is_none() {
+        for lifted in reserved.into_iter().chain(movement) {
             record.saved.note_repeal(lifted, now);
         }
     }

@@ -107,15 +107,15 @@ impl Saved {
         self.0.get_or_insert_default().repeals.note(lifted, now);
     }
 
-    pub fn has_repeal_since(&self, lifted: Restriction, read_at: Stamp) -> bool {
-        self.0.as_ref().is_some_and(|it| it.repeals.has_since(lifted, read_at))
+    /// Fails if that is no longer known.
+    pub fn has_repeal_since(&self, lifted: Restriction, read_at: Stamp) -> Result<bool, Refusal> {
+        self.0.as_ref().map_or(Ok(false), |it| it.repeals.has_since(lifted, read_at))
     }
 
     pub fn forget_before(&mut self, horizon: Stamp) {
-        self.0.take_if(|parts| {
+        if let Some(parts) = &mut self.0 {
             parts.repeals.forget_before(horizon);
-            **parts == Parts::default()
-        });
+        }
     }
 
     /// What is saved after `access`.

@@ -2,11 +2,13 @@
 
 mod kit;
 
+use std::ops::RangeInclusive;
+
 use kit::{stage::Stage, town::*, *};
 use meridian_region::{Answer, Command, CutStep, Entry, Lead, Operation, Region, Unheard};
 use meridian_world::{
-    Access, Area, Ban, CutId, Edit, Holdings, Layer, Likeness, ObjectId, Patch, Proviso, Refusal,
-    Reserved, Ruling, Version,
+    Access, Area, Ban, CutId, Edit, Holdings, Layer, Likeness, Movement, ObjectId, Patch, Proviso,
+    Refusal, Reserved, RulesPatch, Ruling, Stamp, Version,
 };
 
 const RELIC: u64 = 7;
@@ -130,4 +132,49 @@ fn an_import_deletes_no_vehicle_whose_rider_may_yet_come_back() {
         stage.request(ADA, Edit::Update(Patch::attach(ObjectId(ship))), Lead::In(A));
     commit(&mut stage.regions[B.index()], &batch(writer, [leap]));
     assert_eq!(clear(stage), Answer::Elsewhere(B));
+}
+
+/// What an import that read the world first is told of its revocation of layer 1, once these layers have been
+/// withdrawn and so many minutes have passed. And then one that has read it just now.
+fn revocations_after(layers: RangeInclusive<u32>, minutes: u64) -> [Option<Refusal>; 2] {
+    let (stage, home) = (&mut Stage::new(), WIDE.home_of(ObjectId(ADA)).index());
+    let read_at = stage.regions[home].stamp();
+    for layer in layers {
+        stage.edit(ADA, extras(|it| it.access = Some(Access::Withdraw(Layer(layer))))).unwrap();
+    }
+    wait(&mut stage.regions[home], minutes);
+    [read_at, stage.regions[home].stamp()].map(|read_at| {
+        let edit = extras(|it| it.access = Some(Access::Revoke(Layer(1))));
+        let revocation = as_import(stage, ADA, edit, Proviso::Ungranted(read_at));
+        match serve_now(&mut stage.regions[home], 2, revocation) {
+            Answer::Changed(outcome, _) => outcome.err(),
+            other => panic!("{other:?}"),
+        }
+    })
+}
+
+#[test]
+fn an_import_undoes_no_grant_that_has_been_forgotten() {
+    assert_eq!(revocations_after(1..=1, 1), [Some(Refusal::WrongVersion), None]);
+    assert_eq!(revocations_after(2..=2, 1), [None, None]);
+    let forgotten = [revocations_after(1..=1, 60), revocations_after(1..=300, 1)];
+    assert_eq!(forgotten, [[Some(Refusal::Forgotten), None]; 2]);
+}
+
+#[test]
+fn an_import_undoes_no_release_that_came_while_the_avatar_had_another_rule() {
+    let stage = &mut Stage::new();
+    let ruling = |reserved, movement| {
+        extras(|it| it.rules = RulesPatch { owner: None, reserved, movement, is_for_avatar: true })
+    };
+    let gold = Reserved { properties: 1, ..Reserved::NONE };
+    for (reserved, movement) in
+        [(Some(gold), None), (None, Some(Movement::NONE)), (Some(Reserved::NONE), None)]
+    {
+        stage.edit(ADA, ruling(reserved, movement)).unwrap();
+    }
+    let proviso = Proviso::Unruled(Default::default(), Stamp(0));
+    let jailing = as_import(stage, ADA, ruling(Some(Reserved::NONE), Some(HALTED)), proviso);
+    let answer = serve(&mut stage.regions, 2, jailing);
+    assert!(matches!(answer, Answer::Changed(Err(Refusal::WrongVersion), _)), "{answer:?}");
 }

@@ -73,7 +73,8 @@ impl Proviso {
     pub fn size_bytes(&self) -> usize {
         match self {
             Self::Missing(_, it) => it.fell_from.as_ref().map_or(0, |it| it.as_str().len()),
-            Self::Unruled(..) | Self::Ungranted(_) => 0,
+            Self::Unruled(it, _) => it.carried_bytes(),
+            Self::Ungranted(_) => 0,
             Self::Unridden { parts, vehicles } => {
                 size_of_val(&parts[..]) + size_of_val(&vehicles[..])
             }

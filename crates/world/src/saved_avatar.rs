@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Attachment, Blob, Data, Extras, ExtrasPatch, Garment, Lasting, MAX_GARMENTS, MAX_PROPERTIES,
-    Movement, Outfit, Patch, Place, Pose, Properties, Reserved, RulesPatch,
+    Movement, Outfit, Patch, Place, Pose, Properties, Reserved, RulesPatch, SavedField, Stamp,
 };
 
 /// An avatar's rules, and the values that take the place of whatever its player's next login names. Those are the
@@ -55,20 +55,6 @@ impl SavedAvatar {
             self.outfit = garments.map(|(slot, garment)| (slot, garment.clone())).collect();
         }
         self
-    }
-
-    /// Only the fields that an `older` one has too, and that one's place.
-    pub fn in_place_of(self, older: &Self) -> Self {
-        let had = |number| older.properties.iter().any(|it| it.0 == number);
-        let outfit = self.outfit.iter().filter(|it| older.outfit.get(it.0).is_some());
-        Self {
-            place: older.place,
-            size_mm: older.size_mm.and(self.size_mm),
-            data: older.data.as_ref().and(self.data),
-            properties: self.properties.iter().filter(|it| had(it.0)).collect(),
-            outfit: outfit.map(|(slot, garment)| (slot, garment.clone())).collect(),
-            ..self
-        }
     }
 
     /// Whether an update is meant for an avatar that may be logged out, and needs no live one.
@@ -146,6 +132,53 @@ impl SavedAvatar {
         })
     }
 
+    /// Those that it has a value for.
+    pub fn fields(&self) -> impl Iterator<Item = SavedField> {
+        let plain = [
+            self.place.map(|_| SavedField::Place),
+            self.size_mm.map(|_| SavedField::Size),
+            self.data.as_ref().map(|_| SavedField::Data),
+        ];
+        let properties = self.properties.iter().map(|it| SavedField::Property(it.0));
+        let garments = self.outfit.iter().map(|it| SavedField::Garment(it.0));
+        plain.into_iter().flatten().chain(properties).chain(garments)
+    }
+
+    /// The same with only some of its values.
+    pub fn with_only(self, is_kept: impl Fn(SavedField) -> bool) -> Self {
+        let properties = self.properties.iter().filter(|it| is_kept(SavedField::Property(it.0)));
+        let garments = self.outfit.iter().filter(|it| is_kept(SavedField::Garment(it.0)));
+        Self {
+            place: self.place.filter(|_| is_kept(SavedField::Place)),
+            size_mm: self.size_mm.filter(|_| is_kept(SavedField::Size)),
+            data: self.data.filter(|_| is_kept(SavedField::Data)),
+            properties: properties.collect(),
+            outfit: garments.map(|(slot, garment)| (slot, garment.clone())).collect(),
+            ..self
+        }
+    }
+
+    /// A backup's, without the unprotected values that were saved up to the date `delivered`.
+    pub fn without_delivered(self, delivered: Stamp) -> Self {
+        let (reserved, movement, lasting) = (self.reserved, self.movement, self.lasting.clone());
+        let is_protected = |field| match field {
+            SavedField::Place => !movement.may_teleport(),
+            SavedField::Size => reserved.size,
+            SavedField::Data => reserved.data,
+            SavedField::Property(number) => reserved.has_property(number),
+            SavedField::Garment(_) => reserved.outfit,
+        };
+        self.with_only(|field| is_protected(field) || lasting.date_of(field) > delivered)
+    }
+
+    /// The same values, which await a player and were saved at these dates. Together they are no older than `newest`.
+    pub fn dated(self, newest: Stamp, date_of: impl Fn(SavedField) -> Stamp) -> Self {
+        let saved_at = self.fields().map(|it| date_of(it).max(newest)).max().unwrap_or_default();
+        let dates = self.fields().map(|field| (field, date_of(field)));
+        let other_dates = dates.filter(|&(_, date)| date != saved_at).collect();
+        Self { lasting: Lasting { saved_at, other_dates, ..Lasting::default() }, ..self }
+    }
+
     /// Whether it does more than clear values.
     pub fn gives_anything(&self) -> bool {
         (self.reserved, self.movement) != (Reserved::NONE, Movement::NONE)
@@ -156,10 +189,11 @@ impl SavedAvatar {
             || self.outfit.iter().any(|(_, garment)| !garment.is_nothing())
     }
 
-    /// The size of all that can make it large: its data, properties and outfit.
+    /// The size of all that can make it large: its data, properties, outfit and dates.
     pub fn carried_bytes(&self) -> usize {
         self.data.as_ref().map_or(0, |it| it.len())
             + self.properties.bytes()
             + self.outfit.size_bytes()
+            + self.lasting.carried_bytes()
     }
 }

@@ -167,15 +167,19 @@ struct LastingFields {
     saved_at: Whole<u64>,
     #[serde(deserialize_with = "or_default", skip_serializing_if = "is_default")]
     delivered: Whole<u64>,
+    #[serde(deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    other_dates: BTreeMap<String, Whole<u64>>,
 }
 
 impl From<Lasting> for LastingFields {
     fn from(
-        Lasting { place, size, data, properties, outfit, saved_at, delivered }: Lasting,
+        Lasting { place, size, data, properties, outfit, saved_at, delivered, other_dates }: Lasting,
     ) -> Self {
         let [properties, outfit] = [properties, outfit].map(numbers);
         let [saved_at, delivered] = [saved_at.0, delivered.0].map(Whole);
-        Self { place, size, data, properties, outfit, saved_at, delivered }
+        let other_dates =
+            other_dates.iter().map(|(field, date)| (field.to_string(), Whole(date.0))).collect();
+        Self { place, size, data, properties, outfit, saved_at, delivered, other_dates }
     }
 }
 
@@ -183,12 +187,14 @@ impl TryFrom<LastingFields> for Lasting {
     type Error = String;
 
     fn try_from(
-        LastingFields { place, size, data, properties, outfit, saved_at, delivered }: LastingFields,
+        LastingFields { place, size, data, properties, outfit, saved_at, delivered, other_dates }: LastingFields,
     ) -> Result<Self, String> {
         let properties = bits(properties, Refusal::BadProperty)?;
         let outfit = bits(outfit, Refusal::BadOutfit)?;
         let [saved_at, delivered] = [saved_at.0, delivered.0].map(Stamp);
-        Ok(Self { place, size, data, properties, outfit, saved_at, delivered })
+        let date = |(field, Whole(date)): (String, _)| Ok((field.parse()?, Stamp(date)));
+        let other_dates = other_dates.into_iter().map(date).collect::<Result<_, String>>()?;
+        Ok(Self { place, size, data, properties, outfit, saved_at, delivered, other_dates })
     }
 }
 

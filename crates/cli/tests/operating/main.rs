@@ -13,6 +13,7 @@ mod monitoring;
 mod one_area;
 mod one_instant;
 mod recovery;
+mod slow_imports;
 mod stage;
 mod stored_rules;
 mod up;

@@ -139,3 +139,24 @@ fn nor_is_what_never_stands_still_and_leaves_at_any_moment() {
         assert_eq!(Vec::from_iter(states(&client).await.into_iter().map(|it| it.0)), escaped);
     });
 }
+
+#[test]
+fn files_that_name_no_lives_fetch_only_what_was_imported_from_the_same_line() {
+    let (mut stage, [chest, chair]) = (Stage::new(1), [7, 8].map(ObjectId));
+    let client = stage.connect();
+    // In between, the chest was deleted, and another was made with its id.
+    for (name, version, x) in [("early", 1, 20_000), ("late", 3, 70_000)] {
+        let lines = format!(
+            r#"{{"format":2}}
+            {{"id":7,"version":{version},"place":[{x},0,0],"size_mm":9}}
+            {{"id":8,"version":4,"place":[20000,0,0],"size_mm":9}}"#
+        );
+        std::fs::write(stage.folder.path().join(name), lines).unwrap();
+    }
+    stage.run("import late").unwrap();
+    stage.runtime.block_on(client.move_to(chair, at(70).place)).unwrap();
+    let said = stage.run("import early --area 0,0,30000,30000 --replace").unwrap();
+    let x_of = |id| stage.runtime.block_on(client.read(id)).unwrap().pose.place.x;
+    assert_eq!([chest, chair].map(x_of), [70_000, 20_000]);
+    assert_says(&said, "may be its own or others that look the same: 7\n");
+}

@@ -15,8 +15,8 @@ use crate::{
     stage::{Stage, assert_says, eventually},
 };
 
-const ADA: ObjectId = ObjectId(71_000);
-const PLOT: Area = Area { min: [0; 2], max: [16_000; 2] };
+pub const ADA: ObjectId = ObjectId(71_000);
+pub const PLOT: Area = Area { min: [0; 2], max: [16_000; 2] };
 
 pub fn gold(amount: u8) -> ExtrasPatch {
     ExtrasPatch { properties: [(0, &[amount][..])].into_iter().collect(), ..Default::default() }
@@ -29,7 +29,7 @@ fn reserving(values: ExtrasPatch) -> ExtrasPatch {
 }
 
 /// Stores one thing of each kind. Each `round` has other values.
-async fn decree(client: &Client, round: u8) {
+pub async fn decree(client: &Client, round: u8) {
     client.update(ADA, reserving(gold(round)).into()).await.unwrap();
     client.set_access(ADA, Access::Revoke(Layer(round.into()))).await.unwrap();
     let accounts = Some(vec![format!("tenant {round}").as_str().into()]);
@@ -40,7 +40,7 @@ async fn decree(client: &Client, round: u8) {
     }
 }
 
-fn export(stage: &Stage) -> Backup {
+pub fn export(stage: &Stage) -> Backup {
     stage.runtime.block_on(meridian_backup::export(&stage.connect(), |_| ())).unwrap()
 }
 
@@ -49,7 +49,7 @@ fn undated_export(stage: &Stage) -> Backup {
     let mut backup = export(stage);
     for rule in Vec::from_iter(backup.rules.iter().cloned()) {
         if let SavedRule::Avatar(id, mut saved) = rule {
-            saved.lasting.saved_at = Default::default();
+            (saved.lasting.saved_at, saved.lasting.other_dates) = Default::default();
             backup.rules.insert(SavedRule::Avatar(id, saved));
         }
     }
@@ -270,7 +270,7 @@ fn salvage_prefers_an_object_that_has_come_back_to_the_one_whose_departure_is_lo
     assert_eq!(salvage(&mut stage, 0), truth);
 }
 
-fn for_avatar(values: ExtrasPatch, reserved: Option<Reserved>) -> Patch {
+pub fn for_avatar(values: ExtrasPatch, reserved: Option<Reserved>) -> Patch {
     let rules = RulesPatch { reserved, is_for_avatar: true, ..Default::default() };
     ExtrasPatch { rules, ..values }.into()
 }
@@ -501,7 +501,6 @@ fn a_world_that_was_imported_still_tells_an_object_from_its_lookalike() {
 }
 
 #[test]
-#[should_panic(expected = "known issue L50")]
 fn a_later_file_brings_no_value_that_an_earlier_one_has_delivered() {
     let (mut old, mut new) = (Stage::new(1), Stage::new(1));
     let (source, files) = (old.connect(), ["early", "late"].map(|it| old.folder.path().join(it)));
@@ -515,8 +514,42 @@ fn a_later_file_brings_no_value_that_an_earlier_one_has_delivered() {
         let ada = log_in_as_ada(&new);
         let avatar = new.runtime.block_on(ada.read(ADA)).unwrap();
         new.runtime.block_on(ada.log_out()).unwrap();
-        avatar.data.extras().properties.get(0).to_vec()
+        (avatar.data.extras().properties.get(0).to_vec(), avatar.pose.size_mm)
     });
-    assert_eq!(first, [9]);
-    assert!(second.is_empty(), "known issue L50");
+    assert_eq!([first, second], [(vec![9], at(20).size_mm), (vec![200], 2000)]);
+}
+
+#[test]
+fn each_saved_value_keeps_its_date_through_a_third_world_and_is_new_once_it_is_saved_again() {
+    let (mut old, mut between, mut new) = (Stage::new(1), Stage::new(1), Stage::new(1));
+    let (source, file) = (old.connect(), old.folder.path().join("file").display().to_string());
+    let save = |numbers: &[u8]| {
+        let properties = numbers.iter().map(|&it| (it, [9])).collect();
+        source.update(ADA, for_avatar(ExtrasPatch { properties, ..Default::default() }, None))
+    };
+    let copy = |from: &mut Stage, to: &mut Stage| {
+        from.run(&format!("export {file}")).and(to.run(&format!("import {file}"))).unwrap()
+    };
+    old.runtime.block_on(save(&[0, 1])).unwrap();
+    copy(&mut old, &mut new);
+    new.runtime.block_on(log_in_as_ada(&new).log_out()).unwrap();
+    old.runtime.block_on(save(&[1])).and(old.runtime.block_on(save(&[2]))).unwrap();
+    copy(&mut old, &mut between);
+    let said = copy(&mut between, &mut new);
+    let avatar = new.runtime.block_on(log_in_as_ada(&new).read(ADA)).unwrap();
+    assert_eq!([0, 1, 2].map(|it| avatar.data.extras().properties.get(it)), [[200], [9], [9]]);
+    assert_says(&said, &format!("left out: {ADA}"));
+}
+
+#[test]
+fn a_player_who_has_had_a_saved_update_must_make_room_for_her_rules_too() {
+    let (mut old, mut new) = (Stage::new(1), Stage::new(1));
+    old.runtime.block_on(old.connect().update(ADA, reserving(large(0)).into())).unwrap();
+    let file = old.folder.path().join("world.jsonl").display().to_string();
+    old.run(&format!("export {file}")).unwrap();
+    new.runtime.block_on(new.connect().update(ADA, for_avatar(gold(1), None))).unwrap();
+    let ada = log_in_as_ada(&new);
+    new.runtime.block_on(ada.set_properties(ADA, &[(5, &[1; 900])])).unwrap();
+    new.run(&format!("import {file}")).unwrap();
+    assert_eq!(gold_of(&new, &ada), 7);
 }

@@ -449,6 +449,11 @@ impl Client {
         self.shared.lock().session.world().expect("a client has been welcomed").clone()
     }
 
+    /// The cluster's logical clock as the client first connected, for an import's [provisos](Proviso).
+    pub fn greeted_at(&self) -> Option<Stamp> {
+        self.shared.lock().session.greeted_at
+    }
+
     /// The address of the server in use, unless the client is between servers.
     pub fn server(&self) -> Option<String> {
         self.shared.lock().session.url().map(str::to_owned)

@@ -40,6 +40,8 @@ pub struct Session<S = Set> {
     floor: SmallVec<[u8; 64]>,
     ticket: Vec<u8>,
     world: Option<World>,
+    /// The cluster's logical clock at the first Greeting.
+    pub(crate) greeted_at: Option<Stamp>,
     copies: u32,
     pub(crate) welcomed_s: u64,
     current: Option<Current>,
@@ -83,6 +85,7 @@ impl<S: Holder> Session<S> {
             floor: SmallVec::new(),
             ticket: Vec::new(),
             world: None,
+            greeted_at: None,
             copies: 0,
             welcomed_s: 0,
             current: None,

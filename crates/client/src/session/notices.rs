@@ -49,6 +49,7 @@ impl<S: Holder> Session<S> {
             return Ok(());
         };
         self.outbox.set_timestamp(&notice.timestamp);
+        self.greeted_at = self.greeted_at.or(crate::timestamps::stamp_in(&notice.timestamp));
         if self.ticket.is_empty() {
             self.ticket = greeting.ticket;
         }

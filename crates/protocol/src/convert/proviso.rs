@@ -13,8 +13,8 @@ impl From<&Proviso> for wire::Proviso {
             Proviso::Missing(life, past) => {
                 Kind::Missing(proviso::Missing { life: life.0, provenance: Some(past.into()) })
             }
-            &Proviso::Unruled(lasting, Stamp(read_at)) => {
-                Kind::Unruled(proviso::Unruled { lasting: Some(lasting.into()), read_at })
+            &Proviso::Unruled(ref lasting, Stamp(read_at)) => {
+                Kind::Unruled(proviso::Unruled { lasting: Some(lasting.clone().into()), read_at })
             }
             Proviso::Ungranted(read_at) => Kind::Ungranted(read_at.0),
             Proviso::Unridden { parts, vehicles } => {

@@ -148,7 +148,14 @@ impl From<Lasting> for wire::Lasting {
     fn from(lasting: Lasting) -> Self {
         let Lasting { place, size, data, properties, outfit, .. } = lasting;
         let (saved_at, delivered) = (lasting.saved_at.0, lasting.delivered.0);
-        Self { place, size, data, properties, outfit, saved_at, delivered }
+        let dates = lasting.other_dates.into_iter();
+        let other_dates = dates
+            .map(|(field, Stamp(saved_at))| wire::lasting::Date {
+                field: field.to_string(),
+                saved_at,
+            })
+            .collect();
+        Self { place, size, data, properties, outfit, saved_at, delivered, other_dates }
     }
 }
 
@@ -156,7 +163,9 @@ impl From<wire::Lasting> for Lasting {
     fn from(lasting: wire::Lasting) -> Self {
         let wire::Lasting { place, size, data, properties, outfit, .. } = lasting;
         let [saved_at, delivered] = [lasting.saved_at, lasting.delivered].map(Stamp);
-        Self { place, size, data, properties, outfit, saved_at, delivered }
+        let known = |it: &wire::lasting::Date| Some((it.field.parse().ok()?, Stamp(it.saved_at)));
+        let other_dates = lasting.other_dates.iter().filter_map(known).collect();
+        Self { place, size, data, properties, outfit, saved_at, delivered, other_dates }
     }
 }
 
@@ -184,7 +193,8 @@ impl From<&SavedRule> for wire::Rule {
                 data: saved.data.as_ref().map(|it| it.to_vec()),
                 properties: list(&saved.properties),
                 outfit: garments(&saved.outfit),
-                lasting: (saved.lasting != Lasting::default()).then(|| saved.lasting.into()),
+                lasting: (saved.lasting != Lasting::default())
+                    .then(|| saved.lasting.clone().into()),
             }),
         };
         Self { kind: Some(kind) }

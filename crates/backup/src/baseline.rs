@@ -1,0 +1,33 @@
+//! The world as an import found it.
+
+use meridian_client::Client;
+
+use crate::{Export, ExportError, ImportError};
+
+/// The world at the instant when an import began. The import undoes nothing that has been done since.
+///
+/// Read it before the file, which may be a pipe that takes any time.
+pub struct Baseline(pub(crate) Export);
+
+impl Baseline {
+    /// Reads the world, and changes nothing.
+    pub async fn read(client: &Client) -> Result<Self, ImportError> {
+        let world = Export::take(client, |_| ()).await.map_err(ImportError::Unreadable)?;
+        // Such servers would make each change whatever its proviso says.
+        if world.ruled_until.is_empty() {
+            return Err(ImportError::Unreadable(ExportError::OldServers));
+        }
+        Ok(Self(world))
+    }
+
+    /// The same for a `client` that has just connected. The reading waits while any region is stopped, and whatever
+    /// the other regions grant or lift meanwhile must stay too.
+    pub async fn read_since_connecting(client: &Client) -> Result<Self, ImportError> {
+        let began = client.greeted_at();
+        let Self(mut world) = Self::read(client).await?;
+        for stamp in world.ruled_until.values_mut() {
+            *stamp = began.map_or(*stamp, |began| began.min(*stamp));
+        }
+        Ok(Self(world))
+    }
+}
