@@ -1,6 +1,6 @@
 # S13. Riders escape their movement rules
 
-**State:** partly fixed. A tester moved the flag from a stand to the pack that the stand hung on, and it went back with the pack. A move within one whole gets no passage of its own. No fix has been tried.
+**State:** fixed.
 
 **Found by** a model tester of a game's rules, on real processes.
 
@@ -13,6 +13,9 @@
 **What failed.** A tester still sent a flag home by having a service hang it on a backpack, and on a pole that reached off the land. Seed `1093 --rules` moved a halted vehicle: its driver sat on a guest, was left behind, and so paid nothing. All three are fixed.
 
 **A pack inside a parcel.** It can't stay where it gained the slow part. So the part gets a passage of its own, and comes off when the pack goes back (`region/src/passage.rs`).
+
+**A move within the pack.** A tester had a service hang a stand with the flag on a pack, and then move the flag from the stand to the pack. The stand had the passage, so the flag lost its share, and went back with the pack. Its player could do the same.
+The rule had asked whether the part changes wholes. It now asks whether it would go back by another passage. A service's move gives the part its own. A player's begins the pack's again, or is refused if the pack is on the parcel.
 
 **What the simulator then found,** in 3,000 new seeds with `--rules` and three old ones:
 

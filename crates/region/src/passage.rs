@@ -162,12 +162,17 @@ pub(crate) fn begin_missing(forest: &mut Forest, site: Site) {
 impl Forest {
     /// That of the object, or else its share in that of its nearest ancestor that has one. What a rider holds has its own or none.
     pub fn passage_of(&self, id: ObjectId, ground: Ground) -> Option<Box<Passage>> {
-        let mut things = self.upward(id).take_while(|it| !it.record.is_avatar());
-        let mut passage = Box::new(things.find_map(|it| it.record.passage())?.clone());
+        let mut passage = Box::new(self[self.passage_bearer(id)?].passage()?.clone());
         if self[id].passage().is_none() {
             passage.origin = Spot::of(&self.transform_if_put_back(id)?, ground);
         }
         Some(passage)
+    }
+
+    /// The object, or else its nearest ancestor short of any avatar, that has a passage of its own.
+    pub fn passage_bearer(&self, id: ObjectId) -> Option<ObjectId> {
+        let mut things = self.upward(id).take_while(|it| !it.record.is_avatar());
+        things.find(|it| it.record.passage().is_some()).map(|it| it.id)
     }
 
     /// Where the object is.

@@ -194,12 +194,17 @@ fn new_origin(
     site: Site,
 ) -> Result<Option<Spot>, Refusal> {
     let (account, whole) = (player.account.as_ref(), forest.whole_of(parent));
+    let changes_passage = || {
+        let bearer = forest.passage_bearer(child);
+        forest.whole_of(child) != whole
+            || bearer != Some(child) && bearer != forest.passage_bearer(parent)
+    };
     let fits = match forest.transform_if_put_back(parent) {
         // Going back would be no move that its rule has allowed.
         Some(_)
             if site.rules.are_since_12()
                 && forest.has_movement_rule_under(child)
-                && forest.whole_of(child) != whole =>
+                && changes_passage() =>
         {
             false
         }
@@ -274,9 +279,9 @@ fn follow_sale(attempt: Attempt, state: &mut State, forest: &Forest, site: Site)
     Some(())
 }
 
-/// For a service that hangs a part with a movement rule on a thing, or gives a part one. Going back to the thing's old
-/// place would be no move that the rule has allowed. So the thing's passage begins again here, or else the part gets its
-/// own, as if it had been handed over.
+/// For a service that hangs a part with a movement rule on a thing, moves it within that, or gives a part one.
+/// Going back to the thing's old place would be no move that the rule has allowed.
+/// So the thing's passage begins again here, or else the part gets its own, as if it had been handed over.
 fn follow_slow_part(
     attempt: Attempt,
     state: &mut State,
@@ -288,18 +293,19 @@ fn follow_slow_part(
     let whole = (!is_a_rider && !forest[parent].is_avatar()).then(|| forest.whole_of(parent))?;
     let (passage, old) = (forest[whole].passage()?, forest[id].rules().movement);
     let rule = state.data.as_ref().map_or(old, |it| it.extras().rules.movement);
-    let is_new = rule != old || forest[id].parent() != state.parent;
-    if !is_new || rule == Movement::NONE && !forest.has_movement_rule_under(id) {
+    let is_moved = forest[id].parent() != state.parent
+        || forest[id].pose().is_some_and(|it| it.place != state.pose.place);
+    if rule == old && !is_moved || rule == Movement::NONE && !forest.has_movement_rule_under(id) {
         return None;
     }
     let at = forest.transform(whole)?;
+    let is_slowed_here = forest.whole_of(id) == whole && rule != old && rule != Movement::NONE;
     if passage.may_end(whole, &at, forest, site) {
         state.passage = Some(Some(passage.begun_at(Spot::of(&at, site.ground()))));
-    } else if forest.whole_of(id) != whole || rule != old && rule != Movement::NONE {
+    } else if is_moved || is_slowed_here {
         let Pose { place, rotation, .. } = state.pose;
         let after = Placement { parent: state.parent, place, rotation }.transform(forest);
-        let is_brought_in =
-            forest.whole_of(id) != whole && !passage.may_end(id, &after, forest, site);
+        let is_brought_in = !is_slowed_here && !passage.may_end(id, &after, forest, site);
         let earlier = forest.last_clear_spot(id, site).filter(|_| is_brought_in);
         state.own_passage =
             Some(passage.begun_at(earlier.unwrap_or(Spot::of(&after, site.ground()))));

@@ -469,3 +469,35 @@ fn what_falls_from_the_hand_of_a_rider_who_is_left_behind_goes_back_too() {
     town.by(ADA, ADA, step_off()).unwrap();
     assert_eq!([CART, eve, GEM].map(|it| town.x_m(it)), [100, 0, 100]);
 }
+
+/// Ada has carried her pole from 100 m onto Bob's parcel. There a service has hung her cart on it, which stood at
+/// 495 m with a slow gem.
+fn town_with_a_stand_on_a_pack() -> Town {
+    let mut town = Town { has_caps: false, ..town_with_riders(&[]) };
+    town.give_bob(500);
+    town.by(ADA, POLE, hang(ADA, 0)).and(town.by(ADA, ADA, go(501))).unwrap();
+    town.service(CART, go(495));
+    let slow = limit(Movement { top_speed_mm_per_s: None, ..WALKING });
+    [hang(CART, 0), slow, lend_to(ADA)].into_iter().for_each(|it| town.service(GEM, it));
+    town.service(CART, hang(POLE, 0));
+    town
+}
+
+#[test]
+fn a_slow_part_that_a_service_moves_within_a_pack_keeps_its_own_way_back() {
+    for (moved, x_m) in [(hang(POLE, 0), 495), (hang(POLE, -3), 498), (hang(CART, -200), 301)] {
+        let town = &mut town_with_a_stand_on_a_pack();
+        town.service(GEM, moved);
+        town.by(ADA, ADA, Edit::Delete).unwrap();
+        assert_eq!([POLE, CART, GEM].map(|it| town.x_m(it)), [100, 495, x_m]);
+    }
+}
+
+#[test]
+fn nor_does_its_player_send_it_home_by_moving_it_within_the_pack() {
+    let town = &mut town_with_a_stand_on_a_pack();
+    town.by(ADA, ADA, go(499)).unwrap();
+    town.as_holder(GEM, Patch::attach(ObjectId(POLE))).unwrap();
+    town.by(ADA, ADA, go(501)).and(town.by(ADA, ADA, Edit::Delete)).unwrap();
+    assert_eq!((town.x_m(POLE), town.read(GEM).data.parent()), (499, Some(ObjectId(POLE))));
+}
