@@ -2,7 +2,7 @@
 
 use std::{fs, io::Write, process::Command, thread};
 
-use meridian_backup::Backup;
+use meridian_backup::{Backup, Baseline, Export, Import};
 use meridian_world::{Access, Layer, ObjectId, Reserved};
 
 use crate::{
@@ -63,6 +63,22 @@ fn nor_does_a_replacement_bring_back_a_parcel_or_an_object_that_goes_meanwhile()
         stage.runtime.block_on(lift_all(&client));
         stage.runtime.block_on(client.delete(LAMP)).unwrap();
         lifted = export(&stage);
+    });
+    assert_eq!(export(&stage), lifted);
+}
+
+#[test]
+fn what_is_lifted_before_the_world_can_be_read_stays_lifted_too() {
+    let stage = Stage::new(1);
+    let service = stage.connect();
+    stage.runtime.block_on(decree(&service, 1));
+    let file = stage.runtime.block_on(Export::take(&service, |_| ())).unwrap();
+    let importer = stage.connect();
+    stage.runtime.block_on(lift_all(&service));
+    let lifted = export(&stage);
+    stage.runtime.block_on(async {
+        let baseline = Baseline::read_since_connecting(&importer).await.unwrap();
+        Import::new(&file, baseline).carry_out(&importer, |_| ()).await.unwrap();
     });
     assert_eq!(export(&stage), lifted);
 }
