@@ -27,6 +27,7 @@ The coordinator ignores halted servers, so only an operator's restore can do tha
 
 We didn't exempt every server that has moved or is unconfirmed, since given-up ones may come back at new addresses, and before their directory.
 A drill with a copy of the directory has no restore, and looks just like those, so it still halts if it dials a live server. No data is lost, and the same drill runs with an empty directory.
+No rule can part the two. Take a site that lost power with its directory, and was given up. Its disks are a copy from before the recovery, just as a drill's are. Started at new addresses, both send and receive the same bytes, and differ only in whether real clients come.
 
 To halt at once instead of standing still would restart most servers in every forced recovery.
 

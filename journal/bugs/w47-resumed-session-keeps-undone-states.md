@@ -19,8 +19,13 @@ So a drop for no cause, with an enter of the same state, is also reported as out
 The present fix first read that fact from the set's bookmark, which a session drops when a view fails to open. Its test then failed about once in ten runs.
 And in `477100075 --hostile --links internet` it closed viewers after a forced recovery, whose entries had been stamped before the clock was set. No pause now counts until a recovered region's next collection.
 
-**Test.** `a_viewer_outlasts_a_restart_of_the_site_unless_that_has_undone_what_it_saw`, in `crates/cli/tests/operating/histories.rs`.
+**A stopped or recovered region.** The entry may be that region's, so the set was still trusted. Viewers must outlast a power cut that leaves a region stopped, and a forced recovery, and the logs look the same then.
+But a site is put back with an empty directory. A server that has started so asks for proof of any floor from before its start: some region that wasn't recovered must have run at that stamp. It waits 10 s for more regions, and then closes the session.
+Neither sign would do alone. An empty directory may only be lost, and then the entry's region speaks for it.
+
+**Tests.** The two that begin `a_viewer_of_what_is_undone`, and `a_viewer_outlasts_a_restart_of_the_site_unless_that_has_undone_what_it_saw`, in `crates/cli/tests/operating/histories.rs`.
 
 **Cost.** A snapshot has up to 300 bytes more, and a page of a feed one. After a restart of the whole site, a viewer that resumes waits for the region of its last entry, unless that has stopped.
+If the directory was lost too, and that region stays stopped or is recovered by force, the viewer must log in again though nothing was put back.
 
-**What is left.** The set is still trusted if some region is stopped as the viewer comes back, or was recovered by force, since the entry may be that region's. So it is if the site's clocks were put back too, or if the last frame's floor names no entry, as in the middle of a run of frames.
+**What is left.** With a stopped or recovered region, the set is still trusted if the servers didn't find an empty directory as they started, as the guide has them do. So it is if the site's clocks were put back too.

@@ -577,6 +577,16 @@ impl<K: Copy> Mirror<K> {
         self.past.newest_entry
     }
 
+    /// The site may have been put back from copies just before this `stamp`.
+    pub fn note_restore(&mut self, stamp: Stamp) {
+        self.past.restored_at = Some(stamp);
+    }
+
+    /// Whether the site may have been put back since this `stamp`.
+    pub fn predates_restore(&self, stamp: Stamp) -> bool {
+        self.past.predates_restore(stamp)
+    }
+
     /// What has become of an `entry` that some mirror once had.
     pub fn fate_of(&self, now: Moment, entry: Stamp) -> Fate {
         let are_stopped = self.feeds.iter().map(|it| it.is_stopped);

@@ -103,6 +103,8 @@ impl HostedView {
         // An avatar that is being chased may have gone on by the next step.
         let has_jumped =
             held.trail != [None; 2] && !held.has_walked_to(opening.place) && !opening.is_chasing;
+        let is_doubted = held.is_on_entry
+            || !held.objects.is_empty() && state.mirror.predates_restore(held.floor);
         Self {
             session,
             writer: opening.writer,
@@ -111,7 +113,7 @@ impl HostedView {
             place: opening.place,
             expected_version: opening.version,
             floor: held.floor,
-            doubted_entry: held.is_on_entry.then_some(held.floor),
+            doubted_entry: is_doubted.then_some(held.floor),
             frames: 0,
             credit: 0,
             polled: (now, 0),

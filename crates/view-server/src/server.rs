@@ -511,6 +511,11 @@ impl ViewServer {
         self.state.mirror.handle_invitation(server);
     }
 
+    /// The site may have been put back from copies just before this `stamp`.
+    pub fn note_restore(&mut self, stamp: Stamp) {
+        self.state.mirror.note_restore(stamp);
+    }
+
     /// Takes in the deliveries that are waiting.
     pub fn take_feeds(&mut self, now: Moment) {
         self.state.take_feeds(now);

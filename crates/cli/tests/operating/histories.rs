@@ -515,3 +515,49 @@ fn a_viewer_outlasts_a_restart_of_the_site_unless_that_has_undone_what_it_saw() 
     let end = paint(&stage, b"the same version").expect("her set can't be mended");
     assert_says(&end.to_string(), "put back");
 }
+
+/// Ada sees a sign that is created after the site's folders were copied. Those are then put back, and all is left off.
+fn viewer_of_what_is_undone(stage: &mut Stage) -> Client {
+    let all = Vec::from_iter(0..stage.cluster.len());
+    stage.settle();
+    cut_power(stage);
+    all.iter().for_each(|it| copy(stage, &format!("server-{it}")));
+    start(stage, &all);
+    stage.settle();
+    let pose = Traffic::pose(ObjectId(1), Version(1));
+    let ada =
+        stage.runtime.block_on(Client::log_in(stage.config(), ObjectId(9), pose, b"")).unwrap();
+    create(stage, 1);
+    eventually("Ada to see the sign", || ada.with_set(|set| set.get(ObjectId(1)).is_some()));
+    cut_power(stage);
+    all.iter().for_each(|it| swap(stage, &format!("server-{it}")));
+    ada
+}
+
+fn await_closing(stage: &Stage, viewer: &Client) {
+    eventually("the viewer to be closed", || {
+        let answer = stage.runtime.block_on(viewer.read(ObjectId(1)));
+        answer.is_err_and(|it| it.to_string().contains("put back"))
+    });
+}
+
+#[test]
+fn a_viewer_of_what_is_undone_is_closed_though_a_region_stays_stopped() {
+    let mut stage = Stage::new(6);
+    let ada = viewer_of_what_is_undone(&mut stage);
+    stage.cluster.directory().restart_all().unwrap();
+    let map = stage.cluster.map().unwrap();
+    let missing = &map.servers_of(RegionId(8))[..2];
+    let others = Vec::from_iter((0..6).filter(|&it| !missing.contains(&ServerId(it as _))));
+    start_with_empty_directory(&mut stage, &others);
+    await_closing(&stage, &ada);
+}
+
+#[test]
+fn a_viewer_of_what_is_undone_is_closed_though_recovery_is_forced() {
+    let mut stage = Stage::new(3);
+    let ada = viewer_of_what_is_undone(&mut stage);
+    start_with_empty_directory(&mut stage, &[0]);
+    force_recovery(&mut stage);
+    await_closing(&stage, &ada);
+}
