@@ -48,6 +48,12 @@ impl Pipe {
         self.0.push(vec![0; bytes]);
     }
 
+    /// Takes those bytes out again.
+    #[cfg(test)]
+    pub fn unstuff(&mut self) {
+        self.0.retain(|message| message.len() < 1000 || message.iter().any(|&byte| byte != 0));
+    }
+
     /// Reads the first bytes of what has been sent, and throws them away.
     pub fn skip(&mut self, mut bytes: usize) {
         for message in &mut self.0 {

@@ -44,7 +44,7 @@ pub use crate::{
     overload::OverloadReport,
     recorder::{ChangeLog, Recorder, SightLog, StateLog},
     report::{Percentiles, Promise, Report},
-    run::{Caps, Excuse, Fault, Run, Scope},
+    run::{Caps, Excuse, Fault, Run, Scope, Vacancy},
     timeline::{Timeline, Timelines},
     truth::{Contact, Player, check_recovered},
 };

@@ -5,9 +5,9 @@ use std::{borrow::Cow, fmt};
 use meridian_world::ObjectId;
 
 use crate::{
-    Excuse, Run, Scope,
+    Excuse, Run, Scope, Vacancy,
     spans::{MS, SECOND, Span, Spans, Time, seconds, time},
-    truth::Track,
+    truth::{Track, Truth},
 };
 
 /// How long the cluster has to recover.
@@ -123,7 +123,34 @@ impl<'a> Normal<'a> {
 
     /// Whether a stopped region may have kept all news of this object from a server `at` some time. To a server on
     /// the other side of a split, a region that runs is as good as stopped.
-    pub fn may_be_beyond_a_stop(&self, track: &Track, at: Time) -> bool {
+    pub fn may_be_beyond_a_stop(&self, track: &Track, at: Time, truth: &Truth) -> bool {
+        self.is_a_stop_planned(track, at) && self.may_need_a_vacant_region(track, at, truth)
+    }
+
+    /// An object's news is in its own region, or in that of whatever it hangs from or has set out for. Their homes
+    /// say where those are.
+    fn may_need_a_vacant_region(&self, track: &Track, at: Time, truth: &Truth) -> bool {
+        let Some(vacancies) = &self.run.vacancies else { return true };
+        let land = &self.run.world.land;
+        let mut lineage = vec![track];
+        for next in 0.. {
+            let Some(&child) = lineage.get(next) else { break };
+            for &(parent, _) in child.parents.iter().filter(|(_, named)| named.start <= at) {
+                if lineage.iter().all(|it| it.id != parent) {
+                    lineage.extend(truth.track(parent));
+                }
+            }
+        }
+        let is_current = |it: &&Vacancy| (time(it.from)..time(it.until) + RECOVERY).contains(&at);
+        vacancies.iter().filter(is_current).any(|&Vacancy { region, from, .. }| {
+            lineage.iter().any(|it| {
+                land.home_of(it.id) == region
+                    || it.depends_since(&[region], time(from) - RECOVERY..at, land).is_some()
+            })
+        })
+    }
+
+    fn is_a_stop_planned(&self, track: &Track, at: Time) -> bool {
         let has_lasted = |from, until| {
             let from = time(from) + NEWS_LOST_AFTER;
             (from..time(until) + RECOVERY).contains(&at)

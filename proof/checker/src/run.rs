@@ -47,6 +47,22 @@ pub struct Run {
     /// deadline, and only lets a child leave with its former parent.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stops: Vec<(Moment, Moment)>,
+    /// Every long vacancy, if the harness can tell. It only narrows what the plan excuses: a child's news then counts
+    /// as lost only in one of these.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vacancies: Option<Vec<Vacancy>>,
+}
+
+/// A time in which some server had known of no owner of a region for so long that it may have given up on its news.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Vacancy {
+    /// The region that had no owner.
+    pub region: RegionId,
+    /// When it had first lasted that long.
+    pub from: Moment,
+    /// When it was last seen.
+    pub until: Moment,
 }
 
 /// The operator's caps on players, as docs/operating/security.md describes them. By default there are none.
@@ -136,6 +152,7 @@ impl Run {
             excuses: Vec::new(),
             splits: Vec::new(),
             stops: Vec::new(),
+            vacancies: None,
         }
     }
 }

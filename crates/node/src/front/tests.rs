@@ -7,9 +7,12 @@ use meridian_protocol::{
     split_message,
     wire::{Notice, close::Reason},
 };
-use meridian_world::{Change, Data, Edit, ObjectId, Patch, Refusal, RegionId, ServerId};
+use meridian_world::{Change, Data, Edit, ObjectId, Patch, Refusal, RegionId, ServerId, limits};
 
-use crate::town::{ADA, Guest, Town, fan, player, pose};
+use crate::{
+    Outlet,
+    town::{ADA, Guest, Pipe, Town, fan, player, pose},
+};
 
 const SERVICE: usize = 0;
 const PLAYER: usize = 1;
@@ -49,6 +52,34 @@ fn after_a_sleep(span_ms: u64) -> (Town, usize) {
 fn a_client_that_stops_reading_is_owed_the_newest_state_and_no_queue() {
     let (mut town, found_bytes) = after_a_sleep(12_000);
     assert!((20_000..30_000).contains(&found_bytes), "of 120,000 it found {found_bytes}");
+    check_catching_up(&mut town);
+}
+
+#[test]
+fn a_client_whose_socket_is_full_is_sent_no_more_until_it_wakes() {
+    let mut town = Town::new();
+    run(&mut town, 1000);
+    town.guests[PLAYER].is_asleep = true;
+    socket(&mut town).stuff(limits::MAX_CLIENT_BACKLOG_BYTES + 1);
+    run(&mut town, 400);
+    let full = socket(&mut town).backlog_bytes();
+    run(&mut town, 4000);
+    assert_eq!(socket(&mut town).backlog_bytes(), full);
+    socket(&mut town).unstuff();
+    town.guests[PLAYER].is_asleep = false;
+    town.step();
+    check_catching_up(&mut town);
+}
+
+/// The one by which the player last heard anything.
+fn socket(town: &mut Town) -> &mut Pipe {
+    let player = &town.guests[PLAYER];
+    let line = &player.lines[&player.heard.last().unwrap().1.0];
+    town.fronts[line.server].outlet_mut(line.end).unwrap()
+}
+
+/// The player has woken a step ago, and the cart has not changed since.
+fn check_catching_up(town: &mut Town) {
     let last_written = town.now.0 - 40_000;
     (0..10).for_each(|_| town.step());
     let cart = town.guests[PLAYER].session.set().get(CART).unwrap();

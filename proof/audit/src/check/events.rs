@@ -98,7 +98,9 @@ impl<'a> Hearing<'a> {
         let is_of_earlier_life = |emitted: u64| {
             let history = &self.truth.histories[id];
             let is_gone = |version| history.get(version).is_none_or(|it| it.state().is_none());
-            self.transcript.log.has_dawdled() && (emitted..trace.version).any(is_gone)
+            self.transcript.log.has_dawdled()
+                && trace.entered_us == at_us
+                && (emitted..trace.version).any(is_gone)
         };
         if after_us > DEADLINE_US + self.transcript.log.excess_us() / 2
             && version.is_some_and(|it| !is_of_earlier_life(it))

@@ -87,7 +87,7 @@ impl Partings {
                 at >= self.by_child[&child].overdue_at
                     && truth
                         .track(child)
-                        .is_some_and(|it| terms.normal.may_be_beyond_a_stop(it, at))
+                        .is_some_and(|it| terms.normal.may_be_beyond_a_stop(it, at, truth))
             };
             if groups.sent_above(child).any(is_later) && !may_be_lost() {
                 self.on_trial.entry(child).or_insert(at);

@@ -1,6 +1,6 @@
 //! An update, an event or a child is given to another life of its id, or to a parent that the child has left.
 
-use meridian_checker::{Excuse, Promise::*, Scope};
+use meridian_checker::{Excuse, Promise::*, Scope, Vacancy};
 use meridian_world::{Edit, Emission, ObjectId, RegionId};
 
 use crate::{groups::*, story::*};
@@ -73,6 +73,22 @@ fn no_fault_lets_a_parent_carry_a_child_that_has_just_left_it() {
 fn half_a_second_later_it_may_if_a_region_has_stopped() {
     excuse(parting(3600, false), Scope::Everything).check(&[]);
     excuse(parting(3600, false), Scope::Overload).check(&[WrongState]);
+}
+
+#[test]
+fn but_not_if_every_region_that_it_needs_is_known_to_have_had_an_owner() {
+    let vacancy =
+        |region, from| Vacancy { region: RegionId(region), from: ms(from), until: ms(4000) };
+    for (vacancies, broken) in [
+        (vec![vacancy(0, 3000)], &[][..]),
+        (vec![], &[WrongState]),
+        (vec![vacancy(0, 3700)], &[WrongState]),
+        (vec![vacancy(999, 3000)], &[WrongState]),
+    ] {
+        let mut story = excuse(parting(3600, false), Scope::Everything);
+        story.run.vacancies = Some(vacancies);
+        story.check(broken);
+    }
 }
 
 #[test]

@@ -151,6 +151,7 @@ impl Simulation<'_> {
                 run.stops.push((span.start, span.end));
             }
         }
+        run.vacancies = Some(self.clients.outages.vacancies.clone());
         if let (Weather::Storm, Some(first)) = (self.scenario.weather, run.faults.first()) {
             run.excuses.push(Excuse {
                 from: first.at,

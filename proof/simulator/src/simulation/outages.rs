@@ -4,6 +4,7 @@
 
 use std::{collections::BTreeSet, iter::successors, time::Duration};
 
+use meridian_checker::Vacancy;
 use meridian_world::{
     Change, ControlChange, Edit, HashMap, Layer, MAX_GROUP_DEPTH, Moment, ObjectId, Outcome,
     Refusal, RegionId, timing::REGION_STOPPED_AFTER,
@@ -17,9 +18,12 @@ const NEWS_TIME: Duration = Duration::from_secs(1);
 /// A region may have had no majority for this long before a server is seen to know it. Its owner takes
 /// up to 1.2 s to step down.
 const UNNOTICED: Duration = Duration::from_millis(1200).saturating_add(GLANCE);
+/// A view gives up on the news of a region that has had no owner for this long.
+const NEWS_LOST_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Outages {
+    pub vacancies: Vec<Vacancy>,
     /// Since when each server has known of no owner for each region.
     ownerless_since: HashMap<(usize, RegionId), Moment>,
     /// When each client may last have used a server for which each region had stopped.
@@ -37,6 +41,13 @@ struct Submitted {
 }
 
 impl Outages {
+    fn note_vacancy(&mut self, region: RegionId, now: Moment) {
+        match self.vacancies.iter_mut().rfind(|it| it.region == region) {
+            Some(last) if now <= last.until + GLANCE => last.until = now,
+            _ => self.vacancies.push(Vacancy { region, from: now, until: now }),
+        }
+    }
+
     pub fn note_change(&mut self, client: usize, sequence: u64, at: Moment, change: &Change) {
         let change = change.clone();
         let submitted =
@@ -100,6 +111,9 @@ impl Simulation<'_> {
                 } else {
                     let since = *ownerless_since.entry((server, region)).or_insert(now);
                     self.commits.stock.excursions.troubled_at = now;
+                    if now - since + UNNOTICED >= NEWS_LOST_AFTER {
+                        self.clients.outages.note_vacancy(region, now);
+                    }
                     let has_stopped = now - since + UNNOTICED >= REGION_STOPPED_AFTER;
                     stopped.extend(has_stopped.then_some((server, region)));
                 }
