@@ -613,6 +613,10 @@ impl Scene for View {
         if self.objects.set_created(key, created, self.now + 1) {
             // Whoever holds it is then told at once, however low its budget.
             self.index.note_new_parent(key);
+            // Its children have a new parent, though the mirror may never have had them off the old one.
+            for child in children.iter().filter_map(|&id| self.objects.last_key(id)) {
+                self.index.note_new_parent(child);
+            }
         }
         let id = self.objects.entry(key).object.id;
         self.groups.set_children(id, children, self.now + 1, &self.objects, &mut self.index);

@@ -94,6 +94,36 @@ fn nor_if_the_mirror_never_hears_of_the_deletion() {
 }
 
 #[test]
+fn a_child_that_is_put_on_the_new_life_comes_with_it_however_low_the_budget() {
+    for (has_left_the_mirror, missed_steps) in [(false, 4), (true, 4), (false, 9), (true, 9)] {
+        let (mut stage, mut client) = scene();
+        hang(&mut stage, CLUB, MONSTER, 0);
+        client.viewer.set_budget(1000);
+        for tick in 0..40 {
+            (10..900).for_each(|id| stage.put(id, east(tick % 2)));
+            (0..4).for_each(|_| stage.step([]));
+            story_of_a_step(&mut stage, &mut client);
+        }
+        // The mirror is sent the region afresh, so it never has the club off the monster.
+        if has_left_the_mirror {
+            let (key, club) = &stage.live[&CLUB];
+            stage.view.remove(*key, Observation::of(Some(club)), stage.source.stamp);
+        }
+        stage.versions.extend([(MONSTER, Version(2)), (CLUB, Version(2))]);
+        stage.put(MONSTER, east(40));
+        stage.view.set_details(stage.live[&MONSTER].0, Version(3), &[ObjectId(CLUB)]);
+        if has_left_the_mirror {
+            stage.insert(stage.live[&CLUB].1.clone());
+        }
+        hang(&mut stage, CLUB, MONSTER, 5000);
+        (0..missed_steps).for_each(|_| stage.step([]));
+        story_of_a_step(&mut stage, &mut client);
+        assert!(client.viewer.is_throttled());
+        [MONSTER, CLUB].into_iter().for_each(|id| assert_current(&stage, &client, id));
+    }
+}
+
+#[test]
 fn a_subscriber_is_told_once_even_if_an_event_needs_the_new_life_shown_first() {
     let (mut stage, mut client) = scene();
     subscribe(&mut stage, [-9, 200]);
