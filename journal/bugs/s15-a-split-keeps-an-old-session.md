@@ -1,6 +1,6 @@
 # S15. In a split, a superseded session still writes
 
-State: fixed for writes. A revoked layer is kept for up to 9 s of a split, and on the large side the connection of a session with no layers stays open until the split ends. The journal had admitted it, and a model tester showed it on real processes.
+State: fixed for writes, and for a login into a stopped region. A revoked layer is kept for up to 9 s of a split, and on the large side the connection of a session with no layers stays open until the split ends. The journal had admitted it, and a model tester showed it on real processes.
 
 **How it showed.** Ten seconds after a takeover, the old session deleted a chest on the small side of a split. It also kept a revoked layer's objects.
 
@@ -15,7 +15,14 @@ A server can't tell a split from a stopped region. Closing every such session, o
 No rule keeps all three promises. The large side can't tell a split from a crash of the small side, nor the small side from a crash of the large. So the old session stops, or the takeover is refused, or both write.
 Refusing takeovers would lock players out for as long as most servers are down, and would not help a session that reconnects. We stop the old session. The simulator's judge of `UNAVAILABLE` now counts the avatar's region among those that a change needs.
 
-**What can't be helped.** A tester had a second login move the avatar into a stopped region. The first session now changes nothing, but stays open until that region is back. No rule closes it in time in every such case: a region can commit a takeover and stop before any other server has heard.
+**A login into a stopped region.** A tester had a second login move the avatar into a stopped region, and the first session stayed open until that region was back. The record waited in the outbox of a running region, where no touch reaches it.
+That region's owner now tells every server of the takeovers in such an outbox, every 300 ms (`host/src/host/takeovers.rs`). The handoff may have arrived unconfirmed, and the session may have logged in again there. So a session ignores word that is older than the avatar's version as it knows it, and gives its region 1 s to contradict any other.
+A session that has taken its avatar back in that short time, has then reconnected, and can't reach its region either, is closed for the earlier takeover.
+
+We didn't answer touches from the outbox: a gateway sends them to the stopped region, behind the avatar's waiting moves. Nor does a Welcome close the old session, since the login may never be made.
+The test is `a_login_that_takes_an_avatar_into_a_stopped_region_closes_its_old_session_within_2_s`, in the simulator's `stories/stopped_regions.rs`. It costs a walk through such outboxes three times a second.
+
+**What can't be helped.** No rule closes the session in time in every case: a region can commit a takeover and stop, or be beyond a split, before the session's server has heard. The session then changes nothing, but stays open until that region is back.
 
 **The tests** are in `node/src/front/split_tests.rs`.
 

@@ -9,6 +9,7 @@ mod log;
 mod membership;
 mod routes;
 pub(crate) mod search;
+mod takeovers;
 mod tallies;
 
 use std::{
@@ -141,6 +142,7 @@ pub struct Host {
     has_due_steps: bool,
     next_tick: Moment,
     next_beat: Moment,
+    next_word_of_takeovers: Moment,
     counters: HostCounters,
 }
 
@@ -222,6 +224,7 @@ impl Host {
             stand_ins: StandIns::default(),
             paces: Paces::default(),
             renewals: Renewals::default(),
+            next_word_of_takeovers: now,
             scans: Scans::new(settings.incarnation),
             cut_coordinator: Coordinator::new(settings.incarnation, map.world.land.region_count()),
             cut_participant: Participant::new(settings.incarnation),
@@ -550,6 +553,7 @@ impl Host {
             self.owned.values().map(|it| it.courier.unconfirmed_bytes()).sum();
         with_handoffs.into_iter().for_each(|region| self.dispatch_handoffs(region));
         self.send_tallies();
+        self.tell_of_takeovers();
         for (servers, call) in roll_calls {
             let ask = |to| self.send(to, Message::Front(ForFront::RollCall(call.clone())));
             servers.into_iter().for_each(ask);

@@ -93,6 +93,7 @@ mod short_move;
 mod snapshot;
 mod stranding;
 mod survey;
+mod takeover;
 mod tally;
 mod toll;
 mod trespass;
@@ -129,4 +130,5 @@ pub use request::{Asker, Lead, Operation, Player, Request, Submission, WriterId}
 pub use rulebook::{BanPage, Decision, RulingCopy, RulingStep, RulingSubject};
 pub use salvage::Gaps;
 pub use survey::{Findings, Survey, Trace};
+pub use takeover::Takeover;
 pub use tally::Tally;

@@ -134,9 +134,13 @@ impl Outbox {
             || records.any(|(nth, (held, _))| held == id || nth == MAX_SEARCHED_RECORDS)
     }
 
+    /// The handoffs that `target` has yet to confirm.
+    pub fn waiting_for(&self, target: RegionId) -> impl Iterator<Item = &Handoff> {
+        self.waiting.get(&target).into_iter().flatten()
+    }
+
     pub fn has_hints_for(&self, target: RegionId) -> bool {
-        let mut waiting = self.waiting.get(&target).into_iter().flatten();
-        waiting.any(|handoff| matches!(handoff, Handoff::Note(Note::Hints(_))))
+        self.waiting_for(target).any(|handoff| matches!(handoff, Handoff::Note(Note::Hints(_))))
     }
 
     /// The waiting handoffs for `target` from number `from` on, after the number of the first.

@@ -30,7 +30,8 @@ use crate::{
     saved::Saved,
 };
 
-const MAX_SUPERSEDED: usize = 16;
+/// So many superseded sessions are remembered even once their receipts have gone.
+const FEWEST_SUPERSEDED: usize = 16;
 
 /// An id's object, or what remains of it after a deletion.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -60,7 +61,8 @@ pub(crate) struct Record {
     /// One more than its [life](Self::life), or 0 if it was created before format 12.
     #[serde(with = "since_12")]
     pub life_mark: u64,
-    /// The last few sessions that it has been taken from, oldest first. They are told so even once it has gone.
+    /// The sessions that it has been taken from, oldest first: the last few, and all that still have receipts.
+    /// They are told so even once it has gone.
     #[serde(with = "since_12")]
     #[expect(clippy::box_collection, reason = "nearly every record has none")]
     pub superseded: Option<Box<Vec<WriterId>>>,
@@ -445,13 +447,18 @@ impl Record {
         let earlier = self.superseded.take().into_iter().flat_map(|it| *it);
         let all = earlier.chain(self.login().map(|it| it.writer)).filter(|&it| it != writer);
         let mut all = Vec::from_iter(all);
-        all.drain(..all.len().saturating_sub(MAX_SUPERSEDED));
+        let older = ..all.len().saturating_sub(FEWEST_SUPERSEDED);
+        all.extract_if(older, |it| !self.receipts.knows(*it)).for_each(drop);
         self.superseded = (!all.is_empty()).then(|| Box::new(all));
+    }
+
+    pub fn superseded(&self) -> &[WriterId] {
+        self.superseded.as_deref().map_or(&[], Vec::as_slice)
     }
 
     /// Notes that `writer` is still there, if this is still its avatar.
     pub fn touch(&mut self, writer: WriterId, now: Uptime) -> Result<(), Refusal> {
-        let has_successor = self.superseded.as_ref().is_some_and(|it| it.contains(&writer));
+        let has_successor = self.superseded().contains(&writer);
         let absence = if has_successor { Refusal::Superseded } else { Refusal::UnknownId };
         let body = self.body.as_mut().ok_or(absence)?;
         let login = body.login.as_mut().filter(|login| login.writer == writer);

@@ -6,8 +6,8 @@ use meridian_world::{
 use serde::Deserialize;
 
 use crate::{
-    AbsenceCheck, Affected, Command, Effects, Entry, HolderCheck, Pauses, Shipment, Tally, Trace,
-    Transition, WriterId, append,
+    AbsenceCheck, Affected, Command, Effects, Entry, HolderCheck, Pauses, Shipment, Takeover,
+    Tally, Trace, Transition, WriterId, append,
     arrival::{Arrivals, Duplicates},
     batch_reader::BatchReader,
     commit::Commit,
@@ -447,6 +447,11 @@ impl Region {
     pub fn targets_from(&self, first: RegionId) -> impl Iterator<Item = (RegionId, u64)> {
         let outbox = self.exchange.outbox();
         outbox.targets_from(first).map(|target| (target, outbox.confirmed(target)))
+    }
+
+    /// The takeovers of the avatars that are on their way to `target`. It looks at every such handoff.
+    pub fn takeovers_bound_for(&self, target: RegionId) -> impl Iterator<Item = Takeover> {
+        Takeover::all_bound_for(target, self.exchange.outbox())
     }
 
     /// The handoffs waiting for `target`, from number `from` on.

@@ -165,7 +165,9 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
     fn touch(&mut self, writer: WriterId, id: ObjectId) -> Answer {
         let Some(record) = self.commit.forest.get_mut(id) else { return Answer::Unmet };
         match record.touch(writer, self.commit.uptime) {
-            Err(_) if !record.receipts.knows(writer) => Answer::Unmet,
+            Err(_) if !record.receipts.knows(writer) && !record.superseded().contains(&writer) => {
+                Answer::Unmet
+            }
             result => {
                 let place = self.commit.forest.world_place(id, &self.commit.land);
                 Answer::Touched(result.and(place.ok_or(Refusal::UnknownId)))

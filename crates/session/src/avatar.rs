@@ -17,6 +17,8 @@ const DISTRUST: Duration = Duration::from_secs(5);
 const LAST_ANSWERS: Duration = Duration::from_secs(1);
 /// By this long after its region last spoke, the client has been told which regions have stopped, and has had its first refusals.
 const LONGEST_SILENCE: Duration = Duration::from_secs(9);
+/// Word of a takeover may be old, so the avatar's region has this long to contradict it.
+const TIME_TO_CONTRADICT: Duration = Duration::from_secs(1);
 
 pub(crate) struct Avatar {
     id: ObjectId,
@@ -49,6 +51,8 @@ pub(crate) struct Avatar {
     known_since: Moment,
     /// When its region last showed that no other session has taken it.
     confirmed_at: Option<Moment>,
+    /// When a region that it has left told of a takeover, if its own region has not spoken since.
+    reported_taken_at: Option<Moment>,
     pub lease: Lease,
     login: Login,
     /// The client has brought a set, so it has been logged in.
@@ -107,6 +111,7 @@ impl Avatar {
             login: Login::Awaited { absent_since: None, was_refused: false },
             known_since: now,
             confirmed_at: None,
+            reported_taken_at: None,
             lease: Lease::new(now),
             has_brought_set: false,
         }
@@ -284,7 +289,8 @@ impl Avatar {
     /// A region has answered a touch. `None` means that it knows nothing of this session.
     pub fn note_touch(&mut self, now: Moment, answer: Option<Result<Place, Refusal>>) {
         // A region forgets in time whom it has superseded.
-        let is_forgotten = answer.is_none() && self.has_brought_set;
+        let was_known = self.has_brought_set || !matches!(self.login, Login::Awaited { .. });
+        let is_forgotten = answer.is_none() && was_known;
         self.lease.note_touch(answer != Some(Err(Refusal::Superseded)) && !is_forgotten);
         match (answer, &mut self.login) {
             (None, Login::Awaited { absent_since, .. })
@@ -316,9 +322,17 @@ impl Avatar {
         is_news
     }
 
+    /// It had been taken from this session when it left a region, at this `version`.
+    pub fn note_takeover(&mut self, now: Moment, version: Version) {
+        if version >= self.version {
+            self.reported_taken_at.get_or_insert(now);
+            self.doubt_ownership();
+        }
+    }
+
     fn note_verdict(&mut self, now: Moment, refusal: Option<Refusal>) {
         if matches!(refusal, None | Some(Refusal::UnknownId)) {
-            self.confirmed_at = Some(now);
+            (self.confirmed_at, self.reported_taken_at) = (Some(now), None);
         }
         self.login = match (refusal, self.login) {
             (_, Login::Ousted { .. }) => return,
@@ -340,6 +354,9 @@ impl Avatar {
         now: Moment,
         waiting: impl FnOnce() -> (usize, usize),
     ) -> Result<(), Farewell> {
+        if let Some(then) = self.reported_taken_at.take_if(|it| now - *it >= TIME_TO_CONTRADICT) {
+            self.note_verdict(then, Some(Refusal::Superseded));
+        }
         let login_time =
             if self.has_brought_set { timing::LOGIN_TIME_WITH_A_SET } else { timing::LOGIN_TIME };
         let (why, since) = match self.login {
@@ -501,6 +518,32 @@ mod tests {
         assert!(avatar.check(later, || (0, 0)).is_ok());
         avatar.note_brought_set();
         assert!(avatar.check(later, || (0, 0)).is_err());
+    }
+
+    #[test]
+    fn a_region_that_has_forgotten_a_session_which_was_logged_in_does_not_vouch_for_it() {
+        let mut avatar = Avatar::new(NOW, ObjectId(1), None);
+        avatar.note_touch(NOW, Some(Ok(HOME)));
+        let after_a_split = NOW + Duration::from_secs(600);
+        avatar.note_touch_sent(after_a_split);
+        avatar.note_touch(after_a_split, None);
+        assert!(avatar.fence().unwrap().from < after_a_split);
+    }
+
+    #[test]
+    fn word_of_a_takeover_ends_a_session_unless_it_is_old_or_the_region_contradicts_it() {
+        for (version, is_contradicted, ends) in
+            [(6, false, true), (4, false, false), (6, true, false)]
+        {
+            let mut avatar = Avatar::new(NOW, ObjectId(1), None);
+            avatar.note_answer(NOW, (1, &move_to(HOME)), Ok(Version(5)), None);
+            avatar.note_takeover(NOW, Version(version));
+            assert!(avatar.check(NOW, || (0, 0)).is_ok());
+            if is_contradicted {
+                avatar.note_touch(NOW, Some(Ok(HOME)));
+            }
+            assert_eq!(avatar.check(NOW + TIME_TO_CONTRADICT, || (0, 0)).is_err(), ends);
+        }
     }
 
     #[test]

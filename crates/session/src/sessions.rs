@@ -5,9 +5,9 @@ use std::{collections::BTreeSet, mem, time::Duration};
 use meridian_access::{Accounts, TokenKey};
 use meridian_balancer::OverloadLevel;
 use meridian_gateway::{ConnectionId, Gateway, Pending};
-use meridian_region::{Answer, Operation, WriterId};
+use meridian_region::{Answer, Operation, Takeover, WriterId};
 use meridian_relay::{FromView, ToView, ViewId};
-use meridian_world::{Moment, RegionId, ServerId, World, limits, timing};
+use meridian_world::{HashMap, Moment, RegionId, ServerId, World, limits, timing};
 
 use crate::{
     Config, Connection, Context, Outlet, SessionCounters, context::Shared, farewell::Farewell,
@@ -157,6 +157,18 @@ impl<O: Outlet> Sessions<O> {
     pub fn handle_stopped_region(&mut self, to: ConnectionId, stopped: RegionId) {
         if let Some((session, line)) = self.table.get_mut(to).and_then(Connection::session_mut) {
             session.warn(stopped, &mut line.notice);
+        }
+    }
+
+    /// These sessions have lost their avatars, whose regions may be unable to say so.
+    pub fn handle_takeovers(&mut self, now: Moment, takeovers: &[Takeover]) {
+        let here =
+            takeovers.iter().filter(|it| self.gone_for(now, it.from) == Some(Duration::ZERO));
+        let versions = HashMap::from_iter(here.map(|it| (it.from, it.version)));
+        if !versions.is_empty() {
+            for (session, _) in self.table.iter_mut().filter_map(Connection::session_mut) {
+                session.handle_takeovers(now, &versions);
+            }
         }
     }
 

@@ -100,6 +100,10 @@ fn is_chest_deleted_on_return(edits: fn(Pose) -> Vec<Edit>) -> bool {
     let phone = town.invite(grant_of(ADA));
     edits(stands).into_iter().for_each(|edit| town.submit(phone, ADA, edit));
     town.run(50);
+    deletes_on_return(town, laptop, chest)
+}
+
+fn deletes_on_return(town: &mut Town, laptop: usize, chest: ObjectId) -> bool {
     town.submit(laptop, chest, Edit::Delete);
     town.guests[laptop].is_asleep = false;
     town.step_apart(150);
@@ -119,6 +123,28 @@ fn nor_when_it_connects_again_until_the_region_says_that_the_avatar_is_still_its
 fn nor_when_it_connects_again_after_the_other_session_has_logged_out() {
     let visit = |pose| vec![Edit::Login(pose, Data::default()), Edit::Delete];
     assert!(!is_chest_deleted_on_return(visit));
+}
+
+#[test]
+fn nor_when_many_more_sessions_have_come_and_gone() {
+    let town = &mut Town::quiet();
+    let (laptop, chest) = far_from_her_avatar(town, &[]);
+    let stands = town.guests[laptop].session.set().get(ADA).unwrap().pose;
+    town.hang_up(laptop);
+    town.guests[laptop].is_asleep = true;
+    for visit in 1..=20 {
+        let phone = town.invite(grant_of(ADA));
+        town.submit(phone, ADA, Edit::Login(stands, Data::default()));
+        town.run(50);
+        assert!(matches!(town.answers(phone)[..], [Ok(_)]));
+        if visit == 20 {
+            town.submit(phone, ADA, Edit::Delete);
+            town.run(20);
+        }
+        town.hang_up(phone);
+        town.guests[phone].is_asleep = true;
+    }
+    assert!(!deletes_on_return(town, laptop, chest));
 }
 
 #[test]

@@ -635,3 +635,26 @@ fn a_region_whose_followers_disks_hang_stops_and_goes_on_once_they_are_well() {
     history.run.excuses.push(Excuse { from, until, scope: Scope::Everything });
     assert_kept(&history, &verdict.complaints, &scenario.to_string());
 }
+
+#[test]
+fn a_login_that_takes_an_avatar_into_a_stopped_region_closes_its_old_session_within_2_s() {
+    for (nth, is_walking) in [(0, false), (1, true), (2, false), (3, true)] {
+        let Outage { mut scenario, survivors, stopped, running, .. } = Outage::new();
+        let (avatar, here) = (scenario.ids_of(running[0]).next().unwrap(), spot(running[nth], 0));
+        let mut old = Role::viewer(after_opening(0), avatar, here);
+        for ms in (500..LATER_MS + 3000).step_by(100).filter(|_| is_walking) {
+            old.move_to(after_opening(ms), avatar, here);
+        }
+        let new = Role::viewer(after_opening(LATER_MS), avatar, spot(stopped, 0));
+        scenario.roles = vec![old, Role { entrance: Some(survivors[nth]), ..new }];
+        let mut simulation = Simulation::new(&scenario);
+        simulation.open();
+        for (ms, expected) in [(0, 0), (2000, 1), (6000, 1)] {
+            simulation.play_until(after_opening(LATER_MS + ms));
+            let counters = Vec::from_iter(survivors.iter().map(|&it| simulation.counters(it)));
+            let closes = counters.iter().flat_map(|it| it.sessions.closes());
+            let closed: u64 = closes.filter(|it| it.0 == "SUPERSEDED").map(|it| it.1).sum();
+            assert_eq!(closed, expected, "{ms} ms after login {nth}");
+        }
+    }
+}
