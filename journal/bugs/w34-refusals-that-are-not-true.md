@@ -1,6 +1,6 @@
 # W34. A takeover or a late view gives a refusal that is not true
 
-**State:** fixed, but for the case at the end.
+**State:** fixed.
 
 **Found by** a model tester of players' rights, on real processes. The simulator had shown the first.
 
@@ -24,4 +24,9 @@ Reading the object by id would spare the wait beside a stopped region, but would
 
 **Cost.** A refusal by sight takes one more round trip between servers, and at most one packet a step to each owner. While any region in sight has no owner it waits, and after 2 s is `UNAVAILABLE`, even for an unused id.
 
-**What is left.** An echo takes no majority. An owner that was deposed within the last half second may still give one, to a mirror that has yet to hear its successor. No run has shown that.
+**A deposed owner's echo.** An echo took no majority, so an owner that had been deposed within the last half second could still give one. No run had shown that.
+An echo now waits, as a lease does, until a majority has answered a probe that was drawn after the question came (`host/src/renewals.rs`). The probe goes in signs of life, which unlike heartbeats need no entry to carry them. So no player can make a region write, and `stories/distance.rs` holds.
+The test is `an_owner_gives_no_echo_until_a_majority_has_said_since_that_it_has_no_successor`, in `host/src/host/fault_tests.rs`. A refusal by sight costs one more round trip, from each owner to its followers.
+
+**The same mistake elsewhere.** A late view also [forbade a layer that had been granted](w120-granted-layer-is-forbidden.md).
+An owner still answers a survey on having lately heard a majority. A stale answer can at worst end in `UNAVAILABLE` during that failover, for a change that is then never made.

@@ -1,6 +1,6 @@
 # W38. Legal logins and changes are refused under a game's rules
 
-**State:** fixed, but for one moment. Before a connection's first frame, a player can't change a part of its own that has fallen off another's hidden thing in another region, though it has the layer. A second try succeeds. And a player whose record was collected before the upgrade has no last place, so a halt doesn't pin it.
+**State:** fixed, but for a player whose record was collected before the upgrade. It has no last place, so a halt doesn't pin it.
 
 **Found by** a model tester of a game's rules, on real processes.
 
@@ -13,10 +13,12 @@
 **What failed.** S13's fix held a cart that only forbids teleports to the cluster's cap, though its driver might go faster. It now has its driver's speed.
 
 **A player who is frozen long after its logout** logged in where it liked, since its record had been collected. The home now keeps each player's last place.
+No rule can do that for a player whose record 0.2.0 has collected, since no disk has the place, and the id looks like one that never logged in. Refusing the login would also shut out new players whose rules were saved ahead. The halt holds from that login on, and one that names a place pins it there.
 
 **A fallen part couldn't be moved from across a border.** The region there goes by the layers that the session knows of, which learned them only by asking its view. Each frame now tells it.
-Before the first frame it still knows none (7200811 and 7401843, with `--rules --links internet`). We tried holding such changes until the view has answered. Dozens of kept hostile seeds then had changes refused as `UNAVAILABLE` with no region stopped, so that was undone. Going by the token would ignore revocations.
+Before the first frame it still knew none (7200811 and 7401843, with `--rules --links internet`). We tried holding such changes until the view has answered. Dozens of kept hostile seeds then had changes refused as `UNAVAILABLE` with no region stopped, so that was undone. Going by the token would ignore revocations.
+Now such a change waits for a read of the avatar, which follows the login to its region and needs no view (`session/src/held_changes.rs`). Creations, changes under control, and new sessions whose tokens have no layers don't wait. For the others it costs one commit, once for each connection.
 
-**Tests.** `crates/region/tests/carrying.rs` and `saved_avatars.rs`. In `crates/node/src/front/fallen_part_tests.rs`, `and_does_before_a_new_connections_first_frame` is expected to fail.
+**Tests.** `crates/region/tests/carrying.rs` and `saved_avatars.rs`. `crates/node/src/front/fallen_part_tests.rs` has the fallen part.
 
 **Cost.** An id and a place for each player who has ever logged out. Exports don't have those, so in an imported world a player with no rules has no last place until it has been there.

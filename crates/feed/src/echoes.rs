@@ -1,7 +1,7 @@
 //! How a mirror finds out that a feed is not late.
 //!
-//! The mirror names the time by its steady clock, and a region's owner sends that back at once, behind all that it has
-//! committed. Unlike a [lease](crate::leases), an echo takes no majority, and is asked for only when it is needed.
+//! The mirror names the time by its steady clock, and a region's owner sends that back behind all that it has committed,
+//! once it is sure to have no successor. Unlike a [lease](crate::leases), an echo is asked for only when it is needed.
 
 use std::collections::BTreeMap;
 

@@ -44,7 +44,7 @@ pub enum ToPublisher {
         /// The time by my clock.
         asked_at: Moment,
     },
-    /// Send this time back at once, in the feed of each of these regions that you own.
+    /// Send this time back in the feed of each of these regions, as soon as you are sure to own it.
     Echo {
         /// The regions.
         regions: Vec<RegionId>,

@@ -212,7 +212,7 @@ impl Publisher {
         self.tell(server, region, PageKind::Lease { asked_at });
     }
 
-    /// Answers `server`'s [`Echo`](crate::ToPublisher::Echo) for an open region.
+    /// Answers `server`'s [`Echo`](crate::ToPublisher::Echo), on the same condition.
     pub fn echo(&mut self, server: ServerId, region: &Region, asked_at: Moment) {
         self.tell(server, region, PageKind::Echo { asked_at });
     }

@@ -42,7 +42,7 @@ use crate::{
     lateness::{Lateness, time_for_size},
     ownership::Ownership,
     pace::Paces,
-    renewals::Renewals,
+    renewals::{Renewals, Wanted},
     scans::Scans,
     slots::{Slots, Urgency},
     stand_ins::StandIns,
@@ -688,7 +688,7 @@ impl Host {
         while let Some((to, message)) = self.replicas.poll_message() {
             self.send(to, Message::Host(ForHost::Replication(message)));
         }
-        self.renew_leases();
+        self.answer_mirrors();
         let changes = self.publisher.take_changes();
         self.distribute((self.settings.me, self.clock), changes);
         while let Some((to, delivery)) = self.publisher.poll_delivery() {
@@ -696,10 +696,14 @@ impl Host {
         }
     }
 
-    fn renew_leases(&mut self) {
-        for (region, mirror, asked_at) in self.renewals.take_confirmed(&self.replicas) {
+    fn answer_mirrors(&mut self) {
+        for (region, mirror, wanted) in self.renewals.take_confirmed(&self.replicas) {
             if self.owned.get(&region).is_some_and(|owned| owned.is_open) {
-                self.publisher.renew_lease(mirror, &self.regions[&region], asked_at);
+                let region = &self.regions[&region];
+                match wanted {
+                    Wanted::Lease(asked_at) => self.publisher.renew_lease(mirror, region, asked_at),
+                    Wanted::Echo(asked_at) => self.publisher.echo(mirror, region, asked_at),
+                }
             }
         }
     }
@@ -799,7 +803,8 @@ impl Host {
             ToPublisher::Renew { regions, asked_at } => {
                 for region in regions {
                     if self.owned.get(&region).is_some_and(|owned| owned.is_open) {
-                        self.renewals.add(self.now, region, (server, asked_at), &mut self.replicas);
+                        let request = (server, Wanted::Lease(asked_at));
+                        self.renewals.add(self.now, region, request, &mut self.replicas);
                         if self.renewals.is_first(self.now, region, server) {
                             // A heartbeat and its answer each wait for a packet, which an entry provides.
                             self.replicas.send_probe(region);
@@ -810,10 +815,10 @@ impl Host {
             }
             ToPublisher::Echo { regions, asked_at } => {
                 for region in regions {
-                    if self.owned.get(&region).is_some_and(|owned| owned.is_open)
-                        && self.replicas.is_in_touch(region)
-                    {
-                        self.publisher.echo(server, &self.regions[&region], asked_at);
+                    if self.owned.get(&region).is_some_and(|owned| owned.is_open) {
+                        let request = (server, Wanted::Echo(asked_at));
+                        self.renewals.add(self.now, region, request, &mut self.replicas);
+                        self.replicas.rush_probe(region);
                     }
                 }
             }

@@ -1,4 +1,4 @@
-//! Mirrors' requests for leases, each waiting until its owner is sure to have had no successor when it came.
+//! Mirrors' requests for leases and echoes, each waiting until its owner is sure to have had no successor when it came.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -13,10 +13,16 @@ pub(crate) struct Renewals {
     holders: BTreeMap<(RegionId, ServerId), Moment>,
 }
 
+/// What a mirror wants, with the time at which it asked, by its own clock.
+#[derive(Clone, Copy)]
+pub(crate) enum Wanted {
+    Lease(Moment),
+    Echo(Moment),
+}
+
 struct Renewal {
     mirror: ServerId,
-    /// By the mirror's clock.
-    asked_at: Moment,
+    wanted: Wanted,
     came_at: Moment,
     probe: Probe,
 }
@@ -37,7 +43,7 @@ impl Renewals {
         &mut self,
         now: Moment,
         region: RegionId,
-        (mirror, asked_at): (ServerId, Moment),
+        (mirror, wanted): (ServerId, Wanted),
         replicas: &mut Replicas,
     ) {
         if let Some(probe) = replicas.probe(region) {
@@ -47,17 +53,17 @@ impl Renewals {
                 .pop_front_if(|it| now - it.came_at > timing::LONGEST_WITHHOLDING)
                 .is_some()
             {}
-            waiting.push_back(Renewal { mirror, asked_at, came_at: now, probe });
+            waiting.push_back(Renewal { mirror, wanted, came_at: now, probe });
         }
     }
 
-    /// The requests that may be answered now, each with its mirror and the time that it named.
-    pub fn take_confirmed(&mut self, replicas: &Replicas) -> Vec<(RegionId, ServerId, Moment)> {
+    /// The requests that may be answered now, each with its region and its mirror.
+    pub fn take_confirmed(&mut self, replicas: &Replicas) -> Vec<(RegionId, ServerId, Wanted)> {
         let mut confirmed = Vec::new();
         self.waiting.retain(|&region, waiting| {
             while let Some(it) = waiting.pop_front_if(|it| replicas.is_confirmed(region, it.probe))
             {
-                confirmed.push((region, it.mirror, it.asked_at));
+                confirmed.push((region, it.mirror, it.wanted));
             }
             !waiting.is_empty()
         });

@@ -6,6 +6,7 @@ use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 use bytes::Bytes;
 use meridian_access::{Claims, Grant, Role, TokenKey};
 use meridian_client::{self as client, Action, Session};
+use meridian_host::ToFront;
 use meridian_placement::{Map, Member, Standing};
 use meridian_protocol::{
     frame::{Event as Sight, Set},
@@ -94,6 +95,9 @@ pub struct Town {
     pub hosts: [Host; 2],
     /// This server's host does nothing.
     pub stuck_host: Option<usize>,
+    /// The views leave their feeds unread.
+    pub are_feeds_late: bool,
+    late_feeds: [Vec<ToFront>; 2],
     disks: [MemoryDisk; 2],
     pub fronts: [Front<Pipe>; 2],
     pub views: [Views; 2],
@@ -187,6 +191,8 @@ impl Town {
             clocks_ahead: Default::default(),
             hosts,
             stuck_host: None,
+            are_feeds_late: false,
+            late_feeds: Default::default(),
             disks: Default::default(),
             fronts,
             views: settings.each_ref().map(|it| Views::new(it, &map, now)),
@@ -267,7 +273,14 @@ impl Town {
         for (at, (host, front)) in self.hosts.iter_mut().zip(&mut self.fronts).enumerate() {
             let views = &mut self.views[at];
             while let Some(news) = host.poll_front() {
-                if news.is_feed() { views.handle_host(news) } else { front.handle_host(now, news) }
+                if news.is_feed() {
+                    self.late_feeds[at].push(news)
+                } else {
+                    front.handle_host(now, news)
+                }
+            }
+            if !self.are_feeds_late {
+                self.late_feeds[at].drain(..).for_each(|news| views.handle_host(news));
             }
             let wall_clock = TimeOfDay((now + self.clocks_ahead[at]).0);
             front.handle_wall_clock(wall_clock);

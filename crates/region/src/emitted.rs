@@ -33,7 +33,7 @@ pub struct Emitted {
     /// How the object's group stood.
     #[serde(with = "since_5")]
     pub origin: Origin,
-    /// Unless this is 0, it has no payload, and only counts so many like events for which its record had no room.
+    /// Unless this is 0, it has no payload, and only counts so many events for which there was no room.
     #[serde(with = "since_12")]
     pub stands_for: u32,
 }
@@ -125,6 +125,18 @@ impl Emitted {
         let mut bare = self.clone();
         let Line(states) = std::mem::take(&mut bare.origin.line);
         (bare, states.iter().map(|it| it.version).collect())
+    }
+
+    /// What is kept of it where there is room only to count it.
+    pub fn as_count(&self) -> Self {
+        let stands_for = self.stands_for.max(1);
+        Self { payload: Blob::default(), stands_for, ..self.without_states().0 }
+    }
+
+    /// Has a count stand for an `earlier` one of its object too, and reach as far as either.
+    pub fn count_too(&mut self, earlier: &Self) {
+        self.stands_for = self.stands_for.saturating_add(earlier.stands_for);
+        self.radius_mm = self.radius_mm.zip(earlier.radius_mm).map(|(own, other)| own.max(other));
     }
 
     /// Whether it is too old to pass on when the cluster's clock reads `now`.

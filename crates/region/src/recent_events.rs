@@ -3,7 +3,7 @@
 //! Two regions' feeds reach a mirror in either order. So a region that takes an object over repeats
 //! its recent events, and a mirror can't hear of a later one first. A snapshot repeats them too.
 
-use meridian_world::{EventOrder, Stamp};
+use meridian_world::{EventOrder, HashMap, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Emitted, Line, format::Rules, line::STATE_BYTES};
@@ -13,7 +13,7 @@ const MAX_KEPT: usize = 32;
 const MAX_KEPT_BYTES: usize = 8 << 10;
 /// A burst is kept whole if it weighs no more than this, which a group shares. That is many times what a viewer's budget lets through.
 const BURST_BYTES: usize = 1 << 20;
-/// The rest are only counted, in so many runs of like events at most.
+/// The rest are only counted, in so many runs of like events, and any older ones by their layer and life.
 const MAX_RUNS: usize = 256;
 /// About what an event weighs beyond its payload, its riders and its states.
 const EVENT_BYTES: usize = 128;
@@ -64,9 +64,8 @@ impl RecentEvents {
             *newer < MAX_KEPT && bytes <= MAX_KEPT_BYTES || weight <= burst_bytes
         });
         let excess = events.len() - fitting.count();
-        let runs = events[..excess].chunk_by(are_alike).rev().map(count_of);
-        let runs = Vec::from_iter(runs.take(if rules.are_since_12() { MAX_RUNS } else { 0 }));
-        events.splice(..excess, runs.into_iter().rev());
+        let counts = if rules.are_since_12() { counts_of(&events[..excess]) } else { Vec::new() };
+        events.splice(..excess, counts.into_iter().rev());
     }
 
     #[inline]
@@ -117,7 +116,54 @@ fn are_alike(one: &Emitted, next: &Emitted) -> bool {
     likeness(one) == likeness(next) && one.origin.riders == next.origin.riders
 }
 
+/// What stands for all of these `events`, the newest first.
+fn counts_of(events: &[Emitted]) -> Vec<Emitted> {
+    let mut runs = events.chunk_by(are_alike).rev().map(count_of);
+    let mut counts = Vec::from_iter(runs.by_ref().take(MAX_RUNS));
+    let mut sums = HashMap::default();
+    for run in runs {
+        // No sum spans layers, or it would tell a player of hidden events.
+        let at = *sums.entry((run.layer, run.origin.created(0))).or_insert(counts.len());
+        if let Some(sum) = counts.get_mut(at) {
+            sum.count_too(&run);
+        } else {
+            counts.push(run);
+        }
+    }
+    counts
+}
+
 fn count_of(run: &[Emitted]) -> Emitted {
     let stands_for = run.iter().map(|it| it.stands_for.max(1)).fold(0, u32::saturating_add);
-    Emitted { payload: Default::default(), stands_for, ..run[run.len() - 1].without_states().0 }
+    Emitted { stands_for, ..run[run.len() - 1].as_count() }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_world::Layer;
+
+    use super::*;
+
+    #[test]
+    fn each_event_of_a_burst_is_kept_or_counted_on_its_own_layer_however_unlike_they_are() {
+        let mut events = RecentEvents::default();
+        for number in 0..4000 {
+            let event = Emitted {
+                order: events.next_order(Stamp(1)),
+                pose: Default::default(),
+                layer: Layer(number % 2),
+                group: None,
+                payload: [0; 1000][..].into(),
+                radius_mm: Some(number),
+                origin: Default::default(),
+                stands_for: 0,
+            };
+            events.push(event, Rules::Current);
+        }
+        assert!(events.all().len() < 1300 && events.all().is_sorted_by_key(|it| it.order));
+        for layer in [0, 1].map(Layer) {
+            let on_it = events.all().iter().filter(|it| it.layer == layer);
+            assert_eq!(on_it.map(|it| it.stands_for.max(1)).sum::<u32>(), 2000);
+        }
+    }
 }

@@ -43,7 +43,7 @@ pub(crate) enum Body {
     Dismissal(Position),
     SnapshotPart(Part),
     PartReceipt(Receipt),
-    /// "I am still here, in this term." Between a leader and its follower, when heartbeats are held up.
+    /// "I am still here, in this term." Between a leader and its follower, when heartbeats are held up or too slow.
     /// The follower echoes the leader's `probe`.
     SignOfLife {
         term: u64,

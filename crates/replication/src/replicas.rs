@@ -425,6 +425,13 @@ impl Replicas {
         }
     }
 
+    /// Sends it in messages that need no entry to carry them.
+    pub fn rush_probe(&mut self, region: RegionId) {
+        if let Some(replica) = self.replicas.get(&region).filter(|_| !self.has_vacated) {
+            replica.rush_probe(&mut self.context);
+        }
+    }
+
     /// Whether this server leads the region, and no later leader had been elected when it drew `probe`.
     pub fn is_confirmed(&self, region: RegionId, probe: Probe) -> bool {
         // A caller that has yet to hear of an interruption lacks what was committed during it.

@@ -4,6 +4,9 @@
 //! to the same object wait behind it, and so do those that name it as a parent. Each keeps
 //! the timestamp of its own Submit.
 //!
+//! A region that lacks the avatar goes by the layers that the session names. If the view has yet to say which those are,
+//! or lacks the one that a change names, the change waits for a read of the avatar. That needs no view, and is never late.
+//!
 //! Changes that the session's [lease](crate::lease) doesn't cover wait here too, but for those to its avatar, whose region knows.
 
 use std::time::Duration;
@@ -27,6 +30,8 @@ pub(crate) struct Accepted {
     pub replaced: Option<Box<Replaced>>,
     pub proviso: Option<Box<Proviso>>,
     pub submit: Envelope,
+    /// The player's layers, if its avatar was read for the change's sake.
+    pub layers: Option<Layers>,
 }
 
 /// What a Submit says besides its changes.
@@ -57,11 +62,23 @@ pub(crate) struct HeldChanges {
     layers: Layers,
     /// Whether it is known to see none, so that no change need wait to learn them.
     has_no_layers: bool,
+    /// Whether `layers` is from this connection, and from after its last login.
+    knows_layers: bool,
+    /// The number of the last read of the avatar.
+    last_read: u64,
+    /// What that was at the last login.
+    last_read_before_login: u64,
+    /// Whether a change waits for the next one.
+    is_read_due: bool,
 }
 
 enum Check {
     Waiting(Needed),
-    Done { veto: Option<Refusal> },
+    /// For the read of the avatar that has this number.
+    Reading(u64),
+    Done {
+        veto: Option<Refusal>,
+    },
 }
 
 impl HeldChanges {
@@ -102,11 +119,17 @@ impl HeldChanges {
     #[inline]
     pub fn set_layers(&mut self, layers: &Layers) {
         (self.layers, self.has_no_layers) = (layers.clone(), layers.is_empty());
+        self.knows_layers = true;
+    }
+
+    pub fn knows_layers(&self) -> bool {
+        self.knows_layers
     }
 
     /// A login is under way, after which the player may see some private layer, or none.
     pub fn note_layers(&mut self, has_any: bool) {
-        self.has_no_layers = !has_any;
+        (self.has_no_layers, self.knows_layers) = (!has_any, !has_any);
+        self.last_read_before_login = self.last_read + u64::from(self.is_read_due);
         if !has_any {
             self.layers = Layers::NONE;
         }
@@ -138,11 +161,39 @@ impl HeldChanges {
         self.queue.push((change, now, needed.map_or(Check::Done { veto: None }, Check::Waiting)));
     }
 
+    /// Keeps a change until the avatar has been read.
+    pub fn push_until_read(&mut self, now: Moment, change: Accepted) {
+        self.queue.push((change, now, Check::Reading(self.last_read + 1)));
+        self.is_read_due = true;
+    }
+
+    /// The number for a read of the avatar, if one is to be sent.
+    pub fn poll_read(&mut self) -> Option<u64> {
+        self.last_read += u64::from(self.is_read_due);
+        std::mem::take(&mut self.is_read_due).then_some(self.last_read)
+    }
+
+    /// That read has found these `layers`, or with `None` that the avatar's region has stopped.
+    pub fn handle_read(&mut self, number: u64, layers: Option<&Layers>) {
+        if let Some(layers) = layers
+            && !self.knows_layers
+            && number > self.last_read_before_login
+        {
+            self.set_layers(layers);
+        }
+        for (accepted, _, check) in &mut self.queue {
+            if matches!(*check, Check::Reading(awaited) if awaited <= number) {
+                accepted.layers = layers.cloned();
+                *check = Check::Done { veto: layers.is_none().then_some(Refusal::Unavailable) };
+            }
+        }
+    }
+
     /// The objects to ask the view about, each with when its change came.
     pub fn questions(&self) -> impl Iterator<Item = (ObjectId, Moment)> {
         self.queue.iter().filter_map(|(_, since, check)| match check {
             Check::Waiting(needed) => Some((needed.object, *since)),
-            Check::Done { .. } => None,
+            Check::Reading(_) | Check::Done { .. } => None,
         })
     }
 
@@ -151,7 +202,7 @@ impl HeldChanges {
         if let Some(Viewpoint { layers, .. }) = from {
             self.set_layers(layers);
         }
-        for (_, since, check) in &mut self.queue {
+        for (accepted, since, check) in &mut self.queue {
             if let Check::Waiting(needed) = *check
                 && needed.object == id
                 && (from.is_some() || *since <= asked)
@@ -160,7 +211,13 @@ impl HeldChanges {
                     // Its view doesn't have its avatar, so it sees nothing.
                     self.layers = Layers::NONE;
                 }
-                *check = Check::Done { veto: needed.refusal.filter(|_| from.is_none()) };
+                let layer = accepted.change.edit.layer().filter(|it| it.is_private());
+                *check = if from.zip(layer).is_some_and(|(from, it)| !from.layers.contains(it)) {
+                    self.is_read_due = true;
+                    Check::Reading(self.last_read + 1)
+                } else {
+                    Check::Done { veto: needed.refusal.filter(|_| from.is_none()) }
+                };
             }
         }
     }
@@ -197,6 +254,7 @@ impl HeldChanges {
             let verdict = match check {
                 Check::Done { veto: None } if is_fenced => None,
                 Check::Done { veto } => Some(veto),
+                Check::Reading(_) => None,
                 Check::Waiting(needed) if is_blind => Some(needed.refusal),
                 Check::Waiting(_) => (now - since > PATIENCE).then_some(Some(Refusal::Unavailable)),
             };

@@ -163,7 +163,7 @@ impl Requests {
     pub fn forward(
         &mut self,
         Sender { who, avatar, layers }: Sender,
-        (Accepted { sequence, mut change, replaced, proviso, submit }, veto): (
+        (Accepted { sequence, mut change, replaced, proviso, submit, layers: read }, veto): (
             Accepted,
             Option<Refusal>,
         ),
@@ -217,7 +217,8 @@ impl Requests {
         let player = who.is_player().then(|| {
             let (avatar, objects) = (who.grant().avatar, who.grant().objects);
             // The region of an avatar's own record knows its layers.
-            let layers = if as_avatar { Layers::NONE } else { layers.clone() };
+            let layers =
+                if as_avatar { Layers::NONE } else { read.unwrap_or_else(|| layers.clone()) };
             let account =
                 who.name().filter(|_| !(as_avatar && change.plain_move().is_some())).cloned();
             let is_boarding = as_avatar && change.edit.parent().is_some();

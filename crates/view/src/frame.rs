@@ -306,11 +306,7 @@ impl View {
         };
         let must_wait =
             |it: &Logged| from.area.is_some() && (admission.has_unnamed(it.id) || is_ahead(it));
-        // It can no longer be told whom those were for, and a player must not learn of hidden ones.
-        let missed =
-            if from.area.is_some() && *looked > 0 { hearing.missed(&self.events) } else { 0 };
         hearing.listen(&self.events, audible, distance_to, must_wait);
-        audible.count_dropped(missed);
         if let Some(budget) = ration.budget_bytes_per_s().filter(|_| audible.len() > 0) {
             let clock = (self.now, self.config.step_ms);
             hearing.ration(clock, budget, &self.events, audible);

@@ -135,11 +135,6 @@ impl Hearing {
         self.earlier.heard.shown
     }
 
-    /// How many events have been pushed out of a full log before they could be considered.
-    pub fn missed(&self, log: &EventLog) -> usize {
-        log.pushed_out().saturating_sub(self.next).min(u64::from(u32::MAX / 2)) as usize
-    }
-
     /// Considers the events that have come since the last call. `distance_to` says how far each is,
     /// squared, if it is for this viewer. Those that `must_wait` are put off.
     #[inline]
@@ -154,6 +149,11 @@ impl Hearing {
         audible.dropped = 0;
         if self.next == log.end() && self.waiting.is_empty() {
             return;
+        }
+        for (_, count) in log.counts_since(self.next) {
+            if distance_to(count).is_some() && !self.earlier.has(count) {
+                audible.dropped += count.event.stands_for as usize;
+            }
         }
         let waiting = std::mem::take(&mut self.waiting).into_iter();
         let waiting = waiting.filter_map(|it| log.since(it).next().filter(|(kept, _)| *kept == it));
@@ -213,7 +213,8 @@ impl Hearing {
     /// What the next view must not send.
     pub fn export(&self, log: &EventLog) -> Heard {
         let until = self.earlier.heard.until.max(log.forgotten());
-        let considered = log.since(0).take_while(|(number, _)| *number < self.next);
+        let considered =
+            log.counts_since(0).chain(log.since(0)).take_while(|(number, _)| *number < self.next);
         let considered = considered.filter(|(number, _)| !self.waiting.contains(number));
         let here = considered.map(|(_, logged)| (logged.id, logged.event.order));
         let all = here.chain(self.earlier.heard.newest.iter().copied());

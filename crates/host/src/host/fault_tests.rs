@@ -7,6 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use meridian_feed::{Interest, ToPublisher};
 use meridian_mesh::{Health, LinkEvent, Load, Presence};
 use meridian_placement::{Map, Member, Standing};
 use meridian_region::{Batch, Command, Entry, Operation, Request, Submission, WriterId};
@@ -17,7 +18,7 @@ use meridian_world::{
 };
 
 use super::Host;
-use crate::{Config, Instruction, ToHost};
+use crate::{Config, ForFront, Instruction, News, ToHost};
 
 const REGION: RegionId = RegionId(0);
 const SERVERS: u32 = 5;
@@ -49,6 +50,8 @@ struct Cluster {
     now: Moment,
     /// The narrow links, each with what waits on it.
     narrow: BTreeMap<Link, VecDeque<Bytes>>,
+    /// How many deliveries have had an echo.
+    echoes: usize,
 }
 
 impl Cluster {
@@ -67,7 +70,7 @@ impl Cluster {
             (Host::new(&config, map.clone(), disk.stored(), Moment(0)), disk)
         };
         let hosts = (0..SERVERS).map(start).collect();
-        let mut cluster = Self { hosts, now: Moment(0), narrow: BTreeMap::new() };
+        let mut cluster = Self { hosts, now: Moment(0), narrow: BTreeMap::new(), echoes: 0 };
         cluster.run(6000);
         cluster
     }
@@ -109,7 +112,11 @@ impl Cluster {
         while let Some(write) = host.poll_write() {
             host.handle_saved(now, disk.write(&[write]));
         }
-        while host.poll_front().is_some() {}
+        while let Some(letter) = host.poll_front() {
+            if let News::Message(_, _, ForFront::Feed(delivery)) = letter.news {
+                self.echoes += usize::from(delivery.has_echo());
+            }
+        }
         let packets = Vec::from_iter(iter::from_fn(|| host.poll_packet()));
         let copies = Vec::from_iter(iter::from_fn(|| host.poll_express_packet()));
         for (to, packet) in packets {
@@ -141,6 +148,26 @@ fn a_server_whose_network_is_full_either_way_gives_its_region_away() {
         cluster.run(4500);
         assert!(cluster.run(1000) > 40, "case {case}");
         assert_eq!(cluster.causes(), [Some(Cause::Network), None, None, None, None], "case {case}");
+    }
+}
+
+#[test]
+fn an_owner_gives_no_echo_until_a_majority_has_said_since_that_it_has_no_successor() {
+    for is_cut_off in [false, true] {
+        let mut cluster = Cluster::running();
+        let owner = &mut cluster.hosts[0].0;
+        let interest = Interest::new([owner.map.world.land.area_of(REGION)]);
+        let subscription = ToPublisher::Subscribe { subscription: 1, revision: 1, interest };
+        owner.serve_mirror(ServerId(0), subscription);
+        cluster.run(100);
+        if is_cut_off {
+            let links = (1..SERVERS).flat_map(|other| [(0, other), (other, 0)]);
+            cluster.narrow = links.map(|link| (link, VecDeque::new())).collect();
+        }
+        let question = ToPublisher::Echo { regions: vec![REGION], asked_at: cluster.now };
+        cluster.hosts[0].0.serve_mirror(ServerId(0), question);
+        cluster.run(100);
+        assert_eq!(cluster.echoes, usize::from(!is_cut_off));
     }
 }
 

@@ -42,7 +42,6 @@ fn a_player_who_has_its_layer_reaches_a_fallen_part_across_a_border() {
 }
 
 #[test]
-#[should_panic(expected = "known issue W38")]
 fn and_does_before_a_new_connections_first_frame() {
-    assert!(may_touch_her_lid(0), "known issue W38");
+    assert!(may_touch_her_lid(0));
 }

@@ -201,3 +201,26 @@ fn a_token_without_a_layer_hangs_nothing_new_on_an_object_that_is_hidden_there()
     town.run(50);
     assert_eq!(town.answers(spy), [Err(Refusal::Forbidden)]);
 }
+
+#[test]
+fn a_layer_that_has_been_granted_is_not_forbidden_across_a_border_while_the_feed_is_late() {
+    for is_granted in [true, false] {
+        let (mut town, cup) = (Town::quiet(), ObjectId(EVE.0 + 1));
+        let guest = town.invite(grant_of(EVE));
+        town.submit(guest, EVE, Edit::Login(pose(50, 50, 1800), Data::default()));
+        town.submit(guest, cup, Edit::Create(pose(150, 150, 500), Data::default()));
+        town.run(50);
+        town.are_feeds_late = true;
+        if is_granted {
+            set_access(&mut town, Access::Grant(ROOM));
+        }
+        town.run(6);
+        let hide = ExtrasPatch { layer: Some(ROOM), ..ExtrasPatch::default() };
+        town.submit(guest, cup, Edit::Update(hide.into()));
+        town.run(10);
+        town.are_feeds_late = false;
+        town.run(30);
+        let refusal = town.answers(guest)[2].err();
+        assert_eq!(refusal, (!is_granted).then_some(Refusal::Forbidden));
+    }
+}

@@ -8,7 +8,7 @@
 use bytes::Bytes;
 
 use super::{Replica, leader::Peer};
-use crate::{context::Context, voters::is_majority};
+use crate::{context::Context, message::Body, voters::is_majority};
 
 /// A moment at which this server asked whether it leads. Later ones compare higher.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +34,14 @@ impl Replica {
         cx.probe.0 += 1;
         self.leader_state.iter_mut().for_each(|leader_state| leader_state.has_probe = true);
         cx.probe
+    }
+
+    /// Sends the newest number in signs of life. Unlike heartbeats, those and their answers wait for no other packet.
+    pub fn rush_probe(&self, cx: &mut Context) {
+        for voter in self.leader_state.iter().flat_map(|leader_state| leader_state.voters()) {
+            let sign = Body::SignOfLife { term: self.raft.term, probe: cx.probe.encode() };
+            self.send(cx, voter.id, sign);
+        }
     }
 
     pub fn is_confirmed(&self, probe: Probe) -> bool {

@@ -697,3 +697,21 @@ fn no_burst_pushes_an_event_out_of_the_log_before_a_subscriber_has_had_its_turn(
         assert_eq!((client.heard.len() as u64, client.dropped), (count, 0));
     }
 }
+
+#[test]
+fn a_player_is_told_of_the_events_that_a_full_log_pushes_out_but_not_of_hidden_ones() {
+    let (mut stage, mut client) = scene();
+    stage.edit(BELL, |bell| bell.data = vec![1; 1024][..].into());
+    stage.step([&mut client]);
+    for stamp in 10..1010 {
+        let hidden = Emitted { layer: Layer(7), ..event(&stage, BELL, stamp, 1) };
+        stage.view.hear(ObjectId(BELL), hidden, false);
+    }
+    (2000..602_000).for_each(|stamp| ring(&mut stage, stamp));
+    // Another region's feed is a little behind, and a third repeats an event.
+    stage.view.hear(ObjectId(AVATAR), event(&stage, AVATAR, 1500, 1), false);
+    ring(&mut stage, 2000);
+    stage.step([&mut client]);
+    stage.step([&mut client]);
+    assert_eq!(client.heard.len() as u64 + u64::from(client.dropped), 600_001);
+}
