@@ -28,4 +28,4 @@ A viewer within 60 ms that sees no attachment, as in `city` on loopback, gets th
 **What failed.** At first only an attachment that was made gave an early turn, and only if that left two steps until the next. `400000635` then had 1 ms to spare.
 The waits that share packets were in none of those seeds' traces, so outside crowds they stay.
 
-**What a tester broke, which is still so.** The shorter tick ignores the budget, and each frame is charged 64 bytes. At 120 ms and 4,000 bytes a second, the oldest state went from 0.2 to 7.5 s, which is within the stretched promise. With attachments in sight, a budget of 1,000 was sent 1,446.
+**What a tester broke.** The shorter tick and the early turns ignored the budget, which is [D130](d130-short-ticks-ate-low-budgets.md).

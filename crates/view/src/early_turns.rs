@@ -62,7 +62,7 @@ impl View {
         let soonest = |viewer: &Viewer| (self.now + 1).max(viewer.looked + SHORTEST_GAP);
         let waiting = viewers.filter(|viewer| {
             soonest(viewer) < viewer.due
-                && !viewer.is_throttled()
+                && viewer.ration.can_afford_extra_frame()
                 && self.viewpoint_of(viewer).is_some_and(sees_any)
         });
         for viewer in waiting.take(MOST_TURNS) {

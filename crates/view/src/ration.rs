@@ -67,9 +67,10 @@ const CREDIT_S: RangeInclusive<f32> = -10.0..=0.5;
 /// and the rest makes up for an error.
 const SHARE_TO_SPEND: f32 = 0.5;
 
-/// With a low budget, a frame spends at most this many ticks' worth of it. A larger one would keep a
+/// With a low budget, a frame spends at most so many seconds' worth of it. A larger one would keep a
 /// narrow link busy while the nearest objects wait, and the next would have saved up as much again.
-const LARGEST_BURST: f32 = 1.5;
+/// It is no less with a short tick, since a game's changes come in the same bunches.
+const LARGEST_BURST_S: f32 = 0.15;
 
 /// Which owed updates to send, if not all.
 #[derive(Clone, Copy, Debug)]
@@ -219,7 +220,7 @@ impl Ration {
         let elapsed_ms = (now - since) as f32 * self.config.step_ms as f32;
         let tick_ms = (self.config.steps_per_tick * self.config.step_ms) as f32;
         self.earn(self.budget_bytes_per_s * elapsed_ms / 1000.0);
-        let most_bytes = LARGEST_BURST * self.budget_bytes_per_s * tick_ms / 1000.0;
+        let most_bytes = LARGEST_BURST_S * self.budget_bytes_per_s;
         let affordable = self.credit_bytes.min(most_bytes) / TYPICAL_UPDATE_BYTES;
         let stretch = Config::FULL_BUDGET_BYTES_PER_S as f32 / self.budget_bytes_per_s;
         let is_crowded = self.is_crowded(since, changed, stretch);
@@ -313,9 +314,18 @@ impl Ration {
         !self.is_unlimited && changed as f32 > 1.5 * CROWDED_CHANGES_PER_MS * tick_ms * budgets
     }
 
-    /// Counts a frame against the budget.
+    /// Counts a frame against the budget. An empty one isn't sent.
     pub fn spend(&mut self, frame_bytes: usize) {
-        self.earn(-((frame_bytes + ENVELOPE_BYTES) as f32));
+        if frame_bytes > 0 {
+            self.earn(-((frame_bytes + ENVELOPE_BYTES) as f32));
+        }
+    }
+
+    /// Whether an extra frame would neither break a lowered budget nor take what updates need of it.
+    pub fn can_afford_extra_frame(&self) -> bool {
+        let is_low = self.budget_bytes_per_s < Config::FULL_BUDGET_BYTES_PER_S as f32;
+        let has_savings = self.credit_bytes >= CREDIT_S.end() / 2.0 * self.budget_bytes_per_s;
+        !self.is_throttled() && (self.is_unlimited || !is_low || has_savings)
     }
 
     /// How long a lap may take, if the budget's `stretch` lets a prompt update wait for `wait_ms`.

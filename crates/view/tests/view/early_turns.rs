@@ -81,3 +81,21 @@ fn a_move_is_shown_early_only_if_it_has_waited_behind_a_refused_attachment() {
     assert_eq!(steps_to_next_turn(&mut stage, &mut client), 2);
     assert!(client.set.iter().any(|it| it.pose.place == east(3)));
 }
+
+#[test]
+fn early_turns_stay_within_a_low_budget() {
+    const BUDGET_BYTES_PER_S: usize = 1000;
+    let (mut stage, mut client) = yard([1, 2].map(east), Layer::PUBLIC);
+    client.viewer.set_budget(BUDGET_BYTES_PER_S as u32);
+    let (mut steps, mut bytes) = (0, 0);
+    for parent in [Some(ObjectId(VAN)), Some(ObjectId(AVATAR))].repeat(100) {
+        stage.edit(CRATE, |it| {
+            it.pose.place = Offset::new(100, 0, 0).into();
+            it.data = it.data.clone().with_parent(parent);
+        });
+        steps += steps_to_next_turn(&mut stage, &mut client);
+        // That is only its envelope.
+        bytes += 64;
+    }
+    assert!(bytes * 50 / steps <= BUDGET_BYTES_PER_S, "{bytes} bytes in {steps} steps");
+}

@@ -313,3 +313,33 @@ fn some_fifty_are_the_nearest_even_if_hundreds_stand_on_one_spot() {
         assert!(crowd.client.set.iter().filter(is_current).count() >= 50);
     }
 }
+
+/// The most versions by which a viewer with a tick of two steps is behind, if so many `movers` all change at once.
+fn lag_with_a_short_tick(budget_bytes_per_s: u32, movers: u64, ticks_per_move: usize) -> u64 {
+    let mut stage = Stage::new();
+    let mut client = stage.connect(AVATAR, 0, Set::default());
+    client.viewer.set_budget(budget_bytes_per_s);
+    client.viewer.set_steps_per_tick(2);
+    let lags = (0..200).map(|round| {
+        let place = |id| Place::new(500_000 + 100 * id as u32 + round % 2, 512_000, 0);
+        (1..=movers).for_each(|id| stage.put(id, place(id)));
+        for _ in 0..ticks_per_move {
+            stage.step([]);
+            stage.step([&mut client]);
+        }
+        let lag = |it: Object| it.version.0 - client.set.get(it.id).unwrap().version.0;
+        stage.visible(&client).into_iter().map(|it| lag(it.clone())).max().unwrap()
+    });
+    // The login has been paid for by then.
+    Vec::from_iter(lags)[100..].iter().copied().max().unwrap()
+}
+
+#[test]
+fn a_short_tick_rations_nothing_that_the_budget_can_pay_for() {
+    assert_eq!(lag_with_a_short_tick(8000, 100, 5), 0);
+}
+
+#[test]
+fn a_turn_without_a_frame_costs_no_budget() {
+    assert_eq!(lag_with_a_short_tick(1500, 10, 5), 0);
+}
