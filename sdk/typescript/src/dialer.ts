@@ -18,6 +18,11 @@ const LONGEST_ATTEMPT_MS = 16_000;
 const LONGEST_PAUSE_MS = 15_000;
 /** Firefox opens one socket at a time to each IP address. One may keep others waiting this long. */
 const TURN_MS = 700;
+/**
+ * Every browser opens one socket at a time to each URL, which may be a load balancer's. So the
+ * first attempts there give way to later ones after so long. The rest keep their time.
+ */
+const TURNS_AT_ONE_URL_MS = [ANOTHER_AFTER_MS, 2 * ANOTHER_AFTER_MS];
 /** How often a search looks for an address that is worth trying. */
 const LOOK_EVERY_MS = 50;
 
@@ -44,6 +49,7 @@ export class Dialer {
   #lookedAt = -Infinity;
   /** When the oldest attempt last had to give way. */
   #turnBegan = -Infinity;
+  #turnsAtOneUrl = 0;
   #oldestAttemptMs = ATTEMPT_TIMEOUT_MS;
 
   constructor(options: DialerOptions) {
@@ -100,6 +106,7 @@ export class Dialer {
     this.#options.roster.forgive(url);
     this.#unservedSince = undefined;
     this.#wasEverServed = true;
+    this.#turnsAtOneUrl = 0;
     this.#oldestAttemptMs = ATTEMPT_TIMEOUT_MS;
   }
 
@@ -142,7 +149,11 @@ export class Dialer {
       ([{ url }, other]) =>
         hostOf(url) === hostOf(oldest.url) && other.began - began < LOOK_EVERY_MS,
     );
-    if (oldest.hasOpened || !isInTheWay || now - Math.max(began, this.#turnBegan) < TURN_MS) return;
+    const isOneUrl = others.length > 0 && others.every(([{ url }]) => url === oldest.url);
+    if (oldest.hasOpened || !(isInTheWay || isOneUrl)) return;
+    const turnMs = isOneUrl ? (TURNS_AT_ONE_URL_MS[this.#turnsAtOneUrl] ?? Infinity) : TURN_MS;
+    if (now - Math.max(began, this.#turnBegan) < turnMs) return;
+    if (isOneUrl) this.#turnsAtOneUrl += 1;
     this.#turnBegan = now;
     this.#drop(oldest);
     this.#options.roster.blame(oldest.url, "no answer");
