@@ -9,6 +9,7 @@ mod log;
 mod membership;
 mod routes;
 pub(crate) mod search;
+mod takeovers;
 mod tallies;
 
 use std::{
@@ -41,7 +42,7 @@ use crate::{
     lateness::{Lateness, time_for_size},
     ownership::Ownership,
     pace::Paces,
-    renewals::Renewals,
+    renewals::{Renewals, Wanted},
     scans::Scans,
     slots::{Slots, Urgency},
     stand_ins::StandIns,
@@ -141,6 +142,7 @@ pub struct Host {
     has_due_steps: bool,
     next_tick: Moment,
     next_beat: Moment,
+    next_word_of_takeovers: Moment,
     counters: HostCounters,
 }
 
@@ -222,6 +224,7 @@ impl Host {
             stand_ins: StandIns::default(),
             paces: Paces::default(),
             renewals: Renewals::default(),
+            next_word_of_takeovers: now,
             scans: Scans::new(settings.incarnation),
             cut_coordinator: Coordinator::new(settings.incarnation, map.world.land.region_count()),
             cut_participant: Participant::new(settings.incarnation),
@@ -550,6 +553,7 @@ impl Host {
             self.owned.values().map(|it| it.courier.unconfirmed_bytes()).sum();
         with_handoffs.into_iter().for_each(|region| self.dispatch_handoffs(region));
         self.send_tallies();
+        self.tell_of_takeovers();
         for (servers, call) in roll_calls {
             let ask = |to| self.send(to, Message::Front(ForFront::RollCall(call.clone())));
             servers.into_iter().for_each(ask);
@@ -684,7 +688,7 @@ impl Host {
         while let Some((to, message)) = self.replicas.poll_message() {
             self.send(to, Message::Host(ForHost::Replication(message)));
         }
-        self.renew_leases();
+        self.answer_mirrors();
         let changes = self.publisher.take_changes();
         self.distribute((self.settings.me, self.clock), changes);
         while let Some((to, delivery)) = self.publisher.poll_delivery() {
@@ -692,10 +696,14 @@ impl Host {
         }
     }
 
-    fn renew_leases(&mut self) {
-        for (region, mirror, asked_at) in self.renewals.take_confirmed(&self.replicas) {
+    fn answer_mirrors(&mut self) {
+        for (region, mirror, wanted) in self.renewals.take_confirmed(&self.replicas) {
             if self.owned.get(&region).is_some_and(|owned| owned.is_open) {
-                self.publisher.renew_lease(mirror, &self.regions[&region], asked_at);
+                let region = &self.regions[&region];
+                match wanted {
+                    Wanted::Lease(asked_at) => self.publisher.renew_lease(mirror, region, asked_at),
+                    Wanted::Echo(asked_at) => self.publisher.echo(mirror, region, asked_at),
+                }
             }
         }
     }
@@ -795,7 +803,8 @@ impl Host {
             ToPublisher::Renew { regions, asked_at } => {
                 for region in regions {
                     if self.owned.get(&region).is_some_and(|owned| owned.is_open) {
-                        self.renewals.add(self.now, region, (server, asked_at), &mut self.replicas);
+                        let request = (server, Wanted::Lease(asked_at));
+                        self.renewals.add(self.now, region, request, &mut self.replicas);
                         if self.renewals.is_first(self.now, region, server) {
                             // A heartbeat and its answer each wait for a packet, which an entry provides.
                             self.replicas.send_probe(region);
@@ -806,10 +815,10 @@ impl Host {
             }
             ToPublisher::Echo { regions, asked_at } => {
                 for region in regions {
-                    if self.owned.get(&region).is_some_and(|owned| owned.is_open)
-                        && self.replicas.is_in_touch(region)
-                    {
-                        self.publisher.echo(server, &self.regions[&region], asked_at);
+                    if self.owned.get(&region).is_some_and(|owned| owned.is_open) {
+                        let request = (server, Wanted::Echo(asked_at));
+                        self.renewals.add(self.now, region, request, &mut self.replicas);
+                        self.replicas.rush_probe(region);
                     }
                 }
             }
