@@ -32,7 +32,21 @@ The checker allows the last only beside a stop, and from half a second after the
 **What is left.** So a child is still carried once a region has been stopped or out of reach for 3 s.
 `42000012 --hostile --links internet` once showed that: the child had set out just before a stop of 6 s.
 
-A subscriber's extra frame shows the states that one event came from. It also takes off each child that has been put down or has left (`shed_former_children`, in `view/src/last_states.rs`). But one that has gone straight to another parent, has children or has emitted stays on until the frames that follow at once.
-Its news would bring other groups' newest states, and their own events' states could then not be shown. A test in `partings.rs` shows that, and is expected to fail. Before this change, a checker without the excuse for extra frames failed 68 of 1,200 seeds with `--tumble`.
+No server can do better within the promises. Let the parent move within sight while the region stays stopped.
+
+1. `stale` asks for the parent's new state, since its own region runs.
+2. `flicker` keeps the child in the set: no version of it that is out of sight is known, and its parent is neither deleted nor hidden.
+3. `wrong_state` allows only an accepted state of the child, and each that is in reach names this parent.
+
+So the client has the child on the parent's new state. `and_it_is_not_carried_meanwhile`, in `partings.rs`, shows that and is expected to fail.
+
+**A subscriber's extra frame** shows the states that one event came from. It now has the news of each child that those would carry on: its leave, or its newest state with those of its new ancestors (`view/src/last_states/former_children.rs`).
+No older state of those can follow, so an event that needs one is shown first. `even_if_it_has_gone_straight_to_another_parent` and the four tests after it failed before that.
+
+A child still stays on until the frames that follow at once if no order will do: two groups have swapped children and each has an event to show, or the child has moved within its group.
+The mirror has only newest states, so a fix would need each event to carry its whole group. We could drop the event instead, but a subscriber would then lose it for good.
+`or_it_has_changed_places_with_a_child_of_that_parent` is expected to fail.
+
+With `--tumble`, a checker without the excuse for extra frames failed 68 of 1,200 seeds before any child was taken off. It now fails 10 of the 400 from 500000, which we have not traced. So the excuse stays.
 
 A new view whose mirror lacks the former parent itself can't tell that the child has gone, and sends a higher ancestor. `9062152 --hostile` showed that, with an ancestor that had not moved. The checker now asks for a move.

@@ -22,6 +22,12 @@ pub(crate) struct Member {
     pub life: Life,
 }
 
+impl Member {
+    pub fn has_handle(self) -> bool {
+        matches!(self.name, Name::Handle(_))
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct ExtraFrame<'a> {
     drops: Vec<u32>,

@@ -10,11 +10,14 @@
 //! In a fault a state may be impossible to show, for example under a parent of which the client has a later
 //! version. The event is then not sent.
 
+mod former_children;
+
 use std::ops::Range;
 
 use meridian_protocol::frame::{Handle, append_events};
 use meridian_world::{HashMap, HashSet, Object, ObjectId, Version, Viewpoint, world_pose};
 
+use self::former_children::{News, Reservations, Showing};
 use crate::{
     Key, Life, View, Viewer,
     admission::Moves,
@@ -22,6 +25,9 @@ use crate::{
     event_log::Logged,
     extra_frame::{ExtraFrame, Member, Name},
 };
+
+/// So many times, an event that would carry a former child on lets the others go first.
+const DEFERRALS: usize = 4;
 
 /// The frames that go ahead of one subscriber's main frame.
 pub(crate) struct Prelude<'a> {
@@ -38,6 +44,7 @@ pub(crate) struct Prelude<'a> {
     left: HashMap<ObjectId, Version>,
     /// How many events it can't show, since something must go on hanging from an earlier life.
     dropped: usize,
+    reservations: Reservations,
     parts: Vec<Part<'a>>,
     /// A handle that is no key and has not been given out.
     spare: Handle,
@@ -92,8 +99,21 @@ impl<'a> Prelude<'a> {
             members.insert(id, Member { name: Name::Position(position), parent, life });
         }
         let staying = staying.into_iter().map(id_of).collect();
-        let ((sent, left, parts), spare) = (Default::default(), view.objects.key_count() as Handle);
-        Self { view, viewer, from, members, staying, sent, left, dropped: 0, parts, spare }
+        let (sent, left, reservations, parts) = Default::default();
+        let spare = view.objects.key_count() as Handle;
+        Self {
+            view,
+            viewer,
+            from,
+            members,
+            staying,
+            sent,
+            left,
+            dropped: 0,
+            reservations,
+            parts,
+            spare,
+        }
     }
 
     pub fn dropped(&self) -> usize {
@@ -134,28 +154,52 @@ impl<'a> Prelude<'a> {
         // Repeats come object by object, and the versions of a common root must rise.
         lines
             .sort_by_key(|(it, line)| (it.event.order.stamp, line.last().map(|root| root.version)));
-        for (logged, line) in lines {
-            if self.has_state_of(logged) || self.has_sent(logged) || !self.may_show(logged, line) {
-                continue;
-            }
-            let former_parent = |it: &Object| {
-                self.members.get(&it.id)?.parent.filter(|&old| it.data.parent() != Some(old))
-            };
-            let former_parents = Vec::from_iter(line.iter().filter_map(former_parent));
-            let lives = (0..).map(|level| Life::created_at(logged.event.origin.created(level)));
-            let states = Vec::from_iter(line.iter().zip(lives));
-            if !self.end_earlier_lives(&states, events.clone()) {
-                self.dropped += 1;
-                continue;
-            }
-            self.send_line(&states, &former_parents);
-            self.shed_former_children(line, events.clone());
-            if !self.from.reaches(&logged.event.pose) {
-                // The emitter is shown only for what hangs from it, which must still do so after the frame.
-                self.hold_in_frame(Vec::from_iter(self.children_of(logged.id)));
-            }
-            former_parents.into_iter().for_each(|id| self.let_go(id, events.clone()));
+        lines.iter().for_each(|(_, line)| self.reserve(line));
+        for round in 0..=DEFERRALS {
+            let mut deferred = HashSet::default();
+            lines.retain(|&(logged, line)| {
+                let waits = round < DEFERRALS
+                    && (line.iter().any(|it| deferred.contains(&it.id))
+                        || self.from.reaches(&logged.event.pose)
+                            && self.news_of_former_children(line, events.clone()).is_incomplete);
+                if waits {
+                    deferred.extend(line.iter().map(|it| it.id));
+                } else {
+                    self.release(line);
+                    self.show_one((logged, line), events.clone());
+                }
+                waits
+            });
         }
+    }
+
+    fn show_one(
+        &mut self,
+        (logged, line): Showing<'a>,
+        events: impl Iterator<Item = &'a Logged> + Clone,
+    ) {
+        if self.has_state_of(logged) || self.has_sent(logged) || !self.may_show(logged, line) {
+            return;
+        }
+        let former_parent = |it: &Object| {
+            self.members.get(&it.id)?.parent.filter(|&old| it.data.parent() != Some(old))
+        };
+        let mut former_parents = Vec::from_iter(line.iter().filter_map(former_parent));
+        let lives = (0..).map(|level| Life::created_at(logged.event.origin.created(level)));
+        let states = Vec::from_iter(line.iter().zip(lives));
+        if !self.end_earlier_lives(&states, events.clone()) {
+            self.dropped += 1;
+            return;
+        }
+        let news = self.news_of_former_children(line, events.clone());
+        former_parents.extend(news.ids.iter().filter_map(|id| self.members.get(id)?.parent));
+        self.send_line(&states, &news, &former_parents);
+        self.send_news(&news, events.clone());
+        if !self.from.reaches(&logged.event.pose) {
+            // The emitter is shown only for what hangs from it, which must still do so after the frame.
+            self.hold_in_frame(Vec::from_iter(self.children_of(logged.id)));
+        }
+        former_parents.into_iter().for_each(|id| self.let_go(id, events.clone()));
     }
 
     fn version_held(&self, id: ObjectId) -> Option<Version> {
@@ -285,42 +329,6 @@ impl<'a> Prelude<'a> {
         true
     }
 
-    /// Sends ahead the leave or the new place of each child that has come off, and that this `line` would carry on.
-    /// One stays if the prelude may yet need it, or if it would take more than its own news.
-    fn shed_former_children(
-        &mut self,
-        line: &[Object],
-        events: impl Iterator<Item = &'a Logged> + Clone,
-    ) {
-        let has_come_off = |child: &ObjectId| match self.staying_key(*child) {
-            Some(key) => self.is_only_put_down(key) && self.is_in_area(*child),
-            None => self.view.observe(*child).map(|it| it.version) > self.version_held(*child),
-        };
-        let is_needed = |child: ObjectId| {
-            events.clone().any(|it| {
-                let states = &it.event.origin.line.0;
-                it.id == child
-                    || states.iter().any(|state| state.id == child)
-                    || !self.from.reaches(&it.event.pose)
-                        && self.upward(child).any(|id| id == it.id)
-            })
-        };
-        let children = line.iter().flat_map(|it| self.children_of(it.id)).filter(has_come_off);
-        let is_free = |&id: &ObjectId| {
-            !(self.sent.contains_key(&id)
-                || self.has_children(id)
-                || self.is_pinned(id)
-                || is_needed(id))
-        };
-        let children = Vec::from_iter(children.filter(is_free));
-        for child in children {
-            match self.staying_key(child) {
-                Some(key) => self.send_mirrored(key),
-                None => _ = self.remove(child),
-            }
-        }
-    }
-
     /// Whether a member now stands on its own, in the life that the client has.
     fn is_only_put_down(&self, key: Key) -> bool {
         let Object { id, data, .. } = &self.view.objects.entry(key).object;
@@ -331,10 +339,16 @@ impl<'a> Prelude<'a> {
         self.viewer.admission.unnamed_parents().any(|(_, parent)| parent == id)
     }
 
-    fn send_line(&mut self, states: &[(&'a Object, Life)], former_parents: &[ObjectId]) {
+    fn send_line(
+        &mut self,
+        states: &[(&'a Object, Life)],
+        news: &News,
+        former_parents: &[ObjectId],
+    ) {
         let lacking = states.iter().filter(|(it, _)| self.version_held(it.id) != Some(it.version));
         let may_leave = former_parents.iter().flat_map(|&id| self.upward(id));
-        let is_altered = lacking.map(|(it, _)| it.id).chain(may_leave).any(|id| self.is_placed(id));
+        let changing = lacking.map(|(it, _)| it.id).chain(news.ids.iter().copied());
+        let is_altered = changing.chain(may_leave).any(|id| self.is_placed(id));
         if self.parts.is_empty() || is_altered {
             self.parts.push(Part::default());
         }
@@ -415,16 +429,27 @@ impl<'a> Prelude<'a> {
         {
             return;
         }
+        if let Some(parent) = self.remove_with_events(id, events.clone()).and_then(|it| it.parent) {
+            self.let_go(parent, events);
+        }
+    }
+
+    /// Has a member leave in the last frame, with those of its `events` that the main frame then can't have.
+    fn remove_with_events(
+        &mut self,
+        id: ObjectId,
+        events: impl Iterator<Item = &'a Logged>,
+    ) -> Option<Member> {
         let life = self.staying_key(id).map(|key| self.view.objects.life(key));
         let is_due = |it: &&Logged| {
             it.id == id
                 && self.is_for_main_frame(it)
                 && !life.is_some_and(|life| life.has_emitted(&it.event))
         };
-        let due = Vec::from_iter(events.clone().filter(is_due));
-        let Some((member, part)) = self.remove(id).zip(self.parts.last_mut()) else { return };
+        let due = Vec::from_iter(events.filter(is_due));
+        let (member, part) = self.remove(id).zip(self.parts.last_mut())?;
         part.events.extend(due);
-        member.parent.into_iter().for_each(|parent| self.let_go(parent, events.clone()));
+        Some(member)
     }
 
     /// Whether the states that came with an event have `id` inside the area, and are no older than the client's.

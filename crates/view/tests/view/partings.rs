@@ -1,19 +1,22 @@
 //! A child that is known to have left its parent is not carried on by it.
 
 use meridian_feed::Scene;
+use meridian_protocol::frame::Event;
 use meridian_world::{Object, ObjectId};
 
 use crate::{
     events::hang,
     late_children::{assert_current, watch},
     riders::size_after_a_step,
-    stage::{AVATAR, Client, Stage, east},
+    stage::{AVATAR, Client, Stage, digest_of, east},
 };
 
 const BUS: u64 = 2;
 const SEAT: u64 = 3;
 const CRATE: u64 = 4;
 const SHIP: u64 = 5;
+const LABEL: u64 = 6;
+const BELL: u64 = 7;
 
 fn pass(stage: &mut Stage, client: &mut Client, steps: usize) {
     (0..steps).for_each(|_| _ = size_after_a_step(stage, client));
@@ -77,6 +80,16 @@ fn if_a_stopped_region_has_that_news_they_go_on_and_it_leaves_only_with_its_pare
 }
 
 #[test]
+#[should_panic(expected = "known issue W31")]
+fn and_it_is_not_carried_meanwhile() {
+    let (mut stage, mut client, bus) = scene(BUS, false);
+    stage.view.set_cut_off(true);
+    pass(&mut stage, &mut client, 10);
+    let parent = client.set.get(ObjectId(CRATE)).and_then(|it| it.data.parent());
+    assert!(parent != Some(bus.id) || client.set.get(bus.id) == Some(&bus), "known issue W31");
+}
+
+#[test]
 fn and_not_with_a_higher_ancestor_that_its_parent_has_come_off() {
     let (mut stage, mut client, _) = scene(SEAT, false);
     stage.view.set_cut_off(true);
@@ -114,28 +127,125 @@ fn nor_is_it_carried_in_a_frame_that_shows_a_subscriber_the_state_of_an_event() 
 }
 
 #[test]
-#[should_panic(expected = "known issue W31")]
 fn even_if_it_has_gone_straight_to_another_parent() {
-    assert!(!is_carried_for_a_subscriber(|stage| hang(stage, CRATE, SHIP, 0)), "known issue W31");
+    assert!(!is_carried_for_a_subscriber(|stage| hang(stage, CRATE, SHIP, 0)));
 }
 
-/// Within one tick the crate leaves the bus, which moves, emits, and leaves the area.
+#[test]
+fn or_to_one_that_is_new_to_the_subscriber() {
+    assert!(!is_carried_for_a_subscriber(|stage| {
+        stage.put(SHIP, east(9));
+        hang(stage, SEAT, SHIP, 0);
+        hang(stage, CRATE, SEAT, 0);
+    }));
+}
+
+#[test]
+fn or_has_a_child_of_its_own() {
+    let ways: [fn(&mut Stage); 3] = [
+        |stage| hang(stage, CRATE, SHIP, 0),
+        |stage| [LABEL, CRATE].into_iter().for_each(|id| stage.remove(id)),
+        |stage| {
+            hang(stage, LABEL, SHIP, 0);
+            stage.remove(CRATE);
+        },
+    ];
+    for leave in ways {
+        assert!(!is_carried_between(|stage| hang(stage, LABEL, CRATE, 0), leave, |_| {}).0);
+    }
+}
+
+#[test]
+fn or_has_emitted() {
+    let ways: [fn(&mut Stage); 2] = [|it| hang(it, CRATE, SHIP, 0), |it| it.remove(CRATE)];
+    for (leave, has_shifted) in ways.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let emit_and_leave = |stage: &mut Stage| {
+            if has_shifted {
+                hang(stage, CRATE, BUS, 5);
+            }
+            emit(stage, CRATE, 9);
+            leave(stage);
+        };
+        assert_eq!(is_carried_between(|_| {}, emit_and_leave, |_| {}), (false, 2));
+    }
+}
+
+#[test]
+fn or_its_new_parent_has_a_later_event_whose_state_must_be_shown_too() {
+    for emitter in [CRATE, SEAT] {
+        let emit_and_go = |stage: &mut Stage| {
+            hang(stage, emitter, SHIP, 5);
+            emit(stage, emitter, 11);
+            stage.remove(emitter);
+            stage.put(SHIP, east(9));
+        };
+        let [seat, board] = [SEAT, CRATE].map(|id| move |it: &mut Stage| hang(it, id, SHIP, 0));
+        assert_eq!(is_carried_between(seat, board, emit_and_go), (false, 2));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue W31")]
+fn or_it_has_changed_places_with_a_child_of_that_parent() {
+    let change_places = |stage: &mut Stage| {
+        hang(stage, CRATE, SHIP, 0);
+        hang(stage, LABEL, BUS, 0);
+    };
+    let emit_and_go = |stage: &mut Stage| {
+        for (id, parent, stamp) in [(SEAT, SHIP, 11), (BELL, BUS, 12)] {
+            stage.put(parent, east(50));
+            hang(stage, id, parent, 5);
+            emit(stage, id, stamp);
+            stage.remove(id);
+            stage.put(parent, east(60));
+        }
+    };
+    let load = |stage: &mut Stage| {
+        for (id, parent) in [(LABEL, SHIP), (SEAT, SHIP), (BELL, BUS)] {
+            hang(stage, id, parent, 0);
+        }
+    };
+    assert!(!is_carried_between(load, change_places, emit_and_go).0, "known issue W31");
+}
+
+fn emit(stage: &mut Stage, id: u64, stamp: u64) {
+    stage.view.hear(ObjectId(id), stage.emission(id, stamp, None), false);
+}
+
 fn is_carried_for_a_subscriber(leave: impl FnOnce(&mut Stage)) -> bool {
+    let (is_carried, heard) = is_carried_between(|_| {}, leave, |_| {});
+    assert_eq!(heard, 1);
+    is_carried
+}
+
+/// Within one tick the crate leaves the bus, which moves, emits, and leaves the area, and `then` more happens.
+/// Also returns how many events the subscriber hears.
+fn is_carried_between(
+    prepare: impl FnOnce(&mut Stage),
+    leave: impl FnOnce(&mut Stage),
+    then: impl FnOnce(&mut Stage),
+) -> (bool, usize) {
     let mut stage = Stage::new();
     [AVATAR, BUS, SHIP].into_iter().for_each(|id| stage.put(id, east(0)));
     crate::subscriptions::subscribe(&mut stage, [-9, 200]);
     hang(&mut stage, CRATE, BUS, 0);
+    prepare(&mut stage);
     let (mut client, mut frames) = (watch(&mut stage, AVATAR), Vec::new());
     leave(&mut stage);
     stage.put(BUS, east(40));
-    stage.view.hear(ObjectId(BUS), stage.emission(BUS, 10, None), false);
+    emit(&mut stage, BUS, 10);
     stage.put(BUS, east(300));
+    then(&mut stage);
     stage.view.step(&mut [&mut client.viewer]);
     stage.view.write_frame(&mut client.viewer, &mut stage.scratch, &mut frames);
-    stage.scratch.frames().any(|(range, _)| {
-        client.set.apply(&frames[range], |_| {}).unwrap();
+    let (mut is_carried, mut heard) = (false, 0);
+    for (range, digest) in stage.scratch.frames() {
+        let count = |event: Event| heard += usize::from(matches!(event, Event::Emitted(..)));
+        client.set.apply(&frames[range], count).unwrap();
+        assert_eq!(digest, digest_of(&client.set));
         let has_moved = client.set.get(ObjectId(BUS)).is_some_and(|it| it.pose.place != east(0));
         let parent = client.set.get(ObjectId(CRATE)).and_then(|it| it.data.parent());
-        has_moved && parent == Some(ObjectId(BUS))
-    })
+        is_carried |= has_moved && parent == Some(ObjectId(BUS));
+    }
+    (is_carried, heard)
 }

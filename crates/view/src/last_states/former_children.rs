@@ -1,0 +1,166 @@
+//! A prelude's frame must not carry a child on with a parent that it has left.
+//!
+//! So the frame that shows an event's states also has the child's news: its leave, or its newest state with
+//! those of its new ancestors. No older state of those can follow, so any event that needs one is shown first.
+
+use meridian_world::{HashMap, HashSet, Object, ObjectId};
+
+use super::Prelude;
+use crate::event_log::Logged;
+
+/// An event, and the states that it came from: its emitter's, and so on up to the root's.
+pub(super) type Showing<'a> = (&'a Logged, &'a [Object]);
+
+/// For each object, how many of the events that are still to be shown need it as the main frame won't have it.
+#[derive(Default)]
+pub(super) struct Reservations(HashMap<ObjectId, usize>);
+
+/// What goes in one frame with an event's states.
+#[derive(Default)]
+pub(super) struct News {
+    /// The objects that become as the main frame would leave them.
+    pub ids: Vec<ObjectId>,
+    /// Whether some former child's news can't go yet.
+    pub is_incomplete: bool,
+}
+
+impl<'a> Prelude<'a> {
+    pub(super) fn reserve(&mut self, line: &[Object]) {
+        for id in self.outdated(line) {
+            *self.reservations.0.entry(id).or_default() += 1;
+        }
+    }
+
+    pub(super) fn release(&mut self, line: &[Object]) {
+        for id in self.outdated(line) {
+            self.reservations.0.entry(id).and_modify(|count| *count -= 1);
+        }
+    }
+
+    /// Those of these `states` that the main frame removes or replaces.
+    fn outdated(&self, states: &[Object]) -> Vec<ObjectId> {
+        let is_outdated = |state: &&Object| {
+            self.staying_state(state.id).is_none_or(|it| it.version != state.version)
+        };
+        states.iter().filter(is_outdated).map(|it| it.id).collect()
+    }
+
+    fn staying_state(&self, id: ObjectId) -> Option<&'a Object> {
+        self.staying_key(id).map(|key| &self.view.objects.entry(key).object)
+    }
+
+    /// The news of each child that has come off, and that this `line` would carry on.
+    pub(super) fn news_of_former_children(
+        &self,
+        line: &[Object],
+        events: impl Iterator<Item = &'a Logged> + Clone,
+    ) -> News {
+        let moving =
+            line.iter().rev().skip_while(|it| self.version_held(it.id) == Some(it.version));
+        let children = moving.flat_map(|it| self.children_of(it.id));
+        let mut news = News::default();
+        for child in children.filter(|&id| !is_in(line, id) && self.has_come_off(id)) {
+            match self.news_of(child, line, events.clone()) {
+                Some(ids) => news.ids.extend(ids),
+                None => news.is_incomplete = true,
+            }
+        }
+        news.ids.sort_unstable();
+        news.ids.dedup();
+        news
+    }
+
+    /// Whether a member may have left the parent that the client has for it.
+    fn has_come_off(&self, id: ObjectId) -> bool {
+        match self.staying_state(id) {
+            Some(state) => state.data.parent() != self.members[&id].parent || self.ends(id),
+            None => self.view.observe(id).map(|it| it.version) > self.version_held(id),
+        }
+    }
+
+    /// Whether the main frame removes the life that the client has.
+    fn ends(&self, id: ObjectId) -> bool {
+        self.members.get(&id).is_some_and(|member| {
+            self.staying_key(id)
+                .is_none_or(|key| member.life.is_before(self.view.objects.created(key)))
+        })
+    }
+
+    /// All that must be sent or leave together with a `child`, if that can be done in the frame of this `line`.
+    fn news_of(
+        &self,
+        child: ObjectId,
+        line: &[Object],
+        events: impl Iterator<Item = &'a Logged> + Clone,
+    ) -> Option<HashSet<ObjectId>> {
+        let (mut all, mut next) = (HashSet::default(), vec![child]);
+        while let Some(id) = next.pop() {
+            if let Some(level) = line.iter().position(|it| it.id == id) {
+                if !self.outdated(&line[level..]).is_empty() {
+                    return None;
+                }
+            } else if all.insert(id) {
+                if self.must_stay_as_it_is(id, events.clone()) {
+                    return None;
+                }
+                let is_stranded = |&below: &ObjectId| {
+                    !is_in(line, below) && (self.ends(id) || self.has_come_off(below))
+                };
+                next.extend(self.children_of(id).filter(is_stranded));
+                let Some(state) = self.staying_state(id) else { continue };
+                next.extend(state.data.parent());
+                if !self.is_in_area(id) {
+                    // It may be sent only for the sake of what hangs from it.
+                    next.extend(
+                        self.view.groups.children_of(id).filter(|it| self.staying.contains(it)),
+                    );
+                }
+            }
+        }
+        Some(all)
+    }
+
+    fn must_stay_as_it_is(
+        &self,
+        id: ObjectId,
+        mut events: impl Iterator<Item = &'a Logged>,
+    ) -> bool {
+        let is_reserved = self.reservations.0.get(&id).is_some_and(|&count| count > 0);
+        let is_unknown = self.members.get(&id).is_some_and(|it| it.has_handle())
+            && self.version_held(id).is_none();
+        let new_life = self.staying_key(id).filter(|_| self.ends(id));
+        let needs_it = |it: &Logged| {
+            let is_its_reason =
+                !self.from.reaches(&it.event.pose) && self.upward(id).any(|above| above == it.id);
+            // A frame's events come after its enters, so these would pass for the new life's.
+            let are_last_words = it.id == id
+                && new_life.is_some_and(|key| !self.view.objects.life(key).has_emitted(&it.event));
+            (is_its_reason || are_last_words) && !self.has_sent(it)
+        };
+        is_reserved
+            || is_unknown && !self.has_come_off(id)
+            || self.is_pinned(id)
+            || events.any(needs_it)
+    }
+
+    /// Adds the `news` to the last frame.
+    pub(super) fn send_news(
+        &mut self,
+        news: &News,
+        events: impl Iterator<Item = &'a Logged> + Clone,
+    ) {
+        for &id in &news.ids {
+            let newest = self.staying_state(id).map(|it| it.version);
+            match self.staying_key(id) {
+                Some(key) if self.version_held(id) != newest => self.send_mirrored(key),
+                Some(_) => {}
+                None => _ = self.remove_with_events(id, events.clone()),
+            }
+        }
+        self.hold_in_frame(news.ids.iter().copied());
+    }
+}
+
+fn is_in(line: &[Object], id: ObjectId) -> bool {
+    line.iter().any(|it| it.id == id)
+}
