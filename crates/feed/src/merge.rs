@@ -236,14 +236,13 @@ impl<K: Copy> Merge<K> {
         self.regions[region.index()].passed
     }
 
-    /// The regions that have objects here, and have not passed `stamp`.
+    /// The regions that must speak before every object here is current as of `stamp`: those that have objects
+    /// and have not passed it, and those that were being handed one by then. One may come twice.
     pub fn regions_behind(&self, stamp: Stamp) -> impl Iterator<Item = RegionId> {
         let is_behind = move |it: &Progress| it.passed < stamp && !it.told.is_empty();
-        self.regions
-            .iter()
-            .zip(0..)
-            .filter(move |(it, _)| is_behind(it))
-            .map(|(_, at)| RegionId(at))
+        let tellers = self.regions.iter().zip(0..).filter(move |(it, _)| is_behind(it));
+        let handoffs = self.handoffs.values().filter(move |it| it.departure.stamp <= stamp);
+        tellers.map(|(_, at)| RegionId(at)).chain(handoffs.map(|it| it.departure.target))
     }
 
     /// The region whose feed will tell of an object's next change, if any will.

@@ -171,6 +171,39 @@ fn what_must_leave_does_so_in_time_however_quickly_the_view_moves_on() {
 }
 
 #[test]
+fn the_first_frame_after_a_teleport_has_what_is_crossing_a_border_beside_the_avatar() {
+    for luck in 0..4 {
+        let mut scenario = Scenario { most_fsync_us: 25_000, ..Scenario::strip(8, 5, luck) };
+        let ([avatar, clock], balls) = ([1000, 9].map(ObjectId), [1, 2].map(ObjectId));
+        let beside = |end: usize, side: u64| {
+            spot(RegionId([0, 6][end]), super::SIDE_MM / 2 - 500 + 1000 * side as u32)
+        };
+        let (mut builder, mut ada) = (Role::default(), Role::viewer(OPENING, avatar, beside(0, 0)));
+        for (end, ball) in balls.into_iter().enumerate() {
+            builder.create(OPENING, ball, beside(end, 0), 500);
+            (8..150)
+                .for_each(|it| builder.move_to(after_opening(130 * it), ball, beside(end, it % 2)));
+        }
+        builder.create(OPENING, clock, beside(0, 0), 500);
+        (50..1000).for_each(|it| builder.move_to(after_opening(20 * it), clock, beside(0, 0)));
+        for turn in 1..40 {
+            builder.move_to(after_opening(1000 + 403 * turn), avatar, beside(turn as usize % 2, 0));
+        }
+        builder.cues.sort_by_key(|(at, _)| *at);
+        ada.ignores_transfers = true;
+        (scenario.roles, scenario.quiet) = (vec![builder, ada], after_opening(20_000));
+        let mut simulation = Simulation::new(&scenario);
+        simulation.open();
+        let lacks_both = |&ms: &u64| {
+            simulation.play_until(after_opening(ms));
+            !balls.iter().any(|&it| simulation.clients.holds(1, it))
+        };
+        let gaps_ms = Vec::from_iter((1000..18_000).step_by(5).filter(lacks_both));
+        assert!(gaps_ms.is_empty(), "luck {luck}, at {gaps_ms:?} ms");
+    }
+}
+
+#[test]
 fn the_first_frame_after_a_teleport_has_what_stands_beside_the_avatar() {
     for luck in 0..4 {
         let mut scenario = Scenario { most_fsync_us: 25_000, ..Scenario::strip(8, 5, luck) };
