@@ -2,7 +2,7 @@
 
 use meridian_world::{
     Bounds, CutAnswer, CutRequest, Land, Layer, Layers, Object, ObjectId, Outcome, Place, Pose,
-    Refusal, RegionId, SavedRule, TimeOfDay,
+    Refusal, RegionId, SavedRule, TimeOfDay, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +65,8 @@ pub enum Answer {
 pub struct Found {
     /// The object.
     pub object: Object,
+    /// The version at which it was created, or 0 if that is not known.
+    pub created: Version,
     /// Its pose in the world, which is its own unless it has a parent.
     pub world: Pose,
     /// Those of its group.
@@ -79,6 +81,7 @@ impl From<Object> for Found {
     /// For an object on its own.
     fn from(object: Object) -> Self {
         Self {
+            created: Version(0),
             fell_from: None,
             world: object.pose,
             bounds: object.pose.into(),

@@ -194,7 +194,15 @@ impl Forest {
         let object = self.get(id)?.object(id)?;
         let (world, root) = (self.world_pose(id, land)?, self.root_of(id).record);
         let fell_from = rights::fell_from(id, self).cloned();
-        Some(Found { object, world, bounds: root.bounds()?, layer: root.layer(), fell_from })
+        let created = self[id].created;
+        Some(Found {
+            object,
+            created,
+            world,
+            bounds: root.bounds()?,
+            layer: root.layer(),
+            fell_from,
+        })
     }
 
     /// Each object under `root`, as if it had just arrived.

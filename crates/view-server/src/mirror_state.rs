@@ -204,6 +204,9 @@ impl MirrorState {
         tracing::debug!(%id, is_found = found.is_some(), "has read an object by id");
         let reading = Reading { found: Observation::of_read(found), asked, clock };
         self.view.handle_reading(id, reading);
+        if let Some(found) = found.filter(|it| it.fell_from.is_none()) {
+            self.view.handle_read_state(&found.object, found.created);
+        }
         if let Some(orphan) = orphan {
             self.has_changed = true;
             self.mirror.resolve(now, orphan, (found, clock), &mut self.view);

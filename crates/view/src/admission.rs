@@ -17,6 +17,7 @@
 
 mod former_parents;
 mod held_groups;
+mod kept_parents;
 mod lost_children;
 
 use std::num::NonZeroU32;
@@ -26,7 +27,8 @@ use meridian_index::{Eye, Index, Look, Slot, prefetch};
 use meridian_protocol::frame::Carry;
 use meridian_world::{HashMap, HashSet, Layer, Object, ObjectId, RegionId, Stamp, Viewpoint};
 
-use self::held_groups::HeldGroups;
+pub(crate) use self::kept_parents::KeptParents;
+use self::{held_groups::HeldGroups, kept_parents::Loans};
 use crate::{
     HeldObjects, HeldSet, Key, Known, Life, Source, Step,
     groups::Groups,
@@ -85,6 +87,8 @@ pub(crate) struct Moves {
     pub restated: Vec<Key>,
     /// Those of the restated and the rebound of which the client has [an earlier life](crate::respawns).
     pub respawned: Vec<Key>,
+    /// For a frame that follows.
+    pub kept: KeptParents,
 }
 
 impl Moves {
@@ -98,6 +102,7 @@ impl Moves {
         self.enters.clear();
         self.restated.clear();
         self.respawned.clear();
+        self.kept = KeptParents::default();
     }
 }
 
@@ -153,6 +158,8 @@ pub(crate) struct Admission {
     brought: Vec<Brought>,
     /// Present while any of them has a parent.
     groups: Option<Box<HeldGroups>>,
+    /// Present once any of them has been sent as [a kept parent](kept_parents).
+    loans: Option<Box<Loans>>,
     /// The last step before the viewer came.
     began: Step,
     is_replayable: bool,
@@ -229,6 +236,7 @@ impl Admission {
         Self {
             floor: held.floor,
             groups: HeldGroups::new(held),
+            loans: None,
             is_replayable: held.is_replayable,
             held: held.objects.clone(),
             brought: Vec::new(),
@@ -239,11 +247,16 @@ impl Admission {
 
     /// How many of the brought objects no frame has named yet.
     pub fn unnamed_count(&self) -> usize {
-        if self.brought.is_empty() { self.held.len() } else { self.brought.len() }
+        self.entered().len()
+            + if self.brought.is_empty() { self.held.len() } else { self.brought.len() }
+    }
+
+    fn entered(&self) -> &[(ObjectId, Known)] {
+        self.loans.as_ref().map_or(&[], |it| &it.entered)
     }
 
     pub fn floor(&self) -> Stamp {
-        self.floor
+        self.loans.as_ref().map_or(self.floor, |it| it.floor.max(self.floor))
     }
 
     pub fn is_replayable(&self) -> bool {
@@ -262,7 +275,8 @@ impl Admission {
     /// The brought objects that no frame has named yet.
     pub fn unnamed(&self) -> impl Iterator<Item = (ObjectId, Known)> {
         let unlisted = self.held.iter().take(if self.brought.is_empty() { usize::MAX } else { 0 });
-        unlisted.chain(self.brought.iter().map(|it| (it.id, it.known(&self.held))))
+        let listed = self.brought.iter().map(|it| (it.id, it.known(&self.held)));
+        unlisted.chain(listed).chain(self.entered().iter().copied())
     }
 
     /// Whether this is one of them.
@@ -393,18 +407,24 @@ impl Admission {
         if self.brought.is_empty() {
             return Ok(());
         }
-        let pinned = self.pinned(moves, gate);
+        let waiting = self.waiting_children(moves, gate);
+        let pinned = self.pinned_by(waiting.iter().copied());
         let is_pinned = |&key: &Key| pinned.contains(&gate.objects.entry(key).object.id);
-        if !pinned.is_empty() && moves.leaves.iter().any(is_pinned) {
+        if !pinned.is_empty() && moves.leaves.iter().any(is_pinned)
+            || self.must_recall_a_loan(&pinned, gate)
+        {
             return Err(MustReopen);
         }
         self.drop_what_is_gone(&pinned, gate, moves);
         self.forget_named_children(moves);
+        if gate.is_cut_off && !waiting.is_empty() {
+            self.update_kept_parents(&waiting, eye, gate, moves);
+        }
         Ok(())
     }
 
-    /// The parents that must stay, for children that this frame can neither rebind nor drop.
-    fn pinned(&mut self, moves: &Moves, gate: &mut Gate) -> HashSet<ObjectId> {
+    /// The children that this frame can neither rebind nor drop. Their parents must stay.
+    fn waiting_children(&mut self, moves: &Moves, gate: &mut Gate) -> HashSet<ObjectId> {
         let mut waiting = HashSet::default();
         for at in self.unnamed_children() {
             let child = &mut self.brought[at];
@@ -417,7 +437,7 @@ impl Admission {
         if gate.is_cut_off && !waiting.is_empty() {
             self.give_up_lost_children(&mut waiting, moves, gate);
         }
-        self.pinned_by(waiting)
+        waiting
     }
 
     fn pinned_by(&self, waiting: impl IntoIterator<Item = ObjectId>) -> HashSet<ObjectId> {
@@ -477,12 +497,18 @@ impl Admission {
     fn forget_named_children(&mut self, moves: &mut Moves) {
         let Some(mut groups) = self.groups.take() else { return };
         moves.named_children.extend(groups.forget(|id| !self.has_unnamed(id)));
-        for id in groups.hanging_from(|id| !self.has_unnamed(id)) {
+        self.groups = Some(groups).filter(|it| !it.is_empty());
+        self.note_carried_by(|it, id| !it.has_unnamed(id));
+    }
+
+    /// Notes which brought children hang from something that `is_sent`.
+    fn note_carried_by(&mut self, is_sent: impl Fn(&Self, ObjectId) -> bool) {
+        let Some(groups) = &self.groups else { return };
+        for id in groups.hanging_from(|id| is_sent(self, id)) {
             if let Some(at) = self.position_of(id) {
                 self.brought[at].is_carried = true;
             }
         }
-        self.groups = Some(groups).filter(|it| !it.is_empty());
     }
 }
 

@@ -73,6 +73,10 @@ impl Groups {
         Self { land, threshold, children, listed, absent, trips, reparented, longest_ride: 0 }
     }
 
+    pub fn land(&self) -> &Land {
+        &self.land
+    }
+
     /// Whether an object's changes need [`Groups::place`].
     #[inline]
     pub fn includes(&self, object: &Object) -> bool {

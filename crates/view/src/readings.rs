@@ -1,9 +1,9 @@
 //! What reads by id have found of held objects that the mirror can't account for.
 
 use meridian_feed::Observation;
-use meridian_world::{HashMap, ObjectId, Stamp};
+use meridian_world::{HashMap, Object, ObjectId, Stamp};
 
-use crate::Step;
+use crate::{Life, Step};
 
 /// The answer to one read.
 #[derive(Clone, Copy, Debug)]
@@ -18,21 +18,37 @@ pub struct Reading {
 
 /// Each is kept until every viewer has had its turn. Then whoever still needs one asks again.
 #[derive(Debug, Default)]
-pub(crate) struct Readings(HashMap<ObjectId, (Reading, Step)>);
+pub(crate) struct Readings(HashMap<ObjectId, Kept>);
+
+#[derive(Debug)]
+struct Kept {
+    reading: Reading,
+    state: Option<(Object, Life)>,
+    until: Step,
+}
 
 impl Readings {
     pub fn insert(&mut self, id: ObjectId, reading: Reading, keep_until: Step) {
-        self.0.insert(id, (reading, keep_until));
+        self.0.insert(id, Kept { reading, state: None, until: keep_until });
+    }
+
+    /// Adds the whole state that an object's last reading has found.
+    pub fn set_state(&mut self, object: &Object, life: Life) {
+        self.0.entry(object.id).and_modify(|it| it.state = Some((object.clone(), life)));
+    }
+
+    pub fn state_of(&self, id: ObjectId) -> Option<&(Object, Life)> {
+        self.0.get(&id)?.state.as_ref()
     }
 
     /// A reading that began after step `since`, and so is no older than what was held then.
     pub fn after(&self, id: ObjectId, since: Step) -> Option<Reading> {
-        self.0.get(&id).map(|(reading, _)| *reading).filter(|reading| reading.asked > since)
+        self.0.get(&id).map(|it| it.reading).filter(|reading| reading.asked > since)
     }
 
     pub fn forget_old(&mut self, now: Step) {
         if !self.0.is_empty() {
-            self.0.retain(|_, (_, keep_until)| now <= *keep_until);
+            self.0.retain(|_, it| now <= it.until);
             self.0.shrink_to_fit();
         }
     }

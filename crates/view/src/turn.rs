@@ -223,7 +223,9 @@ impl Turn<'_> {
                     seat,
                     news,
                 };
-                let written = view.write_changes(item.as_mut(), draft, scratch, out);
+                let mut written = view.write_changes(item.as_mut(), draft, scratch, out);
+                written.bytes +=
+                    view.write_kept_parents(item.as_mut(), &moves.kept, &mut scratch.frames, out);
                 desk.updates.plain[seat] = plain;
                 written
             });
@@ -352,6 +354,13 @@ impl<'a> Turn<'a> {
                     .filter(|&it| viewer.eye.seen().contains(it))
                     .filter_map(|it| candidates.parent_of(it));
                 parents.for_each(|parent| updates.urgent.add(parent, bit));
+                for &key in &moves.kept.bearers {
+                    if let Some(slot) =
+                        viewer.eye.seen().iter().find(|&it| viewer.eye.key(it) == key)
+                    {
+                        updates.urgent.add(slot, bit);
+                    }
+                }
             }
             holders |= bit;
         }

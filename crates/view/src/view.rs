@@ -9,7 +9,7 @@ use meridian_world::{
 };
 
 use crate::{
-    Bug, Config, DigestKey, Heard, HeldSet, Key, Reading, Source, Step, Viewer,
+    Bug, Config, DigestKey, Heard, HeldSet, Key, Life, Reading, Source, Step, Viewer,
     admission::{Admission, Feeds, READ_STEPS},
     clearance::{Clearance, Reveals},
     early_turns::{Attachment, Attachments},
@@ -141,6 +141,11 @@ impl View {
     /// asked for.
     pub fn handle_reading(&mut self, id: ObjectId, reading: Reading) {
         self.readings.insert(id, reading, self.now + 2 * self.config.tick());
+    }
+
+    /// Takes the whole state that the last such answer has found, of an object that was `created` at this version.
+    pub fn handle_read_state(&mut self, object: &Object, created: Version) {
+        self.readings.set_state(object, Life::created_at(created));
     }
 
     /// Where the viewer's avatar is, if it is in the mirror.

@@ -33,6 +33,18 @@ impl HeldGroups {
         self.parents.get(&child).copied()
     }
 
+    pub fn set_parent(&mut self, child: ObjectId, parent: Option<ObjectId>) {
+        match parent {
+            Some(parent) => self.parents.insert(child, parent),
+            None => self.parents.remove(&child),
+        };
+    }
+
+    /// A child's ancestors, up to the first that a frame has named.
+    pub fn above(&self, child: ObjectId) -> impl Iterator<Item = ObjectId> {
+        successors(self.parent_of(child), |&it| self.parent_of(it)).take(MAX_GROUP_DEPTH)
+    }
+
     pub fn earlier_wait(&self, child: ObjectId) -> Step {
         self.waits.get(&child).copied().unwrap_or(0)
     }
@@ -63,11 +75,7 @@ impl HeldGroups {
 
     /// The children that hang from something that `is_meant`.
     pub fn hanging_from(&self, is_meant: impl Fn(ObjectId) -> bool) -> Vec<ObjectId> {
-        let hangs_from_one = |child: &ObjectId| {
-            let line = successors(self.parents.get(child), |it| self.parents.get(it));
-            line.take(MAX_GROUP_DEPTH).any(|&it| is_meant(it))
-        };
-        self.parents.keys().copied().filter(hangs_from_one).collect()
+        self.parents.keys().copied().filter(|&child| self.above(child).any(&is_meant)).collect()
     }
 
     pub fn is_empty(&self) -> bool {

@@ -80,7 +80,9 @@ impl Admission {
             let last = gate.objects.observe(parent, gate.index);
             let last = last.filter(|_| gate.objects.has_news_after(parent, self.floor));
             let read = gate.readings.after(parent, self.began).map(|it| it.found);
-            let is_known = last.into_iter().chain(read).any(shows_so);
+            let lives = read.and(self.unnamed_life(parent)).zip(gate.readings.state_of(parent));
+            let is_outlived = lives.is_some_and(|(held, (_, found))| held.is_before(found.0));
+            let is_known = is_outlived || last.into_iter().chain(read).any(shows_so);
             if !is_known && read.is_none() {
                 gate.awaited.missing.push(parent);
             }

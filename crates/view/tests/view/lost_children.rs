@@ -109,7 +109,7 @@ fn a_parent_that_is_only_out_of_sight_takes_no_child_along_until_it_is_deleted()
         let (mut stage, mut client) = in_doubt(ROOM);
         depart(&mut stage);
         pass(&mut stage, &mut client, 100);
-        assert_eq!(client.ids(), [VAN, FRIEND, BYSTANDER]);
+        assert_eq!(client.ids(), Vec::from_iter(stage.live.keys().copied()));
         stage.tick_clock();
         match stage.view.get(ObjectId(VAN)) {
             Some(_) => stage.remove(VAN),
@@ -235,13 +235,75 @@ fn a_viewer_that_has_reconnected_keeps_no_old_state_of_the_van() {
 }
 
 #[test]
-#[should_panic(expected = "known issue D21")]
 fn nor_does_one_keep_a_van_where_it_was_before_it_drove_out_of_sight() {
     let (mut stage, mut client) = in_doubt(Layer::PUBLIC);
     let last_seen = stage.live[&VAN].1.clone();
     stage.put(VAN, east(300));
     pass(&mut stage, &mut client, 12);
-    assert_ne!(client.set.get(last_seen.id), Some(&last_seen), "known issue D21");
+    assert_ne!(client.set.get(last_seen.id), Some(&last_seen));
+}
+
+#[test]
+fn that_van_is_kept_up_to_date_wherever_it_goes_until_its_rider_has_news() {
+    for depart in DEPARTURES {
+        let (mut stage, mut client) = in_doubt(Layer::PUBLIC);
+        depart(&mut stage);
+        pass(&mut stage, &mut client, 5);
+        assert_current(&stage, &client, VAN);
+        let root = if stage.live.contains_key(&FERRY) { FERRY } else { VAN };
+        for metres in 401..404 {
+            match stage.view.get(ObjectId(root)) {
+                Some(_) => stage.put(root, east(metres)),
+                None => drive_beyond_reach(&mut stage, metres),
+            }
+            pass(&mut stage, &mut client, 2);
+            assert_current(&stage, &client, root);
+        }
+        stage.tick_clock();
+        stage.remove(FRIEND);
+        pass(&mut stage, &mut client, 2);
+        assert_eq!(client.ids(), [BYSTANDER]);
+    }
+}
+
+#[test]
+fn and_comes_back_into_sight_with_no_leave() {
+    let (mut stage, mut client) = in_doubt(Layer::PUBLIC);
+    for metres in [300, 2, 301, 3] {
+        stage.put(VAN, east(metres));
+        (0..3).for_each(|_| assert_eq!(size_after_a_step(&mut stage, &mut client), 3));
+        assert_current(&stage, &client, VAN);
+    }
+}
+
+#[test]
+fn but_no_hidden_state_of_it_is_sent_and_no_later_life() {
+    let ends: [fn(&mut Stage); 2] = [
+        |it| it.live.get_mut(&VAN).unwrap().1.data.edit_extras(|it| it.layer = Layer(8)),
+        |it| _ = it.created.insert(VAN, it.versions[&VAN].next()),
+    ];
+    for end in ends {
+        let (mut stage, mut client) = in_doubt(Layer::PUBLIC);
+        drive_beyond_reach(&mut stage, 400);
+        pass(&mut stage, &mut client, 5);
+        end(&mut stage);
+        drive_beyond_reach(&mut stage, 401);
+        for _ in 0..12 {
+            pass(&mut stage, &mut client, 1);
+            assert!(client.set.get(ObjectId(VAN)).is_none_or(|it| it.pose.place == east(400)));
+        }
+        assert_eq!(client.ids(), [BYSTANDER]);
+    }
+}
+
+#[test]
+fn and_none_at_all_for_a_watch_that_may_have_been_sent_again() {
+    let (mut stage, mut client) = in_doubt(Layer::PUBLIC);
+    let (floor, last_seen) = (stage.source.stamp, stage.live[&VAN].1.clone());
+    stage.put(VAN, east(300));
+    reconnect(&mut stage, &mut client, floor);
+    pass(&mut stage, &mut client, 60);
+    assert_eq!(client.set.get(last_seen.id), Some(&last_seen));
 }
 
 #[test]

@@ -32,7 +32,7 @@ pub struct Stage {
     pub live: BTreeMap<u64, (Key, Object)>,
     pub world: World,
     pub versions: HashMap<u64, Version>,
-    created: HashMap<u64, Version>,
+    pub created: HashMap<u64, Version>,
     /// All that have ever had a parent.
     attached: BTreeSet<u64>,
     /// Children that have come off their parents, though the view has yet to be told of that.
@@ -263,6 +263,10 @@ impl Stage {
 
     pub fn answer_read(&mut self, id: ObjectId) {
         self.view.handle_reading(id, self.reading(id, self.view.steps()));
+        if let Some((_, object)) = self.live.get(&id.0) {
+            self.view
+                .handle_read_state(object, self.created.get(&id.0).copied().unwrap_or_default());
+        }
     }
 
     /// One avatar in four has a client that reads only plain frames, and [`AVATAR`] is among those.

@@ -3,7 +3,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use meridian_checker::{Excuse, History, Promise, Scope};
+use meridian_checker::{Excuse, History, Scope};
 use meridian_world::{
     Data, Edit, Extras, Moment, ObjectId, Offset, Patch, Place, Properties, RegionId,
 };
@@ -59,27 +59,6 @@ fn lose_the_yards_feed(placement: &[Vec<usize>]) -> (Range<Moment>, Fault) {
 }
 
 fn check(fate: Part, way: Cart) {
-    play(fate, way, assert_kept_but_for);
-}
-
-/// The cart stands still in the set while it is out of the mirror's reach. Nothing else may go wrong, whatever the fate.
-fn check_beyond_reach(way: Cart) {
-    let are_in_time = FATES.map(|fate| {
-        play(fate, way, |parts, simulation| {
-            let (history, complaints) = finish_and_excuse(parts, simulation);
-            let report = super::judge(&history);
-            let is_right = report.broken().all(|it| matches!(it, Promise::Stale | Promise::Leaked));
-            assert!(
-                is_right && report.untraced_objects == 0 && complaints.is_empty(),
-                "{complaints:?}\n{report}"
-            );
-            report.broken().count() == 0
-        })
-    });
-    assert_eq!(are_in_time, [true; 4], "known issue D21");
-}
-
-fn play<T>(fate: Part, way: Cart, finish: impl FnOnce(Vec<ObjectId>, Simulation) -> T) -> T {
     let mut scenario = Scenario::strip(5, 15, 1);
     let placement = scenario.placement();
     let depot = placement[DEPOT.index()][0];
@@ -141,7 +120,7 @@ fn play<T>(fate: Part, way: Cart, finish: impl FnOnce(Vec<ObjectId>, Simulation)
     simulation.play_until(after_opening(21_000));
     let is_back = matches!(fate, Part::Detached | Part::Moved);
     assert_eq!(held(&simulation), [false, is_back, is_back], "{fate:?}, {way:?}");
-    finish(vec![part, label], simulation)
+    assert_kept_but_for(vec![part, label], simulation);
 }
 
 /// These `parts` are in the yard, and are excused while it is stopped. The cart is not.
@@ -167,15 +146,13 @@ fn a_deleted_parent_leaves_however_large_its_child_is_and_wherever_that_has_gone
 }
 
 #[test]
-#[should_panic(expected = "known issue D21")]
 fn and_however_late_it_comes_into_the_mirrors_reach() {
-    check_beyond_reach(Cart::Late);
+    FATES.into_iter().for_each(|fate| check(fate, Cart::Late));
 }
 
 #[test]
-#[should_panic(expected = "known issue D21")]
 fn and_if_it_never_does() {
-    check_beyond_reach(Cart::Unseen);
+    FATES.into_iter().for_each(|fate| check(fate, Cart::Unseen));
 }
 
 #[test]

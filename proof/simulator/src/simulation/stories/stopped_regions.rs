@@ -456,15 +456,11 @@ fn a_viewer_sees_the_bus_drive_on() {
 
 /// The bus itself is too small to be seen from there.
 #[test]
-#[should_panic(expected = "known issue D21")]
 fn and_one_that_has_the_bus_only_for_the_sake_of_the_crate_keeps_no_old_state_of_it() {
-    let are_fresh = [Route::BesideBorder, Route::OverBorder, Route::FarAndBack].map(|route| {
+    for route in [Route::BesideBorder, Route::OverBorder, Route::FarAndBack] {
         let report = watch_the_bus(Outage::unnoticed(), route, 0, 20_000);
-        let is_right = report.broken().all(|it| it == meridian_checker::Promise::Stale);
-        assert!(is_right, "{route:?}: {report}");
-        report.broken().count() == 0
-    });
-    assert_eq!(are_fresh, [true; 3], "known issue D21");
+        assert!(report.broken().next().is_none(), "{route:?}: {report}");
+    }
 }
 
 #[test]
