@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use meridian_index::{Candidates, Key, Look, Mask, Order, SEATS, Seat, Seats, Wish, prefetch};
+use meridian_index::{
+    Candidates, Eye, Key, Look, Mask, Order, SEATS, Seat, Seats, Slot, Wish, prefetch,
+};
 use meridian_protocol::frame::Piece;
 use meridian_world::{ObjectId, RegionId, Stamp, Viewpoint};
 
@@ -157,6 +159,19 @@ fn split_off_run<'a, T: AsMut<Viewer>>(
     let first = first.as_mut();
     let count = rest.iter_mut().map(T::as_mut).take_while(|it| go_together(first, it)).count();
     viewers.split_off_mut(..=count)
+}
+
+/// The objects in view that a frame must bring up to date, since it has `named` their children, or has those as kept parents.
+fn parents_of_sent(
+    named: impl Iterator<Item = Slot>,
+    moves: &Moves,
+    eye: &Eye,
+    candidates: Candidates,
+) -> impl Iterator<Item = Slot> {
+    let slot_of = move |&key: &Key| eye.seen().iter().find(|&it| eye.key(it) == key);
+    let seen = named.filter(move |&it| eye.seen().contains(it));
+    seen.filter_map(move |it| candidates.parent_of(it))
+        .chain(moves.kept.bearers.iter().filter_map(slot_of))
 }
 
 struct Turn<'a> {
@@ -348,19 +363,9 @@ impl<'a> Turn<'a> {
                 row.lists.iter_mut().for_each(|list| list.lose_followers(bit));
             }
             if view.index.has_groups() {
-                let named =
-                    look.entered_slots().iter().map(|&(slot, _)| slot).chain(spare[0].iter());
-                let parents = named
-                    .filter(|&it| viewer.eye.seen().contains(it))
-                    .filter_map(|it| candidates.parent_of(it));
+                let named = look.entered_slots().iter().map(|it| it.0).chain(spare[0].iter());
+                let parents = parents_of_sent(named, moves, &viewer.eye, candidates);
                 parents.for_each(|parent| updates.urgent.add(parent, bit));
-                for &key in &moves.kept.bearers {
-                    if let Some(slot) =
-                        viewer.eye.seen().iter().find(|&it| viewer.eye.key(it) == key)
-                    {
-                        updates.urgent.add(slot, bit);
-                    }
-                }
             }
             holders |= bit;
         }
