@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use meridian_index::{Candidates, Key, Look, Mask, Order, SEATS, Seat, Seats, Wish, prefetch};
+use meridian_index::{
+    Candidates, Eye, Key, Look, Mask, Order, SEATS, Seat, Seats, Slot, Wish, prefetch,
+};
 use meridian_protocol::frame::Piece;
 use meridian_world::{ObjectId, RegionId, Stamp, Viewpoint};
 
@@ -159,6 +161,19 @@ fn split_off_run<'a, T: AsMut<Viewer>>(
     viewers.split_off_mut(..=count)
 }
 
+/// The objects in view that a frame must bring up to date, since it has `named` their children, or has those as kept parents.
+fn parents_of_sent(
+    named: impl Iterator<Item = Slot>,
+    moves: &Moves,
+    eye: &Eye,
+    candidates: Candidates,
+) -> impl Iterator<Item = Slot> {
+    let slot_of = move |&key: &Key| eye.seen().iter().find(|&it| eye.key(it) == key);
+    let seen = named.filter(move |&it| eye.seen().contains(it));
+    seen.filter_map(move |it| candidates.parent_of(it))
+        .chain(moves.kept.bearers.iter().filter_map(slot_of))
+}
+
 struct Turn<'a> {
     view: &'a View,
     desk: &'a mut Desk,
@@ -223,7 +238,9 @@ impl Turn<'_> {
                     seat,
                     news,
                 };
-                let written = view.write_changes(item.as_mut(), draft, scratch, out);
+                let mut written = view.write_changes(item.as_mut(), draft, scratch, out);
+                written.bytes +=
+                    view.write_kept_parents(item.as_mut(), &moves.kept, &mut scratch.frames, out);
                 desk.updates.plain[seat] = plain;
                 written
             });
@@ -346,11 +363,8 @@ impl<'a> Turn<'a> {
                 row.lists.iter_mut().for_each(|list| list.lose_followers(bit));
             }
             if view.index.has_groups() {
-                let named =
-                    look.entered_slots().iter().map(|&(slot, _)| slot).chain(spare[0].iter());
-                let parents = named
-                    .filter(|&it| viewer.eye.seen().contains(it))
-                    .filter_map(|it| candidates.parent_of(it));
+                let named = look.entered_slots().iter().map(|it| it.0).chain(spare[0].iter());
+                let parents = parents_of_sent(named, moves, &viewer.eye, candidates);
                 parents.for_each(|parent| updates.urgent.add(parent, bit));
             }
             holders |= bit;
