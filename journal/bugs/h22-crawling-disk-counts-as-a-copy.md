@@ -69,3 +69,18 @@ Nothing is lost in either case. `a_region_goes_on_within_5_s_of_a_crash_that_lea
 f3d6384e and 5f52fae6 let a replica with a crawling disk vote and lead before it had saved. In replication's own cluster, pauses of over 5 s fell from 335 of 600 runs to 1.
 On real processes a tester found next to no gain. With fsyncs of 0.7, 1, 1.5 and 1.8 s and a kill, the pauses were 4.7, 8.7, 11.3 and 13.9 s before, and 6.0, 8.7, 9.8 and 13.9 s after. Why is not traced.
 It also let a follower name a commit that it had not saved, which a drain might have taken for saved. So we took it out.
+
+## Where the time goes, by the code
+
+Those pauses are about seven fsyncs each. The code has as many in a row, though we have not timed them one by one:
+
+| fsyncs | for |
+| --- | --- |
+| up to 2 | the write that is under way, and the one that has gathered behind it |
+| 1 or 2 | the candidate's term, and then the vote |
+| 1 | the leader's `Opening`, before which the host is not told that it owns the region |
+| 1 | the owner's `TakeOver`, before which the region is not open |
+| 1 or 2 | the first change, behind whatever is being written |
+
+Unsaved votes touch none of the last three rows. With many regions, each of those also waits for another region's write.
+To commit all three together, a host would have to propose, and gateways to send, before the last owner's entries are known to be committed. That has not been tried. It would still leave three fsyncs, which is over 5 s at 1.8 s each.

@@ -21,6 +21,8 @@ Requests for a note are tried three times, and one failed report no longer keeps
 
 **What can't be helped.** Say that the restarting server's machine reboots, with its member of etcd, and a second machine dies meanwhile. The third sees just what it would if it had been cut off, the other two had gone on,
 and the first had then been put back. That is L32, so the seat is void, and the regions wait for the second machine or for `meridian recover`.
+Nothing that the first machine saves can tell the two apart, since a copy has it too, and the third hears nothing from either in both stories. Only a witness on a fourth machine can, so etcd on machines of its own is spared.
+`a_note_outlasts_the_restart_of_one_member_of_etcd_and_the_death_of_the_leader`, in `launcher/tests/directory.rs`, is expected to fail.
 
 **Tests.** `a_note_outlasts_the_death_of_etcds_leader_just_before_or_after_it_is_left`, in `launcher/tests/directory.rs`, has a real etcd. The rule has a table of cases beside it.
 On real processes the regions also went on with the leader's machine frozen instead of killed, and with either fault just before the SIGTERM.

@@ -238,6 +238,23 @@ fn a_note_outlasts_the_death_of_etcds_leader_just_before_or_after_it_is_left() {
 }
 
 #[test]
+#[should_panic(expected = "known issue H49")]
+fn a_note_outlasts_the_restart_of_one_member_of_etcd_and_the_death_of_the_leader() {
+    on_both(|stage, servers| {
+        let Some(leader) = stage.etcd_leader() else { return };
+        eventually(|| servers[0].is_directory_reachable());
+        servers[0].leave_note(|| 7);
+        let rebooted = (leader + 1) % 3;
+        stage.directory.kill(rebooted);
+        stage.directory.kill(leader);
+        stage.directory.restart(rebooted).unwrap();
+        eventually(|| stage.directory.client().status().is_ok());
+        eventually(|| servers[0].is_directory_reachable());
+        assert_eq!(servers[0].note_taker::<u32>()(), Some(7), "known issue H49");
+    });
+}
+
+#[test]
 fn a_world_is_founded_only_on_servers_that_still_run() {
     on_both(|stage, servers| {
         drop(servers);
