@@ -167,6 +167,11 @@ In one such run its host also fell silent for so long that its regions changed o
 
 **An object crosses a border at every move.** Each crossing takes two commits, and at a ninth of the usual CPU a commit takes seconds. In the check's `squeezed`, near objects paused for up to 20 s, and the worst in each of two runs hung from an object that kept crossing.
 
+**An attachment across regions takes five commits or more.** In one run each of the check's `pinch`, `squeeze` and `stutter` on 884e1b1f, on a very busy machine, the worst pauses were 14.6, 20.5 and 15.3 s. Each was of an object that was being attached, or whose child was.
+Each ended only with the overload. A likely cause is that `EXCURSION_TIME` is 2 s by stamps and doesn't stretch, so a slower visit is made in vain again and again. That is read from the code, and no fix was tried: the log would have to carry the time allowed.
+
+**Spares are dialled before any warning can leave.** At 12%, a simulated server has 15 ms of CPU in the 300 ms that clients wait, and one message to each takes 12. [D131](d131-overload-sends-clients-round.md) has a third attempt's rules and figures.
+
 **A server fails during a squeeze.** Timeouts are then stretched up to eight times, so the failure may be noticed only after 5.6 s. Its clients all go to the first server that greets them, and each view that is opened again costs as much as 27 frames.
 
 **Tests.** In `proof/simulator/src/simulation/stories/overload.rs`, five tests pass: two slow servers at a tenth, at a twentieth and at a fiftieth, one at a hundredth, and the seed 7300201. Three are expected to fail: two servers at 3%, all at an eighth, and a failure during a squeeze.

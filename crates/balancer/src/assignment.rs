@@ -11,40 +11,47 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    time::Duration,
 };
 
-use meridian_mesh::{Health, Presence};
+use meridian_mesh::{Health, Load, Presence};
 use meridian_placement::Map;
 use meridian_world::{Moment, RegionId, ServerId, timing};
 
-use crate::routes::Heard;
+use crate::{availability::is_leaving, routes::Heard};
 
 /// Regions that another server is still serving are taken on over so many reviews. All in one step
 /// would hold up the viewers that are here already.
 const REVIEWS_TO_TAKE_OVER: usize = 8;
+/// While that server serves them well, those reviews are this far apart. A region's views follow its mirror
+/// within this time, and cost several times as much.
+const LEISURELY_GAP: Duration = Duration::from_millis(500);
 
 pub(crate) struct Assignment {
     me: ServerId,
     regions: BTreeSet<RegionId>,
     /// The running regions that nobody serves and that fall to this server, each with since when.
     neglected: BTreeMap<RegionId, Moment>,
+    /// Until then, it takes on no region that is served well.
+    rests_until: Moment,
 }
 
 impl Assignment {
     pub fn new(me: ServerId) -> Self {
-        Self { me, regions: BTreeSet::new(), neglected: BTreeMap::new() }
+        Self { me, regions: BTreeSet::new(), neglected: BTreeMap::new(), rests_until: Moment(0) }
     }
 
     pub fn regions(&self) -> impl Iterator<Item = RegionId> {
         self.regions.iter().copied()
     }
 
-    /// `is_served` says whether some other server has a region ready.
+    /// `usual` has the server of each region's views, if there is one.
     pub fn review(
         &mut self,
+        now: Moment,
         (map, health): (&Map, Health),
         heard: &Heard,
-        is_served: impl Fn(RegionId) -> bool,
+        usual: &[Option<ServerId>],
     ) {
         let me = self.me;
         let earlier = |region| map.viewer_servers_of(region).take_while(move |&it| it != me);
@@ -68,9 +75,23 @@ impl Assignment {
             };
         let mine: Vec<_> = map.world.land.regions().filter(is_mine).collect();
         let share = mine.len().div_ceil(REVIEWS_TO_TAKE_OVER);
-        let (can_wait, urgent): (Vec<_>, Vec<_>) =
-            mine.into_iter().filter(|it| !self.regions.contains(it)).partition(|&it| is_served(it));
-        self.regions.extend(urgent.into_iter().chain(can_wait.into_iter().take(share)));
+        let (can_wait, urgent): (Vec<_>, Vec<_>) = mine
+            .into_iter()
+            .filter(|it| !self.regions.contains(it))
+            .partition(|it| usual[it.index()].is_some());
+        let serves_well = |server: ServerId| {
+            heard.get(&server).is_some_and(|said| {
+                (is_leaving(map, server, said) || said.health == Health::Healthy)
+                    && said.load < Load::BEHIND
+            })
+        };
+        let is_due =
+            |it: &RegionId| now >= self.rests_until || !usual[it.index()].is_some_and(serves_well);
+        let due = Vec::from_iter(can_wait.into_iter().filter(is_due).take(share));
+        if !due.is_empty() {
+            self.rests_until = now + LEISURELY_GAP;
+        }
+        self.regions.extend(urgent.into_iter().chain(due));
     }
 
     /// Takes on those of the `running` regions that nobody else is going to serve.

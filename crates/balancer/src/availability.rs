@@ -1,6 +1,6 @@
 //! Whether this server is fit to take viewers.
 
-use meridian_mesh::Health;
+use meridian_mesh::{Health, Presence};
 use meridian_placement::{Map, Standing};
 use meridian_world::{Moment, ServerId, timing};
 
@@ -70,6 +70,12 @@ impl Availability {
         };
     }
 
+    pub fn excuse_lateness(&mut self, now: Moment) {
+        if !self.is_cut_off {
+            self.present_at = self.present_at.and(Some(now));
+        }
+    }
+
     pub fn health(&self) -> Health {
         self.health
     }
@@ -89,6 +95,11 @@ impl Availability {
             && !self.is_cut_off
             && (has_just_woken || now < self.rests_until)
     }
+}
+
+/// Whether a `server` that has `said` so is unavailable only because it is being drained or stopped.
+pub(crate) fn is_leaving(map: &Map, server: ServerId, said: &Presence) -> bool {
+    said.health == Health::Unavailable && !serves(map, server)
 }
 
 /// Whether the map means `server` to take work.

@@ -120,8 +120,7 @@ impl Balancer {
         counts: &BTreeMap<RegionId, Headcount>,
     ) {
         let (me, health, usual) = (self.me, self.health(), self.routes.usual());
-        let is_served = |region: RegionId| usual[region.index()].is_some();
-        self.assignment.review((&self.map, health), &self.heard, is_served);
+        self.assignment.review(now, (&self.map, health), &self.heard, usual);
         let views = counts.values().map(|it| it.views).sum();
         self.teams.shedding.review(now, views, self.busy);
         let changes = self.writers.review(views);
@@ -274,6 +273,12 @@ impl Balancer {
     /// Whether this server is just back from an absence, which may have begun after `then`.
     pub fn is_back_since(&self, now: Moment, then: Moment) -> bool {
         self.availability.is_back_since(now, then)
+    }
+
+    /// The time since the last step was no absence, since most servers are late too. To send this one's
+    /// clients and views to them would only add to their work.
+    pub fn excuse_lateness(&mut self, now: Moment) {
+        self.availability.excuse_lateness(now);
     }
 
     /// Where the clients of this server might go if it is unfit or draining.

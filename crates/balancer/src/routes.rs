@@ -7,7 +7,7 @@ use meridian_placement::Map;
 use meridian_world::{Land, Place, RegionId, ServerId};
 use smallvec::SmallVec;
 
-use crate::{Margins, availability::serves, crowd::Crowd, curve::Curve, teams::Teams};
+use crate::{Margins, availability::is_leaving, crowd::Crowd, curve::Curve, teams::Teams};
 
 /// What each server that can be reached last said, this one included.
 pub(crate) type Heard = BTreeMap<ServerId, Presence>;
@@ -52,7 +52,7 @@ impl Routes {
         let count = land.region_count();
         let (mut best, mut offers) = (vec![None; count], vec![SmallVec::new(); count]);
         for (&server, said) in heard {
-            let is_leaving = said.health == Health::Unavailable && !serves(map, server);
+            let is_leaving = is_leaving(map, server, said);
             for (regions, is_ready) in [(&said.ready, true), (&said.loading, false)] {
                 for &region in regions {
                     let rank =

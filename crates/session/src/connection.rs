@@ -170,6 +170,11 @@ impl<O: Outlet> Connection<O> {
             cx,
             shared,
         )?);
+        // The end of this step may be further off than the client would wait, and it would try server after server.
+        self.line.set_patience(shared.silence);
+        if shared.is_cluster_overloaded {
+            self.limit_credit();
+        }
         self.line.speak(cx.now);
         self.line.takes_parts = Features::known(hello.features).has(Features::PARTS);
         Ok(())

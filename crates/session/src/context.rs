@@ -10,7 +10,7 @@ use meridian_protocol::wire::close::Reason;
 use meridian_region::Operation;
 use meridian_relay::{ToView, ViewId};
 use meridian_talk::Exchange;
-use meridian_world::{Moment, ObjectId, Place, ServerId, Stamp, TimeOfDay, Version};
+use meridian_world::{Moment, ObjectId, Place, ServerId, Stamp, TimeOfDay, Version, timing};
 
 use crate::{
     SessionCounters, Signer, attendance::Attendance, ban_list::BanList, farewell::Farewell,
@@ -139,6 +139,8 @@ pub(crate) struct Shared {
     /// Whether most servers are overloaded. Hosts see that within a few heartbeats. A front's own load
     /// shows it only after two slow steps, which may be seconds.
     pub is_cluster_overloaded: bool,
+    /// The silence that clients were last asked to put up with.
+    pub silence: Duration,
     /// How much the clients had yet to read at the end of the last step.
     pub backlogs_bytes: usize,
     /// Scratch space for encoding a notice.
@@ -171,6 +173,7 @@ impl Shared {
             spare_redirects: 0,
             spare_intake: usize::MAX,
             is_cluster_overloaded: false,
+            silence: timing::CLIENT_SILENCE,
             backlogs_bytes: 0,
             buffer: Vec::new(),
             last_number: seed,

@@ -140,12 +140,17 @@ impl<O: Outlet> Line<O> {
     /// Has the client put up with this much `silence`. If that is more than before,
     /// it must hear so before the silence begins.
     pub fn ask_for_patience(&mut self, now: Moment, silence: Duration) {
-        let before = std::mem::replace(&mut self.patience, silence);
-        if silence != before {
-            self.notice.max_silence_ms = silence.as_millis() as u32;
-        }
-        if silence > before {
+        let is_longer = silence > self.patience;
+        self.set_patience(silence);
+        if is_longer {
             self.speak(now);
+        }
+    }
+
+    /// The same, for a caller that is about to send the notice anyway.
+    pub fn set_patience(&mut self, silence: Duration) {
+        if std::mem::replace(&mut self.patience, silence) != silence {
+            self.notice.max_silence_ms = silence.as_millis() as u32;
         }
     }
 

@@ -31,8 +31,6 @@ pub struct Sessions<O> {
     closed: Vec<O>,
     /// How many times the usual silence clients are to put up with.
     patience: u32,
-    /// The silence that they were last asked to put up with.
-    silence: Duration,
     /// Until then this server's steps may be too slow for it to speak as often as usual.
     behind_until: Moment,
 }
@@ -49,7 +47,6 @@ impl<O: Outlet> Sessions<O> {
             scanning: BTreeSet::new(),
             closed: Vec::new(),
             patience: 1,
-            silence: timing::CLIENT_SILENCE,
             behind_until: Moment(0),
         }
     }
@@ -234,12 +231,13 @@ impl<O: Outlet> Sessions<O> {
         // In few steps, and down only at the end, since each costs a message to every client.
         let needed = (stretch.ceil() as u32).next_power_of_two();
         if needed > self.patience {
+            self.shared.silence = timing::CLIENT_SILENCE * needed;
             // The end of the next step may be further off than they would wait. So may the next frame, and
             // until they hear of credit, they add to what the step after must read.
             self.table.wake_all();
             for (connection, _) in self.table.awake() {
                 connection.limit_credit();
-                connection.ask_for_patience(now, timing::CLIENT_SILENCE * needed);
+                connection.ask_for_patience(now, self.shared.silence);
             }
         }
         self.patience = if needed == 1 { 1 } else { self.patience.max(needed) };
@@ -260,7 +258,7 @@ impl<O: Outlet> Sessions<O> {
             Duration::ZERO
         };
         let silence = least.max(timing::CLIENT_SILENCE * self.patience);
-        if mem::replace(&mut self.silence, silence) != silence {
+        if mem::replace(&mut self.shared.silence, silence) != silence {
             self.table.wake_all();
         }
         let Shared { me, buffer, backlogs_bytes, .. } = &mut self.shared;

@@ -221,3 +221,20 @@ fn a_server_that_is_leaving_keeps_its_views_until_the_next_has_mirrored_their_re
     cluster.run(300);
     assert_eq!(cluster.state(), (Some(1), vec![1]));
 }
+
+#[test]
+fn regions_are_taken_over_at_leisure_unless_their_server_is_slow() {
+    let all_on = |servers: [u32; 3]| {
+        let placement = vec![servers.map(ServerId).into_iter().collect(); 8];
+        Arc::new(Map { placement, standbys: vec![None; 8], ..map(8, 5, 5) })
+    };
+    for (is_slow, within_a_second) in [(false, 2), (true, 8)] {
+        let mut cluster = Cluster::new(all_on([0, 1, 2]));
+        cluster.servers[0].set_slow(is_slow);
+        cluster.servers.iter_mut().for_each(|server| server.set_map(all_on([3, 1, 2])));
+        for (span_ms, taken) in [(1000, within_a_second), (3000, 8)] {
+            cluster.run(span_ms);
+            assert_eq!(cluster.servers[3].mirrored_regions().count(), taken);
+        }
+    }
+}

@@ -5,6 +5,8 @@ use std::time::Duration;
 use meridian_access::{Grant, Role};
 use meridian_balancer::OverloadLevel;
 use meridian_gateway::ConnectionId;
+use meridian_host::{News, Peers, ToFront};
+use meridian_mesh::Load;
 use meridian_protocol::{
     PROTOCOL,
     wire::{self, request::Kind},
@@ -94,4 +96,38 @@ fn changes_that_wait_for_a_stopped_region_are_no_overload() {
     assert!(counters.gateway.waiting > limits::BACKLOG_REQUESTS);
     assert_eq!(counters.overload, OverloadLevel::None);
     assert!(town.fronts[0].wants_input(loaders[0].line.1));
+}
+
+/// Passes on the first server's next heartbeat so long `after` its front's last step, with this `median_load`.
+fn hear_of_load(town: &mut Town, after: Duration, median_load: Load) {
+    let is_heartbeat = |it: &ToFront| matches!(it.news, News::Peers(_));
+    let heartbeat = loop {
+        town.step();
+        if let Some(it) = std::iter::from_fn(|| town.hosts[0].poll_front()).find(is_heartbeat) {
+            break it;
+        }
+    };
+    let News::Peers(peers) = heartbeat.news else { unreachable!() };
+    let news = News::Peers(Peers { median_load, ..peers });
+    town.now = town.now + after;
+    town.fronts[0].handle_host(town.now, ToFront { news, ..heartbeat });
+}
+
+#[test]
+fn a_welcome_in_an_overload_asks_for_patience_since_the_next_step_may_be_seconds_away() {
+    let (mut town, _) = town_with_loader();
+    hear_of_load(&mut town, Duration::ZERO, Load::MAX);
+    let newcomer = Loader::new(&mut town);
+    let welcome = notices(&mut town, newcomer.line).into_iter().find(|it| it.welcome.is_some());
+    assert_eq!(welcome.unwrap().max_silence_ms, 12_000);
+}
+
+#[test]
+fn a_step_of_two_seconds_passes_for_a_pause_only_if_the_cluster_keeps_up() {
+    for (median_load, is_kept) in [(Load(0), false), (Load::MAX, true)] {
+        let (mut town, mut loader) = town_with_loader();
+        hear_of_load(&mut town, Duration::from_secs(2), median_load);
+        loader.delete(&mut town, ObjectId(999), 1);
+        assert_eq!(town.fronts[0].outlet_mut(loader.line.1).is_some(), is_kept);
+    }
 }

@@ -142,10 +142,11 @@ impl Simulation<'_> {
 
     fn replan(&mut self) {
         let mut map = Map::clone(&self.map);
-        let draining = self.mischief.active(self.scenario).find_map(|(_, fault)| match fault {
+        let draining = self.mischief.active(self.scenario).filter_map(|(_, fault)| match fault {
             Fault::Replan { draining } => draining.map(|server| ServerId(server as u32)),
             _ => None,
         });
+        let draining = Vec::from_iter(draining);
         let sites: Vec<_> = self
             .map
             .members
@@ -153,7 +154,7 @@ impl Simulation<'_> {
             .map(|(&id, member)| Site {
                 id,
                 domain: &member.domain,
-                is_available: Some(id) != draining,
+                is_available: !draining.contains(&id),
             })
             .collect();
         let loads: Vec<u64> =
@@ -161,7 +162,7 @@ impl Simulation<'_> {
         map.placement = plan(map.world.land, &sites, &loads, &map.placement);
         for (id, member) in &mut map.members {
             member.standing =
-                if Some(*id) == draining { Standing::Draining } else { Standing::Serving };
+                if draining.contains(id) { Standing::Draining } else { Standing::Serving };
         }
         self.publish(map);
     }

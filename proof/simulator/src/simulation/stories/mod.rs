@@ -10,6 +10,7 @@ mod clocks;
 mod crowds;
 mod distance;
 mod drafts;
+mod drains;
 mod failover;
 mod former_children;
 mod forwarders;
