@@ -24,7 +24,7 @@ use mio::{Events, Poll, Registry, Token, event::Event, net::TcpStream};
 use slab::Slab;
 
 use crate::{
-    clock::wait,
+    clock::{Clock, wait},
     intake::Intake,
     listener::{Listener, give_up_after, prefer_bbr},
     open_files::OpenFiles,
@@ -97,6 +97,7 @@ impl Slot {
 }
 
 pub struct Clients {
+    clock: Clock,
     prompt: Poll,
     batched: Poll,
     prompt_events: Events,
@@ -125,9 +126,11 @@ impl Clients {
         listener: TcpListener,
         tls: Option<ServerTls>,
         origins: Origins,
+        clock: Clock,
     ) -> io::Result<Self> {
         let prompt = Poll::new()?;
         Ok(Self {
+            clock,
             listener: Listener::new(listener, prompt.registry(), LISTENER)?,
             intake: Intake::new(),
             turns_away: false,
@@ -169,7 +172,7 @@ impl Clients {
         let keys = note_events(&self.prompt_events, &mut self.sockets);
         let (mut intake, began) = (mem::replace(&mut self.intake, Intake::new()), Instant::now());
         intake.serve(keys, |key| {
-            pool.uncounted(|| self.read(now, front, vec![key], pool));
+            pool.uncounted(|| self.read(front, vec![key], pool));
             began.elapsed()
         });
         self.intake = intake;
@@ -211,7 +214,7 @@ impl Clients {
         mem::take(&mut self.backed_up).into_iter().for_each(|key| self.report_backlog(front, key));
         let mut keys = mem::take(&mut self.unread);
         keys.extend(note_events(&self.batched_events, &mut self.sockets));
-        self.read(now, front, keys, pool);
+        self.read(front, keys, pool);
         Ok(())
     }
 
@@ -277,7 +280,7 @@ impl Clients {
     }
 
     /// Reads these sockets in rounds, for as long as they have more and the front wants it.
-    fn read(&mut self, now: Moment, front: &mut Front<Client>, mut keys: Vec<usize>, pool: &Pool) {
+    fn read(&mut self, front: &mut Front<Client>, mut keys: Vec<usize>, pool: &Pool) {
         // An event may have been for room to send.
         keys.iter().for_each(|&key| self.report_backlog(front, key));
         for round in 0.. {
@@ -299,7 +302,10 @@ impl Clients {
             if keys.is_empty() {
                 break;
             }
-            for mut reads in self.sockets.read(&mem::take(&mut keys), pool) {
+            let all_reads = self.sockets.read(&mem::take(&mut keys), pool);
+            // Leases go by when a message came. The process may have been paused since any earlier reading.
+            let now = self.clock.now();
+            for mut reads in all_reads {
                 for some in mem::take(&mut reads.all).chunks_mut(LOOKAHEAD) {
                     front.prefetch(&self.ids(some.iter().map(|read| read.key)));
                     for read in some {
@@ -477,11 +483,17 @@ fn say_why(socket: &mut Socket, reason: Reason, message: String) {
 
 #[cfg(test)]
 mod tests {
-    use std::{net::TcpStream, sync::Arc};
+    use std::{
+        net::TcpStream,
+        sync::{Arc, mpsc},
+        thread,
+    };
 
     use meridian_node::Settings;
     use meridian_placement::{Map, Member, Standing};
-    use meridian_world::{ServerId, Stamp, World};
+    use meridian_protocol::split_message;
+    use meridian_world::{ServerId, Stamp, World, timing};
+    use tungstenite::Message;
 
     use super::*;
 
@@ -505,7 +517,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let connect = || TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let (_staying, leaving) = (connect(), connect());
-        let mut clients = Clients::new(listener, None, Origins::Any).unwrap();
+        let mut clients = Clients::new(listener, None, Origins::Any, Clock::start()).unwrap();
         let (mut front, pool) = (lone_front(), Pool::around(1).unwrap());
         let serve_until = |clients: &mut Clients, front: &mut _, is_done: fn(&Clients) -> bool| {
             while !is_done(clients) {
@@ -526,5 +538,38 @@ mod tests {
         clients.serve_batch(NOW, &mut front, &pool).unwrap();
         clients.flush(NOW, &mut front, &pool, || true);
         assert_eq!(clients.slots.len(), 1);
+    }
+
+    /// A process can be paused between reading its clock and reading its sockets.
+    #[test]
+    fn a_message_is_never_dated_before_it_was_sent() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let tcp = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let clock = Clock::start();
+        let mut clients = Clients::new(listener, None, Origins::Any, clock).unwrap();
+        let (mut front, pool, began) = (lone_front(), Pool::around(1).unwrap(), clock.now());
+        front.step(began);
+        let (wake, woken) = mpsc::channel();
+        let caller = thread::spawn(move || {
+            let (mut socket, _) = tungstenite::client("ws://localhost", tcp).unwrap();
+            woken.recv().unwrap();
+            socket.send(Message::binary(Vec::new())).unwrap();
+            split_message(&socket.read().unwrap().into_data()).unwrap().0.close.unwrap()
+        });
+        let mut serve_until = |is_done: &dyn Fn(&Clients) -> bool| {
+            while !is_done(&clients) {
+                clients.wait(Duration::from_millis(10)).unwrap();
+                clients.serve_arrivals(began, &mut front, &pool);
+                clients.flush(began, &mut front, &pool, || true);
+            }
+        };
+        serve_until(&|it| matches!(it.slots.get(0), Some(Slot::Served { .. })));
+        thread::sleep(timing::ABSENCE + timing::TICK);
+        wake.send(()).unwrap();
+        serve_until(&|_| caller.is_finished());
+        assert_eq!(
+            caller.join().unwrap().message,
+            "the server was paused or cut off; connect again"
+        );
     }
 }
