@@ -127,6 +127,13 @@ impl Avatar {
         self.resends_until = now + timing::LOGIN_TIME_WITH_A_SET;
     }
 
+    /// The session has had another connection. Its ticket doesn't show that if it never read a Welcome.
+    pub fn note_resend(&mut self, now: Moment) {
+        if !self.may_have_logged_in() {
+            self.lease = Lease::resumed(now);
+        }
+    }
+
     /// The client has resent all that matters.
     pub fn note_end_of_resends(&mut self, now: Moment) {
         self.resends_until = self.resends_until.min(now);

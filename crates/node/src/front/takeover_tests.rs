@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use meridian_access::{Grant, Role};
 use meridian_client::CloseReason;
-use meridian_world::{Area, Change, Edit, Layer, ObjectId, Patch};
+use meridian_world::{Area, Change, Data, Edit, Layer, ObjectId, Patch, Version};
 
-use super::script::on_layer;
+use super::script::{SERVICE, grant_of, on_layer};
 use crate::town::{Town, pose};
 
 const CAMERA: ObjectId = ObjectId(300);
@@ -58,4 +58,35 @@ fn a_busy_subscriber_stops_writing_and_is_closed_as_soon_as_its_view_sees_its_su
         assert_eq!(cart, answers.pop().unwrap().ok());
         assert_eq!(town.guests[new].session.end(), None);
     }
+}
+
+#[test]
+fn a_superseded_session_that_never_read_its_welcome_changes_nothing_when_it_returns() {
+    let (mut town, ada, cup) = (Town::quiet(), ObjectId(200), ObjectId(201));
+    let login = Edit::Login(pose(90, 90, 1800), Data::default());
+    let old = town.invite(grant_of(ada));
+    town.submit(old, ada, login.clone());
+    while town.guests[old].lines.values().all(|line| line.requests.is_empty()) {
+        town.step();
+    }
+    town.guests[old].is_asleep = true;
+    town.run(25);
+    town.hang_up(old);
+    let new = town.invite(grant_of(ada));
+    town.submit(new, ada, login);
+    town.run(200);
+    assert_eq!(town.answers(new), [Ok(Version(2))]);
+
+    let create = Edit::Create(pose(90, 90, 100), Data::default());
+    town.submit(old, cup, create.clone());
+    town.guests[old].is_asleep = false;
+    for _ in 0..100 {
+        town.guests[old].session.handle_timeout(town.now);
+        town.step();
+    }
+    let mut closes = town.farewells.iter().filter_map(|it| it.last_notice()?.close);
+    assert!(closes.any(|it| it.reason() == CloseReason::Superseded));
+    town.submit(SERVICE, cup, create);
+    town.run(25);
+    assert_eq!(town.answers(SERVICE).pop(), Some(Ok(Version(1))));
 }
