@@ -20,6 +20,8 @@ const LAST_PATIENCE: Duration = Duration::from_secs(160);
 const TRANSFER_LIFE: Duration = Duration::from_secs(3);
 /// A client that ought to leave is reminded this often, each time of other servers.
 const REMINDER: Duration = Duration::from_secs(1);
+/// So many offers to leave with a transfer span two transfers' lives. A client that is still here can't finish one in time.
+const MOST_LAST_OFFERS: u8 = (2 * TRANSFER_LIFE.as_secs() / REMINDER.as_secs()) as u8;
 /// A client that answers no ping is taken to have read a Redirect after this long.
 const LONGEST_UNREAD: Duration = Duration::from_secs(60);
 /// The most servers in one Redirect.
@@ -60,6 +62,8 @@ pub(crate) struct Redirects {
     patience: Duration,
     /// The last that was offered. A reminder repeats it, so that a move under way goes on.
     transfer: Option<Transfer>,
+    /// How often in this drain it was offered one, and had no outcome to wait for.
+    last_offers: u8,
     /// Until then it isn't asked to leave.
     stays_until: Moment,
     /// The server that it was last sent to, on account of a broken link.
@@ -80,6 +84,7 @@ impl Redirects {
             following: None,
             patience: FIRST_PATIENCE,
             transfer: None,
+            last_offers: 0,
             stays_until,
             sent_to: None,
             is_pinned: false,
@@ -120,6 +125,9 @@ impl Redirects {
         cx: &mut Context,
         shared: &mut Shared,
     ) -> Option<Redirect> {
+        if !cx.balancer.is_draining() {
+            self.last_offers = 0;
+        }
         // Reminders would keep a client that can't move from ever getting its messages.
         self.has_deferred_message &= cx.now < self.leaves_until + REMINDER;
         if self.has_deferred_message {
@@ -204,6 +212,11 @@ impl Redirects {
             let is_untried = url.is_some() && asked_until.is_none();
             let servers = if is_untried { vec![server] } else { cx.balancer.refuges() };
             let redirect = self.leave(servers, lot, cx)?;
+            if self.last_offers == MOST_LAST_OFFERS {
+                // Further transfers would keep it here for good, and hold its calls back.
+                return Some(redirect);
+            }
+            self.last_offers += u8::from(!cx.exchange.awaits_outcomes(id.connection));
             (self.following, self.transfer) = (Some((server, cx.now)), Some(transfer));
             return Some(Redirect {
                 transfer: signer.sign_transfer(transfer),

@@ -74,6 +74,11 @@ impl Exchange {
         self.desk.has_open_calls(id)
     }
 
+    /// Whether any call or send of this connection has no outcome yet.
+    pub fn awaits_outcomes(&self, id: ConnectionId) -> bool {
+        self.awaited.contains_key(&id)
+    }
+
     /// A client makes a call. There is no `caller` if it may not.
     pub fn handle_call(
         &mut self,

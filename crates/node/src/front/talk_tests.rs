@@ -3,6 +3,7 @@
 use meridian_access::{Grant, Role};
 use meridian_client::{CloseReason, Error, Event, Failure, Status};
 use meridian_placement::{Map, Standing};
+use meridian_protocol::split_message;
 use meridian_world::{Data, Edit, ObjectId, ServerId};
 
 use super::script::{SERVICE, grant_of, move_to};
@@ -132,6 +133,32 @@ fn a_drain_loses_no_message_whether_the_player_moves_or_cannot() {
         assert_eq!(town.guests[ada].session.url(), Some(stays_on.map_or("1", |_| "0")));
         assert_eq!(messages, Vec::from_iter(0..=255));
     }
+}
+
+#[test]
+fn a_viewer_whose_transfers_keep_failing_in_a_drain_is_sent_on_without_one_and_can_still_call() {
+    let mut town = Town::quiet();
+    let ada = town.invite(grant_of(ADA));
+    town.guests[ada].stays_on = Some(0);
+    let region = town.fronts[0].owners().find(|it| it.1 == ServerId(1)).unwrap().0;
+    let area = town.fronts[0].parts.map.world.land.area_of(region);
+    let [x, y] = area.min.map(|mm| u64::from(mm) / 1000 + 50);
+    town.submit(ada, ADA, Edit::Login(pose(x, y, 1000), Data::default()));
+    town.run(100);
+    drain_first_server(&mut town);
+    town.run(100);
+    town.guests[ada].session.call(b"").unwrap();
+    for _ in 0..500 {
+        town.guests[ada].session.handle_timeout(town.now);
+        town.step();
+    }
+    let outcome = Event::Talked { request: 1, result: Err(Failure::NoListener) };
+    assert!(events(&mut town, ada).contains(&outcome));
+    let heard = town.guests[ada].heard.iter();
+    let redirects = heard.filter_map(|(.., message)| split_message(message).ok()?.0.redirect);
+    let mut kinds = Vec::from_iter(redirects.map(|it| (it.leaving, it.transfer.is_empty())));
+    kinds.dedup();
+    assert!(kinds.ends_with(&[(true, false), (false, true)]), "{kinds:?}");
 }
 
 fn drain_first_server(town: &mut Town) {
