@@ -300,9 +300,12 @@ export class Client {
    */
   async logOut(): Promise<void> {
     this.#session.isLoggingOut = true;
+    const mayBeLoggedIn = () => this.#session.changes.hasSent(this.#loginNumber);
+    this.on("turnedAway", () => mayBeLoggedIn() || this.close());
     try {
-      const { avatar, changes } = this.#session;
-      if (changes.hasSent(this.#loginNumber)) await this.delete(avatar);
+      if (mayBeLoggedIn()) await this.delete(this.#session.avatar);
+    } catch (error) {
+      if (mayBeLoggedIn()) throw error;
     } finally {
       await this.close();
     }

@@ -49,7 +49,7 @@ export class Outbox<T> {
     return this.#numbers.last;
   }
 
-  /** Whether a request has ever been put on a connection. */
+  /** Whether a server may have acted on a request. */
   hasSent(number: number): boolean {
     return number <= this.#lastNumberSent;
   }
@@ -97,6 +97,17 @@ export class Outbox<T> {
     this.#unsent = new Map([...this.#inFlight, ...this.#unsent]);
     this.#inFlight.clear();
     this.#replacedInFlight = 0;
+  }
+
+  /** The connection's Hello was refused, so what has been on no other is as good as unsent. */
+  recall(): void {
+    const recalled = [...this.#inFlight].filter(([, waiting]) => !waiting.isResent);
+    for (const [number, waiting] of recalled) {
+      this.#inFlight.delete(number);
+      this.#lastNumberSent = Math.min(this.#lastNumberSent, number - 1);
+      waiting.timestamp = undefined;
+    }
+    this.#unsent = new Map([...recalled, ...this.#unsent]);
   }
 
   isInFlight(number: number): boolean {

@@ -36,6 +36,7 @@ interface Current {
   /** The one that its Hello had. */
   token: string;
   heardAt: number;
+  isWelcomed?: boolean;
   /**
    * Whether it has gone unread for so long, as in a sleep, that its timestamps can't be used. It is
    * still read for its answers, but is sent no requests, and is replaced even if it speaks.
@@ -303,6 +304,7 @@ export class Session {
     if (notice.welcome) {
       ({ ticket: this.#ticket, world: this.world, window: sender.window } = notice.welcome);
       sender.takeFeatures(notice.welcome);
+      current.isWelcomed = true;
     }
     sender.merges.credit = notice.credit ?? sender.merges.credit;
     for (const answer of notice.answers) this.changes.answer(answer);
@@ -360,6 +362,7 @@ export class Session {
     // The server may never have read the Renew. The next Hello has the new token.
     const hasNewerToken = reason === "TOKEN_EXPIRED" && this.#current?.token !== this.#token;
     if (isFinal && !hasNewerToken) return this.finish(new ClosedError(reason, message));
+    if (!this.#current?.isWelcomed) this.changes.recall();
     this.listeners.tell("turnedAway", reason, retryAfterMs);
     this.#handleBreak(connection, message, retryAfterMs);
   }

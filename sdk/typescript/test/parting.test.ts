@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate as settled } from "node:timers/promises";
 
-import { called, MOVED, outcome, PROBE, redirect, stage } from "./stage.js";
+import { called, close, MOVED, outcome, PROBE, redirect, stage } from "./stage.js";
 
 const NOTHING = new Uint8Array();
 
@@ -98,3 +98,20 @@ test("that includes a call whose handler closes it", (t) => {
   end("a").say(called(5));
   assert.equal(end("a").heard().at(-1), "offer after 5");
 });
+
+for (const when of ["before", "after"]) {
+  test(`a login is never sent again if the game logs out ${when} it is turned away`, async (t) => {
+    const BUSY = 21;
+    const avatar = { id: 9, place: { x: 0, y: 0, z: 0 }, sizeMm: 1800 };
+    const { client, connected, end, open, wait } = stage(t, { avatar });
+    const stopped = assert.rejects(connected, { name: "StoppedError" });
+    end("a").greet();
+    const early = when === "before" && client.logOut();
+    await settled();
+    end("a").say(close(BUSY, 100));
+    const loggedOut = early || client.logOut();
+    wait(1000);
+    assert.deepEqual(open(), []);
+    await Promise.all([stopped, loggedOut]);
+  });
+}
