@@ -22,7 +22,7 @@ export interface Call {
   readonly payload: Uint8Array;
 }
 
-/** Answers a call with up to 4,096 bytes. */
+/** Answers a call with up to 4,096 bytes. They are copied at once, but a promise's must not be altered. */
 export type CallHandler = (call: Call) => Uint8Array | Promise<Uint8Array>;
 
 /** Whom a message is for. */
@@ -149,7 +149,9 @@ export class Talk<Redirect extends Move> {
 
   async #answer(call: Call): Promise<Uint8Array | undefined> {
     try {
-      return checked(await this.#handler?.(call));
+      const reply = this.#handler?.(call);
+      // The next call's handler may run before any `await` here ends, and fill the same buffer.
+      return new Uint8Array(checked(ArrayBuffer.isView(reply) ? reply : await reply));
     } catch (error) {
       // A player chooses the payload, so one that makes the handler throw must not end the service.
       reportFailure(error);

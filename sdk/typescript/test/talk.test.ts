@@ -83,3 +83,16 @@ test("calls and messages", { timeout: 180_000 }, async (t) => {
     assert.deepEqual((await shop.scan(0)).bans, []);
   });
 });
+
+test("a handler may answer every call from one buffer", { timeout: 180_000 }, async (t) => {
+  const shop = new Client({ servers: (await startCluster(t, 1)).servers });
+  try {
+    const buffer = new Uint8Array(1);
+    shop.answerCalls(({ payload }) => buffer.fill(payload[0]!));
+    await shop.connect();
+    const asked = Array.from({ length: 200 }, (_, number) => Uint8Array.of(number));
+    assert.deepEqual(await Promise.all(asked.map((it) => shop.call(it))), asked);
+  } finally {
+    await shop.close();
+  }
+});
