@@ -47,8 +47,6 @@ export class Client {
   #session: Session;
   #moves = new Moves((move) => this.#submit(move));
   #login?: Promise<number>;
-  /** The number of that change, once there is one. */
-  #loginNumber = Infinity;
   #connected?: Promise<void>;
   /** A subscriber logs in only once it knows how large the regions are. */
   #firstArea?: Area;
@@ -71,9 +69,9 @@ export class Client {
     this.#session = new Session(options);
     if (login) {
       this.#login = this.#write(login);
-      this.#loginNumber = this.#session.changes.lastNumber;
+      this.#session.loginNumber = this.#session.changes.lastNumber;
       // Its failure is reported by `connect`.
-      this.#login.catch(() => {});
+      this.#login.then(() => this.#tellOfMove()).catch(() => {});
       this.on("frame", () => this.#tellOfMove());
     }
   }
@@ -300,7 +298,7 @@ export class Client {
    */
   async logOut(): Promise<void> {
     this.#session.isLoggingOut = true;
-    const mayBeLoggedIn = () => this.#session.changes.hasSent(this.#loginNumber);
+    const mayBeLoggedIn = () => this.#session.changes.hasSent(this.#session.loginNumber);
     this.on("turnedAway", () => mayBeLoggedIn() || this.close());
     try {
       if (mayBeLoggedIn()) await this.delete(this.#session.avatar);
@@ -326,7 +324,7 @@ export class Client {
       const camera = { verb: "login", sizeMm: 1, layer: CAMERA_LAYER } as const;
       if (!this.#firstArea) return;
       this.#login = this.#writeArea(camera, this.#firstArea);
-      this.#loginNumber = this.#session.changes.lastNumber;
+      this.#session.loginNumber = this.#session.changes.lastNumber;
       await this.#login;
     } catch (error) {
       void this.close();
@@ -351,10 +349,13 @@ export class Client {
 
   #tellOfMove(): void {
     const avatar = this.objects.get(this.#session.avatar);
-    const isNews = avatar?.unacknowledgedMove !== this.#toldMove;
-    this.#toldMove = avatar?.unacknowledgedMove;
+    const version = avatar?.unacknowledgedMove;
+    // The first frames may show the avatar as an earlier session left it.
+    if (version !== undefined && version < this.#session.loginVersion) return;
+    const isNews = version !== this.#toldMove;
+    this.#toldMove = version;
     this.#acknowledgeMove();
-    if (isNews && avatar?.unacknowledgedMove) this.#session.listeners.tell("moved", avatar);
+    if (isNews && version) this.#session.listeners.tell("moved", avatar);
   }
 
   /** The avatar's region refuses its moves until this is sent, so it goes before any that the game makes. */

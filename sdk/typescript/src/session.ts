@@ -64,6 +64,9 @@ export class Session {
   /** Where the avatar was last sent, which tells a new server where to look for it. */
   near?: Place;
   world?: World;
+  /** The number of the change that logs in, and the version that it made, once there are such. */
+  loginNumber = Infinity;
+  loginVersion = Infinity;
   /** Whether the avatar's end was asked for, and is no error. */
   isLoggingOut = false;
   /** Once it has ended: resolves when its last replies have gone. */
@@ -307,7 +310,11 @@ export class Session {
       current.isWelcomed = true;
     }
     sender.merges.credit = notice.credit ?? sender.merges.credit;
-    for (const answer of notice.answers) this.changes.answer(answer);
+    for (const answer of notice.answers) {
+      const { number, outcome } = answer;
+      if (number === this.loginNumber && typeof outcome === "number") this.loginVersion = outcome;
+      this.changes.answer(answer);
+    }
     const scans = notice.scans.flatMap((page) => pieces.addPage(page) ?? []);
     for (const answer of [...notice.readings, ...scans]) {
       (this.rulings.isInFlight(answer.number) ? this.rulings : this.queries).answer(answer);

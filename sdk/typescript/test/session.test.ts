@@ -474,3 +474,24 @@ test("a hung server gives way to others of its host, which a browser may queue b
     wait(750);
   }
 });
+
+test("a service's move is told only if it is no older than the client's own login", async (t) => {
+  for (const [login, expected] of [
+    [2, 0],
+    [1, 1],
+  ] as const) {
+    await t.test(`at version ${login}`, async (t) => {
+      const { client, end } = stage(t, {
+        avatar: { id: 9, place: { x: 0, y: 0, z: 0 }, sizeMm: 1 },
+      });
+      let told = 0;
+      client.on("enter", (object) => Object.assign(object, { unacknowledgedMove: 1 }));
+      client.on("moved", () => told++);
+      end("a").admit();
+      end("a").say([], entering(9));
+      end("a").say(answer(1, login));
+      await settled();
+      assert.deepEqual([told, end("a").heard().length], [expected, expected]);
+    });
+  }
+});

@@ -2,7 +2,10 @@
 
 use std::time::{Duration, Instant};
 
-use meridian_client::{CloseReason, Config, News, ObjectId, Place, Pose, Refusal, Status, Version};
+use meridian_client::{
+    Change, Client, CloseReason, Config, Edit, News, ObjectId, Place, Pose, Refusal, Status,
+    Version,
+};
 
 use crate::town::*;
 
@@ -103,4 +106,22 @@ async fn an_avatar_outlives_its_client_by_the_grace_and_an_idle_one_stays() {
     assert_eq!(bob.read(ADA).await, Err(Refusal::UnknownId.into()));
     tokio::time::sleep(GRACE / 2).await;
     assert_eq!(bob.move_to(BOB, HERE).await, Ok(Version(2)));
+}
+
+#[tokio::test]
+async fn a_game_is_not_told_of_a_move_that_its_own_login_replaces() {
+    let (town, avatar) = (Town::start(1), ObjectId(1));
+    let service = town.connect().await;
+    drop(town.log_in(avatar, HERE).await);
+    soon(service.move_to(avatar, FAR)).await.unwrap();
+    let mut config = town.config();
+    config.avatar = Some((avatar, HERE));
+    let game = soon(Client::connect(config)).await.unwrap();
+    let mut news = game.listen();
+    let mut heard = until_enter(&mut news, avatar).await;
+    let edit = Edit::Login(person(HERE), Default::default());
+    let login = soon(game.write(Change { id: avatar, edit, expected: None })).await.unwrap();
+    heard
+        .extend(until(&mut news, |it| matches!(it, News::Update(it) if it.version >= login)).await);
+    assert!(!heard.iter().any(|it| matches!(it, News::Status(Status::Moved(_)))), "{heard:?}");
 }

@@ -4,16 +4,18 @@
 //! move, however long that takes, and every move that the game made before that is refused.
 
 use meridian_protocol::frame::Set;
-use meridian_world::{Change, Edit, ExtrasPatch, Object, ObjectId, Outcome, Place, Version};
+use meridian_world::{Change, Edit, ExtrasPatch, ObjectId, Outcome, Place, Version};
 
-use super::{moves::Moves, news::Audience};
-use crate::Session;
+use super::{News, moves::Moves, news::Audience};
+use crate::{Session, Status};
 
 /// No step of a walk or a drive is longer.
 const LONGEST_STEP_MM: u64 = 10_000;
 
 pub(super) struct Displacement {
     avatar: ObjectId,
+    /// The lowest version that this session has given it, which is its login's.
+    login: Option<Version>,
     /// The version of the newest such move.
     version: Option<Version>,
     /// Where that has put the avatar, unless on a parent.
@@ -41,15 +43,31 @@ enum Stage {
 impl Displacement {
     pub fn new(avatar: ObjectId) -> Self {
         let (version, place, own_place, later_frames, unconfirmed) = Default::default();
-        Self { avatar, version, place, own_place, later_frames, stage: Stage::Settled, unconfirmed }
+        Self {
+            avatar,
+            login: None,
+            version,
+            place,
+            own_place,
+            later_frames,
+            stage: Stage::Settled,
+            unconfirmed,
+        }
     }
 
-    /// A frame has been applied. Returns the avatar, if that told of a new move.
-    pub fn handle_frame<'a>(&mut self, set: &'a Set) -> Option<&'a Object> {
+    /// A frame has been applied.
+    pub fn handle_frame(&mut self, set: &Set, audience: &mut Audience) {
+        self.later_frames += 1;
+        self.look_for_move(set, audience);
+    }
+
+    /// Tells the game if the set shows a new move.
+    fn look_for_move(&mut self, set: &Set, audience: &mut Audience) {
         let avatar = set.get(self.avatar);
         let version = avatar.and_then(|it| it.data.extras().rules.unacknowledged_move);
+        // The first frames may show the avatar as an earlier session left it.
+        let version = version.filter(|&it| self.login.is_some_and(|login| login <= it));
         let is_news = std::mem::replace(&mut self.version, version) != version && version.is_some();
-        self.later_frames += 1;
         if is_news {
             self.place = avatar.filter(|it| it.data.parent().is_none()).map(|it| it.pose.place);
             self.later_frames = 0;
@@ -59,11 +77,10 @@ impl Displacement {
             stage @ Stage::Acknowledging { .. } if !is_news => stage,
             _ => Stage::Due,
         };
-        avatar.filter(|_| is_news)
-    }
-
-    pub fn await_confirmation(&mut self) {
-        self.unconfirmed += 1;
+        if let Some(avatar) = avatar.filter(|_| is_news) {
+            audience.observe(|observer| self.unconfirmed += u32::from(observer.confirms_moves()));
+            audience.tell_or_keep(News::Status(Status::Moved(avatar.clone())));
+        }
     }
 
     pub fn confirm(&mut self) {
@@ -109,6 +126,20 @@ impl Displacement {
             self.stage = session
                 .submit(change)
                 .map_or(Stage::Refused, |sequence| Stage::Acknowledging { sequence });
+        }
+    }
+
+    /// One of the session's changes has given `id` this `version`.
+    pub fn note_version(
+        &mut self,
+        id: ObjectId,
+        version: Version,
+        set: &Set,
+        audience: &mut Audience,
+    ) {
+        if id == self.avatar && self.login.is_none_or(|login| version < login) {
+            self.login = Some(version);
+            self.look_for_move(set, audience);
         }
     }
 

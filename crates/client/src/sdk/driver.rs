@@ -142,14 +142,7 @@ impl State {
                 self.audience.observe(|observer| observer.on_time(time_ms));
             }
             self.audience.observe(|observer| observer.on_frame(version));
-            if let Some(avatar) = self.displacement.handle_frame(set) {
-                self.audience.observe(|observer| {
-                    if observer.confirms_moves() {
-                        self.displacement.await_confirmation();
-                    }
-                });
-                self.audience.tell_or_keep(News::Status(Status::Moved(avatar.clone())));
-            }
+            self.displacement.handle_frame(set, &mut self.audience);
             self.audience.end_frame();
             Ok(())
         });
@@ -207,6 +200,10 @@ impl State {
             match event {
                 Event::Answered { sequence, id, outcome } => {
                     self.displacement.handle_answer(sequence, outcome);
+                    if let Ok(version) = outcome {
+                        let set = self.session.set();
+                        self.displacement.note_version(id, version, set, &mut self.audience);
+                    }
                     self.moves.answer((id, sequence), outcome, &mut self.session);
                     resolve(&mut self.writes, sequence, outcome);
                 }
