@@ -2,7 +2,7 @@
 
 use std::{ffi::CString, time::Instant};
 
-use meridian_client::{Error, News, Object, ObjectId, Pose, ViewSettings};
+use meridian_client::{Error, News, Object, ObjectId, Pose, Refusal, ViewSettings};
 use meridian_world::{self as world, HashSet};
 
 use crate::{
@@ -29,6 +29,8 @@ pub struct Client {
     polled_at: Instant,
     avatar: Option<ObjectId>,
     last_request: u64,
+    /// The number of the last request to log out.
+    logout: Option<u64>,
     unanswered: usize,
     /// Whether frames are being skipped, and the whole set has yet to be asked for.
     must_catch_up: bool,
@@ -72,6 +74,7 @@ impl Client {
             polled_at: Instant::now(),
             avatar: plan.login.as_ref().map(|login| login.id),
             last_request: 0,
+            logout: None,
             unanswered: 0,
             must_catch_up: false,
             untold_move: None,
@@ -100,9 +103,13 @@ impl Client {
         if self.unanswered >= MAX_UNANSWERED && matches!(self.state, State::Running(_)) {
             return Err(FULL);
         }
+        let is_logout = request.deletes(self.avatar);
         self.command(Command::Ask(self.last_request + 1, request))?;
         self.unanswered += 1;
         self.last_request += 1;
+        if is_logout {
+            self.logout = Some(self.last_request);
+        }
         Ok(self.last_request)
     }
 
@@ -220,9 +227,14 @@ impl Client {
             Message::Answer(request, answer) => {
                 self.unanswered -= 1;
                 let is_login = self.avatar.is_some() && request == LOGIN_REQUEST;
-                let refused_login = answer.as_ref().err().filter(|_| is_login).cloned();
+                // A game that has logged out polls until the end, and its avatar then expires.
+                let is_final = |error: &&Error| {
+                    is_login
+                        || self.logout == Some(request) && **error == Refusal::Unavailable.into()
+                };
+                let end = answer.as_ref().err().filter(is_final).cloned();
                 self.events.add_answer(request, answer);
-                refused_login.iter().for_each(|error| self.end(error));
+                end.iter().for_each(|error| self.end(error));
             }
             Message::Ended(error) => self.end(&error),
         }
@@ -295,5 +307,31 @@ impl Client {
     fn end(&mut self, error: &Error) {
         self.state = State::Ended;
         self.events.add_error(EventKind::Ended, error);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_client::{Change, Config, Edit};
+
+    use super::*;
+    use crate::glide::Limits;
+
+    #[test]
+    fn a_logout_that_a_stopped_region_refuses_ends_the_session_and_no_other_deletion_does() {
+        let change = |id, edit| Change { id: ObjectId(id), edit, expected: None };
+        let plan = Plan {
+            config: Config::new(["not an address"]),
+            login: Some(change(1, Edit::Login(Pose::default(), Default::default()))),
+            limits: Limits { teleport_mm: 1.0, longest_glide_s: 1.0 },
+            max_waiting_events: 100,
+        };
+        let Ok(mut client) = Client::open(plan) else { panic!("it did not open") };
+        for id in [2, 1] {
+            let request = client.ask(Request::Write(change(id, Edit::Delete))).ok().unwrap();
+            client.take(Message::Answer(request, Err(Refusal::Unavailable.into())));
+        }
+        let kinds = Vec::from_iter(client.events.as_slice().iter().map(|event| event.kind));
+        assert_eq!(kinds, [EventKind::Answer, EventKind::Answer, EventKind::Ended]);
     }
 }

@@ -52,6 +52,12 @@ pub enum Request {
     Send(Addressee, Vec<u8>),
 }
 
+impl Request {
+    pub fn deletes(&self, id: Option<ObjectId>) -> bool {
+        matches!(self, Self::Write(change) if change.edit.is_deletion() && Some(change.id) == id)
+    }
+}
+
 /// Dropping it tells the thread to end after the last command. If any was a reply, which has no answer
 /// to wait for, it waits until the thread has handed that to the system, since the process may end next.
 pub struct Network {
@@ -179,10 +185,7 @@ async fn gather_until_logout(
     gathered: &mut Vec<Command>,
 ) {
     while let Some(command) = commands.recv().await {
-        if let Command::Ask(_, Request::Write(change)) = &command
-            && change.edit.is_deletion()
-            && Some(change.id) == avatar
-        {
+        if matches!(&command, Command::Ask(_, request) if request.deletes(avatar)) {
             return;
         }
         gathered.push(command);
