@@ -395,7 +395,7 @@ impl Client {
     }
 
     /// Starts a queue of news. It begins with an enter for each object already in the set.
-    /// Then come any messages and calls that found no listener.
+    /// Then come the viewer's settings, if it has any, and any messages and calls that found no listener.
     pub fn listen(&self) -> Listener {
         let State { session, audience, .. } = &mut *self.shared.lock();
         let listener = audience.join(session.set(), Arc::clone(&self.shared.changed));

@@ -160,6 +160,9 @@ impl Audience {
         for object in set.iter() {
             _ = sender.try_send(Some(News::Enter(object.clone())));
         }
+        if *set.settings() != ViewSettings::NONE {
+            _ = sender.try_send(Some(News::Settings(set.settings().clone())));
+        }
         for news in mem::take(&mut self.kept) {
             _ = sender.try_send(Some(news));
         }
@@ -290,6 +293,15 @@ mod tests {
             }
             assert_eq!(audience.untaken_frames(Moment(0)).0, 0);
         }
+    }
+
+    #[tokio::test]
+    async fn a_late_listener_hears_of_the_settings_that_the_set_was_made_with() {
+        let mut set = frame::Set::default();
+        // An empty frame whose extension names no threshold, and the layer 7.
+        set.apply(&[1, 0, 0, 0, 0, 0, 3, 2, 0, 7], |_| {}).unwrap();
+        let mut listener = Audience::default().join(&set, Arc::default());
+        assert_eq!(listener.next().await, Ok(News::Settings(set.settings().clone())));
     }
 
     #[test]
