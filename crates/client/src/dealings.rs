@@ -31,6 +31,13 @@ impl Dealings {
         self.last_call
     }
 
+    /// Takes the last call to be the one before any of these.
+    pub fn mark_unread(&mut self, calls: &BTreeSet<u64>) {
+        if let Some(first) = calls.iter().find(|call| self.owed.contains_key(call)) {
+            self.last_call = first.saturating_sub(1);
+        }
+    }
+
     pub fn in_flight(&self) -> usize {
         self.in_flight.len()
     }

@@ -41,6 +41,6 @@ pub use meridian_world::{
     SavedAvatar, SavedRule, Tenure, Threshold, Version, ViewSettings, World,
 };
 #[cfg(feature = "tokio")]
-pub use sdk::{Client, Listener, News, Observer};
+pub use sdk::{Client, Listener, News, Observer, UnreadCalls};
 pub use session::Session;
 pub use talk::{Addressee, Call};

@@ -271,7 +271,8 @@ impl Client {
             News::Settings(settings) => self.events.add_settings(&settings),
             News::Emitted(id, payload) => self.events.add_emitted(id, payload),
             News::Dropped(count) => self.events.add(EventKind::Dropped).value = count.into(),
-            News::Called(call) => self.events.add_call(*call),
+            News::Called(call) if self.inbox.take_call(call.id) => self.events.add_call(*call),
+            News::Called(_) => {}
             News::Message(payload) => _ = self.events.add_payload(EventKind::Message, payload),
             News::Status(meridian_client::Status::Moved(avatar)) => {
                 let earlier = self.untold_move.take().map_or(0, |(_, count)| count);

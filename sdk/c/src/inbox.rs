@@ -11,7 +11,8 @@ use std::{
 };
 
 use meridian_client::{
-    Error, News, Object, ObjectId, Observer, Pose, Scan, Set, Version, ViewSettings, World,
+    Error, News, Object, ObjectId, Observer, Pose, Scan, Set, UnreadCalls, Version, ViewSettings,
+    World,
 };
 use meridian_world::HashSet;
 use tokio::sync::oneshot;
@@ -80,6 +81,7 @@ impl Message {
 struct Gauge {
     waiting: AtomicUsize,
     waiting_frames: AtomicU64,
+    unread_calls: UnreadCalls,
     /// While the game is behind: when it last polled.
     lagging_poll: Mutex<Option<Instant>>,
     /// While frames are skipped: which of the set have entered in those. Only the network's thread uses it.
@@ -129,6 +131,11 @@ impl Inbox {
     /// Returns whether it was, before the poll that is `now`.
     pub fn set_behind(&self, now: Instant, is_behind: bool) -> bool {
         mem::replace(&mut *self.gauge.lagging_poll(), is_behind.then_some(now)).is_some()
+    }
+
+    /// Whether the game may have this call, which is then no other service's.
+    pub fn take_call(&self, call: u64) -> bool {
+        self.gauge.unread_calls.take(call)
     }
 
     /// The next message and its weight. A thread that ended without saying why has panicked.
@@ -228,6 +235,10 @@ impl Observer for Gatherer {
                 _ => {}
             }
         }
+    }
+
+    fn unread_calls(&self) -> Option<UnreadCalls> {
+        Some(self.outlet.gauge.unread_calls.clone())
     }
 
     fn confirms_moves(&self) -> bool {

@@ -366,6 +366,30 @@ static void calls_and_messages(Game *ada) {
   ada->on_event = remember;
 }
 
+// Its answer follows whatever the client has asked before.
+static void round_trip(Game *game) {
+  uint64_t request;
+  OK(meridian_read(game->client, ADA, &request));
+  await(game, request);
+}
+
+static void unpolled_call_goes_to_another_shop(Game *ada) {
+  uint64_t request;
+  Game *old = open_with((MeridianOptions){0}, "SERVICE"), *new = open_with((MeridianOptions){0}, "SERVICE");
+  OK(meridian_set_takes_calls(old->client, true));
+  round_trip(old);
+  OK(meridian_call(ada->client, NULL, 0, &request));
+  round_trip(ada);
+  new->on_event = note_call, last_call = 0;
+  OK(meridian_set_takes_calls(new->client, true));
+  round_trip(new);
+  close_game(old);
+  for (; !last_call && !ada->answers[request].is_answered; nap(2)) poll_game(new), poll_game(ada);
+  OK(meridian_reply(new->client, last_call, NULL, 0));
+  OK(await(ada, request).status);
+  close_game(new);
+}
+
 int main(void) {
   Game *service = open_with((MeridianOptions){0}, "SERVICE");
   Game *ada = log_in("ADA", ADA, HERE), *bob = log_in("BOB", BOB, (MeridianPlace){101000, 100000, 0});
@@ -373,6 +397,7 @@ int main(void) {
   objects_and_properties(ada);
   events(ada, bob);
   calls_and_messages(ada);
+  unpolled_call_goes_to_another_shop(ada);
   too_much(service, ada);
   layers_and_thresholds(service, ada);
   control(service, ada, bob);

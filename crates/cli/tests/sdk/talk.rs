@@ -98,3 +98,30 @@ async fn a_drain_interrupts_no_call() {
     shop.reply(call.id, b"sold").unwrap();
     assert_eq!(soon(answer).await, Ok(b"sold".into()));
 }
+
+#[tokio::test]
+async fn a_service_that_closes_leaves_the_calls_that_no_listener_has_had_to_another() {
+    let town = Town::start(1);
+    let [old, new] = [town.connect().await, town.connect().await];
+    let [mut old_news, mut new_news] = [old.listen(), new.listen()];
+    let is_call = |news: &News| matches!(news, News::Called(_));
+    old.set_takes_calls(true);
+    _ = soon(old.read(ADA)).await;
+    let [read, unread] = [new.call(b"read"), new.call(b"unread")];
+    // A read's answer follows whatever was sent before it.
+    _ = (soon(new.read(ADA)).await, soon(old.read(ADA)).await);
+    until(&mut old_news, is_call).await;
+    new.set_takes_calls(true);
+    _ = soon(new.read(ADA)).await;
+    old.set_takes_calls(false);
+    old.close().await;
+    assert_eq!(soon(read).await, Err(Error::Talk(Failure::Interrupted)));
+    while let Ok(news) = old_news.next().await {
+        assert!(!is_call(&news), "{news:?}");
+    }
+    let Some(News::Called(call)) = until(&mut new_news, is_call).await.pop() else {
+        unreachable!()
+    };
+    new.reply(call.id, &call.payload).unwrap();
+    assert_eq!(soon(unread).await, Ok(b"unread".into()));
+}

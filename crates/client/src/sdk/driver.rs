@@ -116,6 +116,11 @@ impl Shared {
     /// Ends the session, and writes what it has yet to without waiting for the driver.
     pub fn stop(self: &Arc<Self>) {
         self.act(|state| {
+            if let Some(unread) = &state.audience.unread_calls
+                && state.session.end().is_none()
+            {
+                state.session.mark_calls_unread(&unread.give_up());
+            }
             state.session.stop();
             state.obey_session(self);
         });

@@ -13,6 +13,8 @@ mod rules;
 mod socket;
 mod talk;
 mod tcp;
+mod unread_calls;
 
 pub use client::Client;
 pub use news::{Listener, News, Observer};
+pub use unread_calls::UnreadCalls;

@@ -13,7 +13,10 @@ use meridian_protocol::frame;
 use meridian_world::{Blob, Moment, Object, ObjectId, Pose, Version, ViewSettings, World};
 use tokio::sync::{Notify, mpsc};
 
-use super::backlog::{Backlog, Taken};
+use super::{
+    UnreadCalls,
+    backlog::{Backlog, Taken},
+};
 use crate::{Call, Error, Status};
 
 /// How far a listener may fall behind: several seconds of the largest crowd.
@@ -70,6 +73,7 @@ pub struct Listener {
     end: Arc<OnceLock<Error>>,
     taken: Arc<Taken>,
     taken_move: Arc<AtomicU64>,
+    unread_calls: UnreadCalls,
     /// Wakes the client's driver.
     changed: Arc<Notify>,
 }
@@ -80,6 +84,9 @@ impl Listener {
         while let Some(item) = self.news.recv().await {
             self.taken.news.fetch_add(1, Relaxed);
             if let Some(news) = item {
+                if matches!(&news, News::Called(call) if !self.unread_calls.take(call.id)) {
+                    continue;
+                }
                 if let News::Status(Status::Moved(avatar)) = &news {
                     self.taken_move.fetch_max(avatar.version.0, Relaxed);
                     self.changed.notify_one();
@@ -116,6 +123,10 @@ pub trait Observer: Send {
     fn confirms_moves(&self) -> bool {
         false
     }
+    /// If it queues calls: what it will ask before its game gets each. Otherwise they count as read at once.
+    fn unread_calls(&self) -> Option<UnreadCalls> {
+        None
+    }
     /// The session is over.
     fn on_end(&mut self, error: &Error);
 }
@@ -126,6 +137,8 @@ pub(super) struct Audience {
     listeners: Vec<Queue>,
     observer: Option<Box<dyn Observer>>,
     taken_move: Arc<AtomicU64>,
+    /// Unless an observer reads them at once.
+    pub unread_calls: Option<UnreadCalls>,
     /// What found nobody to hear it, and is not in the set. It is for the next listener.
     kept: Vec<News>,
     has_overflowed: bool,
@@ -144,7 +157,9 @@ struct Queue {
 
 impl Audience {
     pub fn new(observer: Option<Box<dyn Observer>>) -> Self {
-        Self { observer, ..Self::default() }
+        let unread_calls =
+            observer.as_ref().map_or(Some(UnreadCalls::default()), |it| it.unread_calls());
+        Self { observer, unread_calls, ..Self::default() }
     }
 
     /// Calls the observer, if there is one.
@@ -171,7 +186,9 @@ impl Audience {
         if !mem::take(&mut self.has_overflowed) {
             self.listeners.push(queue);
         }
-        Listener { news, end, taken, taken_move: Arc::clone(&self.taken_move), changed }
+        let taken_move = Arc::clone(&self.taken_move);
+        let unread_calls = self.unread_calls.clone().unwrap_or_default();
+        Listener { news, end, taken, taken_move, unread_calls, changed }
     }
 
     /// Whether nobody is there to be told.
@@ -221,6 +238,9 @@ impl Audience {
     pub fn tell_or_keep(&mut self, news: News) {
         if let News::Status(Status::Moved(_)) = news {
             self.forget_move();
+        }
+        if let (News::Called(call), Some(unread)) = (&news, &self.unread_calls) {
+            unread.push(call.id);
         }
         self.tell(|| news.clone());
         if self.observer.is_none() && self.listeners.is_empty() {

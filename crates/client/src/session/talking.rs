@@ -1,5 +1,7 @@
 //! How a session calls, answers and sends.
 
+use std::collections::BTreeSet;
+
 use meridian_protocol::{
     Malformed,
     wire::{self, request, say::Kind},
@@ -52,11 +54,22 @@ impl<S: Holder> Session<S> {
         Ok(())
     }
 
+    /// Says, just before [`stop`](Self::stop), that the game has not had these newest calls. Other services then get them.
+    pub fn mark_calls_unread(&mut self, calls: &BTreeSet<u64>) {
+        let Some(talk) = &mut self.talk else { return };
+        talk.current.mark_unread(calls);
+        talk.former.iter_mut().for_each(|it| it.dealings.mark_unread(calls));
+    }
+
     /// A service that stops lets others have the calls that are still on their way to it.
     pub(super) fn hand_back_calls(&mut self) {
         if let Some(talk) = self.talk.as_ref().filter(|it| it.offer().is_some()) {
-            let last_call = Some(talk.current.last_call());
-            self.send(say(Kind::Offer(wire::Offer { takes_calls: false, last_call })));
+            let former = talk.former.iter().map(|it| (it.id, &it.dealings));
+            for (id, dealings) in former.chain(self.current_id().zip(Some(&talk.current))) {
+                let offer =
+                    wire::Offer { takes_calls: false, last_call: Some(dealings.last_call()) };
+                self.actions.push_back(super::request(id, say(Kind::Offer(offer))));
+            }
         }
     }
 
