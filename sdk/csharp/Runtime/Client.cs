@@ -106,7 +106,7 @@ namespace Meridian
                 {
                     if (nextEvent->kind == EventKind.Ended) AbandonCallbacks(nextEvent);
                     eventsLeft--;
-                    Raise(nextEvent++);
+                    if (!isDisposed) Raise(nextEvent++);
                 }
             }
             finally
@@ -324,7 +324,7 @@ namespace Meridian
         {
             End = new MeridianException(end->status, Marshaller.Text(end->text));
             foreach (ulong request in new List<ulong>(callbacks.Keys))
-                Resolve(new Answer { Request = request, Status = Status.Ended, Message = End.Message });
+                if (!isDisposed) Resolve(new Answer { Request = request, Status = Status.Ended, Message = End.Message });
         }
     }
 }

@@ -250,6 +250,13 @@ static class Features
         Check(Await(then => stranger.Read(Cup, then)).Status == Status.Ended);
         Check(stranger.End.Status == Status.ClosedUnauthenticated);
 
+        Client quitter = Open(null, "NO_TOKEN");
+        int calls = 0;
+        for (int i = 0; i < 3; i++) quitter.Read(Cup, _ => { calls++; Close(quitter); });
+        quitter.Ended += _ => calls++;
+        Until(() => calls > 0);
+        Check(calls == 1);
+
         Status? end = null;
         bob.Ended += why => end = why.Status;
         bob.SetToken("forged");
