@@ -36,6 +36,7 @@ interface Current {
   /** The one that its Hello had. */
   token: string;
   heardAt: number;
+  isWelcomed?: boolean;
   /**
    * Whether it has gone unread for so long, as in a sleep, that its timestamps can't be used. It is
    * still read for its answers, but is sent no requests, and is replaced even if it speaks.
@@ -63,6 +64,9 @@ export class Session {
   /** Where the avatar was last sent, which tells a new server where to look for it. */
   near?: Place;
   world?: World;
+  /** The number of the change that logs in, and the version that it made, once there are such. */
+  loginNumber = Infinity;
+  loginVersion = Infinity;
   /** Whether the avatar's end was asked for, and is no error. */
   isLoggingOut = false;
   /** Once it has ended: resolves when its last replies have gone. */
@@ -303,9 +307,14 @@ export class Session {
     if (notice.welcome) {
       ({ ticket: this.#ticket, world: this.world, window: sender.window } = notice.welcome);
       sender.takeFeatures(notice.welcome);
+      current.isWelcomed = true;
     }
     sender.merges.credit = notice.credit ?? sender.merges.credit;
-    for (const answer of notice.answers) this.changes.answer(answer);
+    for (const answer of notice.answers) {
+      const { number, outcome } = answer;
+      if (number === this.loginNumber && typeof outcome === "number") this.loginVersion = outcome;
+      this.changes.answer(answer);
+    }
     const scans = notice.scans.flatMap((page) => pieces.addPage(page) ?? []);
     for (const answer of [...notice.readings, ...scans]) {
       (this.rulings.isInFlight(answer.number) ? this.rulings : this.queries).answer(answer);
@@ -360,6 +369,7 @@ export class Session {
     // The server may never have read the Renew. The next Hello has the new token.
     const hasNewerToken = reason === "TOKEN_EXPIRED" && this.#current?.token !== this.#token;
     if (isFinal && !hasNewerToken) return this.finish(new ClosedError(reason, message));
+    if (!this.#current?.isWelcomed) this.changes.recall();
     this.listeners.tell("turnedAway", reason, retryAfterMs);
     this.#handleBreak(connection, message, retryAfterMs);
   }

@@ -116,6 +116,11 @@ impl Shared {
     /// Ends the session, and writes what it has yet to without waiting for the driver.
     pub fn stop(self: &Arc<Self>) {
         self.act(|state| {
+            if let Some(unread) = &state.audience.unread_calls
+                && state.session.end().is_none()
+            {
+                state.session.mark_calls_unread(&unread.give_up());
+            }
             state.session.stop();
             state.obey_session(self);
         });
@@ -142,14 +147,7 @@ impl State {
                 self.audience.observe(|observer| observer.on_time(time_ms));
             }
             self.audience.observe(|observer| observer.on_frame(version));
-            if let Some(avatar) = self.displacement.handle_frame(set) {
-                self.audience.observe(|observer| {
-                    if observer.confirms_moves() {
-                        self.displacement.await_confirmation();
-                    }
-                });
-                self.audience.tell_or_keep(News::Status(Status::Moved(avatar.clone())));
-            }
+            self.displacement.handle_frame(set, &mut self.audience);
             self.audience.end_frame();
             Ok(())
         });
@@ -207,6 +205,10 @@ impl State {
             match event {
                 Event::Answered { sequence, id, outcome } => {
                     self.displacement.handle_answer(sequence, outcome);
+                    if let Ok(version) = outcome {
+                        let set = self.session.set();
+                        self.displacement.note_version(id, version, set, &mut self.audience);
+                    }
                     self.moves.answer((id, sequence), outcome, &mut self.session);
                     resolve(&mut self.writes, sequence, outcome);
                 }
