@@ -14,6 +14,7 @@ use crate::{
     group::Group,
     handoff::{Handoff, Visit},
     record::Record,
+    rulebook::steps,
 };
 
 /// Records that arrived when their id had one here already.
@@ -45,7 +46,7 @@ impl<E: Effects> Arrivals<'_, '_, E> {
         }
         // If it is from another epoch, whichever region is behind will hear of the recovery it missed.
         let Some((admission, handoffs)) =
-            self.commit.exchange.admit(shipment, self.commit.forest, rules)
+            self.commit.exchange.admit(shipment, self.commit.forest, self.commit.rulebook, rules)
         else {
             return;
         };
@@ -86,7 +87,9 @@ impl<E: Effects> Arrivals<'_, '_, E> {
                 self.take_visitor(group, &visit);
             }
             Handoff::Group { group, .. } => self.take_group(group),
-            Handoff::Note(note) => self.commit.exchange.hear(source, note, self.commit.forest),
+            Handoff::Note(note) => steps::heeding_first_parcel(self.commit, |commit| {
+                commit.exchange.hear(source, note, commit.forest, commit.rulebook, stamp)
+            }),
         }
     }
 

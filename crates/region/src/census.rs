@@ -15,6 +15,9 @@
 //! 4. A region that has all its verdicts restores the chosen records, at a version above any that
 //!    may have been lost, and drops the others.
 //!
+//! Before its claims, a region sends its [parcels and bans](crate::rulebook) to each of their keepers that has ever lost
+//! changes. One that has just been recovered takes them. It forgets no repeal until it has heard from all, so none is undone.
+//!
 //! Records that are held by regions that lost nothing are served throughout. This module is a home's part.
 //!
 //! Regions that weren't recovered may have been put back from backups all the same, and a new epoch
@@ -23,7 +26,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_world::{Land, ObjectId, RegionId, Stamp, Version};
+use meridian_world::{LOSSES_IN_LINEAGE, Land, ObjectId, RegionId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -186,6 +189,11 @@ impl Census {
 
     pub fn lineage_of(&self, region: RegionId) -> u64 {
         self.lineages.get(&region).copied().unwrap_or(0)
+    }
+
+    /// Whether any recovery of `region` may have lost committed entries.
+    pub fn has_had_losses(&self, region: RegionId) -> bool {
+        self.lineage_of(region) & LOSSES_IN_LINEAGE != 0
     }
 
     /// Notes `region`'s lineage, and returns whether that is news.

@@ -1,7 +1,7 @@
 //! One region's dealings with the others: the records on their way, the pointers to those that
 //! have left, and the census after a forced recovery.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use meridian_world::{LOSSES_IN_LINEAGE, Land, Object, ObjectId, RegionId, Stamp, Version};
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,7 @@ use crate::{
     horizon::Horizon,
     outbox::{Inbox, Outbox},
     record::Record,
+    rulebook::Rulebook,
     whereabouts::{Hint, Whereabouts},
 };
 
@@ -119,12 +120,13 @@ impl Exchange {
         &mut self,
         shipment: Shipment,
         forest: &mut Forest,
+        rulebook: &Rulebook,
         rules: Rules,
     ) -> Option<(Admission, Vec<Handoff>)> {
         self.census.learn(shipment.source, shipment.lineage);
         if self.census.news() == News::Settled && shipment.epoch == self.census.newest_epoch() {
             // The sender has heard the same, and has waited long enough for both.
-            self.enter_newest_epoch(None, forest, rules);
+            self.enter_newest_epoch(None, forest, rulebook, rules);
         }
         (shipment.epoch == self.inbox.epoch()).then(|| self.inbox.admit(shipment))
     }
@@ -133,7 +135,14 @@ impl Exchange {
         self.whereabouts.arrived(id);
     }
 
-    pub fn hear(&mut self, source: RegionId, note: Note, forest: &Forest) {
+    pub fn hear(
+        &mut self,
+        source: RegionId,
+        note: Note,
+        forest: &Forest,
+        rulebook: &mut Rulebook,
+        now: Stamp,
+    ) {
         match note {
             Note::Hints(hints) => self.hear_hints(hints, forest),
             Note::Claims { held, offers } => {
@@ -146,6 +155,9 @@ impl Exchange {
             Note::Doubtful { id, record, is_from_old_copy } => {
                 self.take_doubtful(id, *record, is_from_old_copy);
             }
+            Note::ParcelsInUse | Note::Ruling(..) if !self.may_lack_rulings() => {}
+            Note::ParcelsInUse => rulebook.expect_parcels(),
+            Note::Ruling(stamp, ruling) => rulebook.regain(stamp, &ruling, now),
         }
     }
 
@@ -199,9 +211,9 @@ impl Exchange {
     }
 
     /// Tells homes where their records went, and begins a census if one is due.
-    pub fn report(&mut self, forest: &mut Forest, rules: Rules) {
+    pub fn report(&mut self, forest: &mut Forest, rulebook: &Rulebook, rules: Rules) {
         if self.census.count_report() {
-            self.enter_newest_epoch(None, forest, rules);
+            self.enter_newest_epoch(None, forest, rulebook, rules);
         }
         for home in Vec::from_iter(self.homes_to_report_to()) {
             let hints = self.whereabouts.take_report(home);
@@ -274,16 +286,27 @@ impl Exchange {
         self.census.is_incomplete() || self.doubtful.has_table()
     }
 
+    /// Whether this region was recovered, and has yet to hear of the others' parcels and bans.
+    pub fn may_lack_rulings(&self) -> bool {
+        self.census.is_incomplete() && self.census.has_had_losses(self.here)
+    }
+
     /// False while a census has yet to say which of its records are its own.
     pub fn is_sure_of_its_records(&self) -> bool {
         !self.is_missing_records() && self.doubtful.groups().next().is_none()
     }
 
     /// Takes word that this region's own log was recovered by force.
-    pub fn recover(&mut self, lineage: u64, forest: &mut Forest, rules: Rules) {
+    pub fn recover(
+        &mut self,
+        lineage: u64,
+        forest: &mut Forest,
+        rulebook: &Rulebook,
+        rules: Rules,
+    ) {
         let is_lossy = (lineage ^ self.census.lineage_of(self.here)) & LOSSES_IN_LINEAGE != 0;
         if self.census.learn(self.here, lineage) {
-            self.enter_newest_epoch(Some(Recovered { is_lossy }), forest, rules);
+            self.enter_newest_epoch(Some(Recovered { is_lossy }), forest, rulebook, rules);
         }
     }
 
@@ -291,6 +314,7 @@ impl Exchange {
         &mut self,
         recovered: Option<Recovered>,
         forest: &mut Forest,
+        rulebook: &Rulebook,
         rules: Rules,
     ) {
         let epoch = self.census.newest_epoch();
@@ -319,7 +343,25 @@ impl Exchange {
                 .for_each(|it| self.doubtful.push(it, Origin::RecoveredTable));
             self.doubtful.distrust(self.census.version_floor(), is_lossy, rules);
         }
+        if rules.are_since_12() {
+            self.share_rulings(rulebook);
+        }
         self.claim_records(forest, rules);
+    }
+
+    fn share_rulings(&mut self, rulebook: &Rulebook) {
+        let rulings = Vec::from_iter(rulebook.all().map(|(stamp, it)| (stamp, Arc::new(it))));
+        let may_lack_any = |it: &RegionId| *it != self.here && self.census.has_had_losses(*it);
+        for target in self.land.regions().filter(may_lack_any) {
+            if rulebook.parcels().are_in_use() {
+                self.outbox.post(target, Handoff::Note(Note::ParcelsInUse));
+            }
+            for (stamp, ruling) in &rulings {
+                if ruling.is_kept_by(target, &self.land) {
+                    self.outbox.post(target, Handoff::Note(Note::Ruling(*stamp, ruling.clone())));
+                }
+            }
+        }
     }
 
     /// Tells every home which of its records are here, and that this is all.

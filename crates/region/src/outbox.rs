@@ -190,7 +190,12 @@ impl Outbox {
 }
 
 fn is_of_census(handoff: &Handoff) -> bool {
-    matches!(handoff, Handoff::Note(Note::Claims { .. } | Note::Verdict(_)))
+    matches!(
+        handoff,
+        Handoff::Note(
+            Note::Claims { .. } | Note::Verdict(_) | Note::ParcelsInUse | Note::Ruling(..)
+        )
+    )
 }
 
 /// The number of the next handoff to admit from each source.

@@ -299,9 +299,9 @@ fn carry_out(command: Command, commit: &mut Commit<impl Effects>, duplicates: &m
         | Command::OldConfirm { target, admitted } => {
             commit.exchange.confirm(target, admitted, commit.rules)
         }
-        Command::Report => commit.exchange.report(commit.forest, commit.rules),
+        Command::Report => commit.exchange.report(commit.forest, commit.rulebook, commit.rules),
         Command::Recover { lineage } => {
-            commit.exchange.recover(lineage, commit.forest, commit.rules)
+            commit.exchange.recover(lineage, commit.forest, commit.rulebook, commit.rules)
         }
         Command::OldRollCall(call) => {
             call.count(commit);

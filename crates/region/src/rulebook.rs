@@ -6,6 +6,8 @@
 //!
 //! Copies may come late, twice or in any order, and of two for one area or account the higher stamp stands. One that
 //! frees a parcel or lifts a ban is kept too, until the retry limit has passed.
+//!
+//! A keeper that has lost some of its past is sent the others' copies in [the census](crate::census).
 
 mod bans;
 mod docket;
@@ -184,6 +186,13 @@ impl Rulebook {
         }
         self.set(&copy.ruling, rank, now.max(copy.stamp));
         Some(true)
+    }
+
+    /// Takes another keeper's copy after a forced recovery, unless what stands here is as new.
+    pub fn regain(&mut self, stamp: Stamp, ruling: &Ruling, now: Stamp) {
+        if self.rank_on(ruling).is_none_or(|(standing, _)| standing < stamp) {
+            self.set(ruling, (stamp, ARBITER), now.max(stamp));
+        }
     }
 
     /// The rank of what stands on the same area or account.

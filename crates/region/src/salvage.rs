@@ -20,10 +20,10 @@ pub struct Gaps {
 impl Gaps {
     /// Takes each handoff once, in any order.
     pub(crate) fn admit(&mut self, mut shipment: Shipment, mut arrivals: Arrivals<impl Effects>) {
-        let Commit { exchange, forest, rules, .. } = &mut *arrivals.commit;
+        let Commit { exchange, forest, rulebook, rules, .. } = &mut *arrivals.commit;
         let source = shipment.source;
         let first_new = self.inbox.get_or_insert_with(|| exchange.inbox().clone()).admitted(source);
-        exchange.admit(shipment.clone(), forest, *rules);
+        exchange.admit(shipment.clone(), forest, rulebook, *rules);
         let epoch = exchange.inbox().epoch();
         for (handoff, number) in
             std::mem::take(&mut shipment.handoffs).into_iter().zip(shipment.first..)

@@ -7,7 +7,7 @@ use crate::{
     Request, Submission, WriterId, absence, attaching,
     batch_reader::{BatchReader, Heading},
     commit::{Commit, Unpublished},
-    hold, passage, proviso,
+    hold, proviso,
     record::Record,
     request::Attempt,
     rights,
@@ -144,22 +144,17 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
                 forest.table().effort().add_visits(contents.items());
                 Answer::Scanned(Box::new(contents))
             }
-            Operation::Rule(copy) => self.rule(|commit| steps::keep(commit, writer, copy)),
-            Operation::StepRuling(step) => self.rule(|commit| steps::take(commit, writer, step)),
-            Operation::ReadBans(_) if !E::HEARD => Answer::Unavailable,
+            Operation::Rule(copy) => {
+                steps::heeding_first_parcel(self.commit, |commit| steps::keep(commit, writer, copy))
+            }
+            Operation::StepRuling(step) => {
+                steps::heeding_first_parcel(self.commit, |commit| steps::take(commit, writer, step))
+            }
+            Operation::ReadBans(_) if !E::HEARD || exchange.may_lack_rulings() => {
+                Answer::Unavailable
+            }
             Operation::ReadBans(cursor) => Answer::Bans(Box::new(rulebook.bans_after(*cursor))),
         }
-    }
-
-    /// Takes a `step` of a ruling, which may bring word of the world's first parcel.
-    fn rule(&mut self, step: impl FnOnce(&mut Commit<'b, E>) -> Answer) -> Answer {
-        let had_parcels = self.commit.site().1.parcels.are_in_use();
-        let answer = step(self.commit);
-        if !had_parcels {
-            let (forest, site) = self.commit.site();
-            passage::begin_missing(forest, site);
-        }
-        answer
     }
 
     fn touch(&mut self, writer: WriterId, id: ObjectId) -> Answer {

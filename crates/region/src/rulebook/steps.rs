@@ -5,7 +5,21 @@ use std::sync::Arc;
 use meridian_world::{RegionId, Ruling};
 
 use super::{RulingCopy, RulingStep};
-use crate::{Answer, Command, Effects, WriterId, commit::Commit};
+use crate::{Answer, Command, Effects, WriterId, commit::Commit, passage};
+
+/// Takes a `step` that may bring word of the world's first parcel.
+pub fn heeding_first_parcel<'a, E: Effects, T>(
+    commit: &mut Commit<'a, E>,
+    step: impl FnOnce(&mut Commit<'a, E>) -> T,
+) -> T {
+    let had_parcels = commit.rulebook.parcels().are_in_use();
+    let outcome = step(commit);
+    if !had_parcels {
+        let (forest, site) = commit.site();
+        passage::begin_missing(forest, site);
+    }
+    outcome
+}
 
 pub fn take(commit: &mut Commit<impl Effects>, writer: WriterId, step: &RulingStep) -> Answer {
     let Commit { rulebook, land, stamp: now, .. } = commit;
