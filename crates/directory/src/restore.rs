@@ -79,6 +79,12 @@ impl Directory {
         {
             return Err(Error::NotLost(ledger.world.name.clone()));
         }
+        if found.is_some() {
+            // A drill's folders have a later identity than the live ones, and older data.
+            for report in groups.values().flatten() {
+                self.check_generation(report, self.read_report(report.name())?.0)?;
+            }
+        }
         if groups.len() > 1 {
             let names = |group: Vec<&Report>| group.iter().map(|it| it.name().to_owned()).collect();
             return Err(Error::SeveralClusters(groups.into_values().map(names).collect()));

@@ -309,9 +309,22 @@ impl Status {
 fn why_outside(ledger: &Ledger, report: &Report) -> Option<String> {
     let server = report.name().to_owned();
     match &report.halted {
-        Some(why) => Some(format!("{server} has halted: {why}")),
+        Some(why) => Some(format!("{} has halted: {why}", describe_process(ledger, report))),
         None if ledger.history.includes(report.seen.identity) => None,
         None => Some(Error::LedgerLost { server }.to_string()),
+    }
+}
+
+/// Its name, unless that would be taken for a server elsewhere, whose folder the operator might then move aside.
+fn describe_process(ledger: &Ledger, report: &Report) -> String {
+    let (name, address) = (report.name(), &report.profile.peer_address);
+    match ledger.id_of(name).and_then(|id| ledger.address_of(id)) {
+        Some(listed) if !listed.is_empty() && listed != address => {
+            format!(
+                "not the server at {listed}, but a process at {address} that is also named {name}"
+            )
+        }
+        _ => name.to_owned(),
     }
 }
 

@@ -381,3 +381,27 @@ fn a_drill_with_a_copy_of_the_directory_runs_though_it_has_met_a_later_recovery(
     let drill = &mut drill_that_met_a_later_recovery(&[0, 1], true);
     assert_eq!(drill.process(0).member.halted(), None, "known issue L33");
 }
+
+/// Runs a drill, and later starts its folders again with what the live directory then holds.
+fn drill_repeated_at(live: &mut Cluster) -> Cluster {
+    let mut drill = drill_of(live, &ALL, false);
+    drill.restore(IfMissing::Refuse).unwrap();
+    live.run(60);
+    drill.start_over(live.back_directory_up(), &ALL);
+    drill
+}
+
+#[test]
+fn a_directory_is_not_restored_from_older_copies_of_the_folders_that_it_knows() {
+    let live = &mut Cluster::found(1, 3);
+    let mut drill = drill_repeated_at(live);
+    assert!(matches!(drill.restore(IfMissing::Proceed), Err(Error::OlderCopy { .. })));
+    assert_eq!(drill.ledger(), live.ledger());
+}
+
+#[test]
+fn a_copy_that_has_halted_is_not_taken_for_the_server_whose_name_it_has() {
+    let problems = drill_repeated_at(&mut Cluster::found(1, 3)).status().unwrap().problems;
+    assert!(problems[0].starts_with("not the server at live-0, but"), "{problems:?}");
+    assert!(problems[0].contains("at drill-0"));
+}
