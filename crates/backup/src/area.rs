@@ -3,7 +3,7 @@
 use std::iter::successors;
 
 use meridian_world::{
-    Area, HashMap, HashSet, MAX_GROUP_DEPTH, MAX_GROUP_RADIUS_MM, ObjectId, Place, Ruling,
+    Area, HashMap, HashSet, Land, MAX_GROUP_DEPTH, MAX_GROUP_RADIUS_MM, ObjectId, Place, Ruling,
     SavedRule,
 };
 
@@ -43,7 +43,17 @@ impl Export {
                 part.rules.insert(rule.clone());
             }
         }
-        Ok(Self { area: Some(area), ..part })
+        Ok(Self { area: Some(area), lacks_regions: self.lacks_regions.clone(), ..part })
+    }
+
+    /// Fails if its area reaches into a region that it knows nothing of.
+    pub(crate) fn check_has_all_regions(&self, land: &Land) -> Result<(), ImportError> {
+        let is_reached =
+            |it: &_| self.area.is_none_or(|area| land.area_of(*it).gap_squared(area) == 0);
+        match land.regions().filter(is_reached).find(|it| self.lacks_regions.contains(it)) {
+            Some(region) => Err(ImportError::NotSalvaged(region, land.area_of(region))),
+            None => Ok(()),
+        }
     }
 
     /// The parts of what would be put back are recorded where they were, which may be anywhere.

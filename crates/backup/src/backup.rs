@@ -1,11 +1,11 @@
 //! A backup that is put together in memory, from copies of regions that may be of different ages.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io::{self, Read, Write},
 };
 
-use meridian_world::{HashMap, Holdings, Land, Object, ObjectId, World};
+use meridian_world::{HashMap, Holdings, Land, Object, ObjectId, RegionId, World};
 
 use crate::{Export, FileError, Item, Revoked, Rules, file};
 
@@ -18,6 +18,8 @@ pub struct Backup {
     pub revoked: Revoked,
     /// The rules that belong to no object that an import creates.
     pub rules: Rules,
+    /// If it was salvaged: the regions of which there was no copy.
+    pub lacks_regions: BTreeSet<RegionId>,
 }
 
 impl Backup {
@@ -28,7 +30,14 @@ impl Backup {
 
     /// As [`Export::write`].
     pub fn write(&self, world: &World, mut out: impl Write) -> io::Result<()> {
-        file::write_head((world, None), self.items.len(), &self.revoked, &self.rules, &mut out)?;
+        file::write_head(
+            (world, None),
+            &self.lacks_regions,
+            self.items.len(),
+            &self.revoked,
+            &self.rules,
+            &mut out,
+        )?;
         self.items.values().try_for_each(|item| file::write_item(item, &mut out))?;
         out.flush()
     }

@@ -1,10 +1,13 @@
 //! The backup file: a line of JSON that describes it, one for each avatar that has revocations, one for each
 //! rule, and one for each object. They are written in that order, and may be read in any.
 
-use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
+use std::{
+    collections::BTreeSet,
+    io::{self, BufRead, BufReader, BufWriter, Read, Write},
+};
 
 use encoding_rs_io::DecodeReaderBytes;
-use meridian_world::{Area, Land, ObjectId, World};
+use meridian_world::{Area, Land, ObjectId, RegionId, World};
 use serde::Serialize;
 
 use crate::{
@@ -41,7 +44,14 @@ impl Export {
     /// Writes the file.
     pub fn write(&self, world: &World, out: impl Write) -> io::Result<()> {
         let mut out = BufWriter::with_capacity(BUFFER_BYTES, out);
-        write_head((world, self.area), self.objects(), &self.revoked, &self.rules, &mut out)?;
+        write_head(
+            (world, self.area),
+            &self.lacks_regions,
+            self.objects(),
+            &self.revoked,
+            &self.rules,
+            &mut out,
+        )?;
         let mut items = self.items.reader().map_err(io::Error::other)?;
         while let Some(item) = items.next().map_err(io::Error::other)? {
             write_item(&item, &mut out)?;
@@ -81,12 +91,16 @@ impl Export {
 /// Writes the lines that come before the objects'.
 pub(crate) fn write_head(
     (world, area): (&World, Option<Area>),
+    lacks_regions: &BTreeSet<RegionId>,
     objects: usize,
     revoked: &Revoked,
     rules: &Rules,
     out: &mut impl Write,
 ) -> io::Result<()> {
-    write_line(&HeaderLine::new(world, area, objects, revoked.len(), rules.iter().len()), out)?;
+    write_line(
+        &HeaderLine::new(world, area, lacks_regions, objects, revoked.len(), rules.iter().len()),
+        out,
+    )?;
     revoked
         .iter()
         .try_for_each(|(&id, layers)| write_line(&RevocationsLine::new(id, layers), out))?;
@@ -136,13 +150,15 @@ struct Header {
     revocations: Option<usize>,
     rules: Option<usize>,
     area: Option<Area>,
+    lacks_regions: BTreeSet<RegionId>,
 }
 
 impl Contents {
     fn add(&mut self, number: usize, line: Line) -> Result<(), FileError> {
         match line {
-            Line::Header { objects, revocations, rules, area } => {
-                let header = Header { line: number, objects, revocations, rules, area };
+            Line::Header { objects, revocations, rules, area, lacks_regions } => {
+                let header =
+                    Header { line: number, objects, revocations, rules, area, lacks_regions };
                 if let Some(Header { line, .. }) = self.header.replace(header) {
                     let problem = format!("line {line} is a header too; import one file at a time");
                     return mistake(number, problem);
@@ -209,7 +225,7 @@ impl Contents {
                 return mistake(number, format!("line {earlier} has the id {id} too"));
             }
         }
-        Ok(export)
+        Ok(Export { lacks_regions: header.lacks_regions, ..export })
     }
 }
 

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use meridian_client::{Client, Error};
 use meridian_world::{
-    Access, Area, Edit, ExtrasPatch, Land, Object, ObjectId, Provenance, Proviso, Refusal, Stamp,
-    Version,
+    Access, Area, Edit, ExtrasPatch, Land, Object, ObjectId, Provenance, Proviso, Refusal,
+    RegionId, Stamp, Version,
 };
 
 use crate::{
@@ -59,6 +59,11 @@ pub enum ImportError {
     Outdated(String),
     #[error("the file has only the area from {:?} to {:?}; nothing was changed", .0.min, .0.max)]
     BeyondFile(Area),
+    #[error(
+        "the file was salvaged, and lacks region {0}, so all that stands there would be deleted; \
+         nothing was changed. Leave the land from {min:?} to {max:?} out of the area", min = .1.min, max = .1.max
+    )]
+    NotSalvaged(RegionId, Area),
     #[error(transparent)]
     TempFile(#[from] TempFileError),
 }

@@ -21,7 +21,7 @@ mod rules;
 mod salvage;
 mod sorter;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use backup::Backup;
 pub use baseline::Baseline;
@@ -46,14 +46,16 @@ pub struct Export {
     rules: Rules,
     /// Unless it has the whole world.
     area: Option<Area>,
+    /// As in [`Backup`].
+    lacks_regions: BTreeSet<RegionId>,
     /// If it was taken from a live world: what tells each region's rulings in it from later ones.
     ruled_until: HashMap<RegionId, Stamp>,
 }
 
 impl Export {
     fn of(items: sorter::Sorter<Item>) -> Self {
-        let (revoked, rules, area, ruled_until) = Default::default();
-        Self { items: items.finish(), revoked, rules, area, ruled_until }
+        let (revoked, rules, area, lacks_regions, ruled_until) = Default::default();
+        Self { items: items.finish(), revoked, rules, area, lacks_regions, ruled_until }
     }
 
     /// How many objects it has.
@@ -67,6 +69,11 @@ impl Export {
         while let Some(item) = reader.next()? {
             items.insert(item.object.id, item);
         }
-        Ok(Backup { items, revoked: self.revoked, rules: self.rules })
+        Ok(Backup {
+            items,
+            revoked: self.revoked,
+            rules: self.rules,
+            lacks_regions: self.lacks_regions,
+        })
     }
 }

@@ -2,13 +2,17 @@
 
 mod rules;
 
-use std::{collections::BTreeMap, fmt, marker::PhantomData};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    marker::PhantomData,
+};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use meridian_world::{
     Account, Area, Blob, Change, Control, Data, Edit, Land, Layer, Layers, MAX_REVOCATIONS, Object,
-    ObjectId, ObjectRules, Offset, Place, Pose, Properties, Provenance, PutBack, Rotation,
-    SavedRule, Version, World,
+    ObjectId, ObjectRules, Offset, Place, Pose, Properties, Provenance, PutBack, RegionId,
+    Rotation, SavedRule, Version, World,
 };
 use serde::{
     Deserialize, Deserializer, Serialize,
@@ -31,6 +35,7 @@ pub(crate) enum Line {
         revocations: Option<usize>,
         rules: Option<usize>,
         area: Option<Area>,
+        lacks_regions: BTreeSet<RegionId>,
     },
     Revocations(ObjectId, Layers),
     Rule(SavedRule),
@@ -45,11 +50,13 @@ impl Line {
         };
         match parse::<Kind>(text) {
             Ok(Kind { format: Some(Whole(1..=FORMAT)), .. }) => {
-                let HeaderLine { objects, revocations, rules, area, .. } = parse(text)?;
+                let HeaderLine { objects, revocations, rules, area, lacks_regions, .. } =
+                    parse(text)?;
                 let area = area.map(|[a, b, c, d]| Area { min: [a.0, b.0], max: [c.0, d.0] });
                 let [objects, revocations, rules] =
                     [objects, revocations, rules].map(|it| Some(it?.0));
-                Ok(Self::Header { objects, revocations, rules, area })
+                let lacks_regions = lacks_regions.iter().map(|it| RegionId(it.0)).collect();
+                Ok(Self::Header { objects, revocations, rules, area, lacks_regions })
             }
             Ok(Kind { format: Some(Whole(other)), .. }) => {
                 Err(format!("format {other} is unknown; this release reads 1 to {FORMAT}"))
@@ -86,6 +93,8 @@ pub(crate) struct HeaderLine {
     /// The lowest x and y, and the highest, unless it has the whole world.
     #[serde(skip_serializing_if = "Option::is_none")]
     area: Option<[Whole<u32>; 4]>,
+    #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    lacks_regions: Vec<Whole<u32>>,
     /// The config of the world that it came from, for whoever must create that again.
     config: Option<String>,
 }
@@ -94,6 +103,7 @@ impl HeaderLine {
     pub fn new(
         world: &World,
         area: Option<Area>,
+        lacks_regions: &BTreeSet<RegionId>,
         objects: usize,
         revocations: usize,
         rules: usize,
@@ -104,6 +114,7 @@ impl HeaderLine {
             revocations: (revocations > 0).then_some(Whole(revocations)),
             rules: (rules > 0).then_some(Whole(rules)),
             area: area.map(|Area { min, max }| [min[0], min[1], max[0], max[1]].map(Whole)),
+            lacks_regions: lacks_regions.iter().map(|it| Whole(it.0)).collect(),
             config: Some(world.to_toml()),
         }
     }

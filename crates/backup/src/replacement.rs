@@ -118,6 +118,7 @@ impl Replacement {
         client: &Client,
         on_progress: impl Fn(u64),
     ) -> Result<Replaced, ImportError> {
+        self.part.check_has_all_regions(&client.world().land)?;
         let Self { part, kept, demolition, wanted, mut taken, doubtful, mut ridden } = self;
         let Demolished { deleted, spared, boarded } = demolition.carry_out(client).await?;
         taken.extend(spared.intersection(&wanted));

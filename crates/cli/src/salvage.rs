@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{bail, ensure};
-use meridian_backup::Salvage;
+use meridian_backup::{Backup, Salvage};
 use meridian_directory::{ledger_format_of_folder, lock_folder, world_of_folder};
 use meridian_region::{Gaps, Region, Unheard};
 use meridian_replication::{Damage, Disk, Remnant};
@@ -44,13 +44,13 @@ pub fn run(Args { data, file, all, console }: Args) -> anyhow::Result<()> {
         Some(world) => world,
         None => console.open()?.status()?.world,
     };
-    let (mut salvage, mut copies) = (Salvage::default(), 0);
+    let (mut salvage, mut regions) = (Salvage::default(), Vec::new());
     let in_use = if all { 0 } else { stored.copies().count() - stored.kept_copies().count() };
     for (snapshot, entries) in stored.copies().skip(in_use) {
         let mut region = Region::restore(&marks.correct_snapshot(snapshot));
         entries.for_each(|entry| region.apply(&marks.correct_entry(entry), &mut Unheard));
+        regions.push(region.id());
         salvage.add(region.into_remains(), &world.land);
-        copies += 1;
     }
     for Remnant { region, snapshot, entries, has_gap, .. } in
         damage.into_iter().flat_map(|it| it.remnants)
@@ -64,12 +64,14 @@ pub fn run(Args { data, file, all, console }: Args) -> anyhow::Result<()> {
                 region.apply_across(gaps.as_mut(), &marks.correct_entry(entry), &mut Unheard);
             }
         }
+        regions.push(region.id());
         salvage.add(region.into_remains(), &world.land);
-        copies += 1;
     }
+    let copies = regions.len();
     ensure!(copies > 0 || !all, "{folder} holds no copy of any region");
     ensure!(copies > 0, "{folder} holds no copy that was set aside; --all reads those in use");
-    let backup = salvage.finish();
+    let lacks_regions = world.land.regions().filter(|it| !regions.contains(it)).collect();
+    let backup = Backup { lacks_regions, ..salvage.finish() };
 
     crate::export::save(&file, |file| backup.write(&world, file))?;
     let objects = backup.items.len();

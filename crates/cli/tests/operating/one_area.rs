@@ -160,3 +160,24 @@ fn files_that_name_no_lives_fetch_only_what_was_imported_from_the_same_line() {
     assert_eq!([chest, chair].map(x_of), [70_000, 20_000]);
     assert_says(&said, "may be its own or others that look the same: 7\n");
 }
+
+#[test]
+fn a_salvaged_file_deletes_nothing_in_the_regions_that_its_folder_never_held() {
+    let mut stage = Stage::new(5);
+    let (client, map) = (stage.connect(), stage.cluster.map().unwrap());
+    let land = map.world.land;
+    let is_held = |region| map.servers_of(region).contains(&meridian_world::ServerId(0));
+    stage.cluster.kill(0);
+    let data = stage.cluster.data_dir(0).display().to_string();
+    stage.run(&format!("salvage --all {data} sound.jsonl")).unwrap();
+    for (id, held) in [(ObjectId(1), false), (ObjectId(2), true)] {
+        let region = land.regions().find(|&it| is_held(it) == held).unwrap();
+        let Area { min: [x, y], max: [far_x, far_y] } = land.area_of(region);
+        let pose = Pose { place: Place::new(x, y, 0), ..at(0) };
+        stage.runtime.block_on(client.create(id, pose, b"")).unwrap();
+        let said =
+            stage.run(&format!("import sound.jsonl --replace --area {x},{y},{far_x},{far_y}"));
+        assert_eq!(stage.runtime.block_on(client.read(id)).is_err(), held, "{said:?}");
+        assert_eq!(said.is_err_and(|it| it.contains(&format!("lacks region {region}"))), !held);
+    }
+}

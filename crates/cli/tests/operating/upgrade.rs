@@ -181,7 +181,7 @@ fn an_export_of_a_world_in_format_11_imports_whole_with_its_rules() {
     let (mut stage, fixture) = (Stage::new(1), Fixture::new(11, "plain"));
     stage.run(&format!("import {}", fixture.folder.join("objects.jsonl").display())).unwrap();
     let new = stage.runtime.block_on(meridian_backup::export(&stage.connect(), |_| ())).unwrap();
-    let contents = |Backup { items, revoked, rules }| {
+    let contents = |Backup { items, revoked, rules, .. }| {
         let things = items.into_values().filter(|it| !it.is_avatar);
         let things = things.map(|it| (it.object.id, it.world, it.object.data.with_parent(None)));
         (Vec::from_iter(things), revoked, rules)
