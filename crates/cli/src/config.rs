@@ -18,9 +18,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 /// Reads a world's config, naming the file and the line of any mistake.
 pub fn read(file: &Path) -> anyhow::Result<World> {
-    let text = std::fs::read_to_string(file)
+    let text = meridian_files::read_as_utf8(file)
         .with_context(|| format!("can't read the world's config, {}", file.display()))?;
-    World::from_toml(&text).with_context(|| file.display().to_string())
+    let text =
+        str::from_utf8(&text).with_context(|| format!("save {} as UTF-8", file.display()))?;
+    World::from_toml(text).with_context(|| file.display().to_string())
 }
 
 /// The same for a world that has yet to be created.
@@ -38,6 +40,16 @@ pub fn read_new(file: &Path) -> anyhow::Result<World> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_config_may_be_in_utf_16_as_powershell_writes_it() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let text =
+            "\u{feff}name = 'town'\r\nregions = [1, 1]\r\nregion_side_m = 256\r\nthreshold = 1";
+        std::fs::write(&file, Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes)))
+            .unwrap();
+        assert_eq!(read(file.path()).unwrap().name, "town");
+    }
 
     #[test]
     fn a_world_too_large_to_start_is_not_created_but_an_old_one_is_still_read() {

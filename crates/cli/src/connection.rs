@@ -2,11 +2,10 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use meridian_client::{Client, Config, Error};
 
-use crate::directory::Location;
+use crate::{directory::Location, security};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -39,7 +38,7 @@ impl Connection {
             config.servers = self.directory.open()?.client_urls(config.patience)?;
         }
         let read = |path: &PathBuf| {
-            std::fs::read_to_string(path).with_context(|| format!("can't read {}", path.display()))
+            security::read(path).map(|pem| String::from_utf8_lossy(&pem).into_owned())
         };
         config.trusted_pem = self.trust.as_ref().map(read).transpose()?;
         config.token.clone_from(&self.token);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use meridian_admin::Door;
-use meridian_server::{Probe, ServerTls};
+use meridian_server::{Server, ServerTls};
 
 use crate::{security::Security, signals::ReloadRequest};
 
@@ -18,9 +18,9 @@ pub struct Reloader {
 
 impl Reloader {
     /// Reloads, if that has been asked for since the last call.
-    pub fn poll(&self, probe: &Probe) {
+    pub fn poll(&self, server: &Server) {
         if self.request.take() {
-            match self.reload(probe) {
+            match self.reload(server) {
                 Ok(()) => tracing::info!("reloaded the certificate and the keys"),
                 Err(problem) => {
                     tracing::error!("keeping the old certificate and keys: {problem:#}")
@@ -30,14 +30,17 @@ impl Reloader {
     }
 
     /// Nothing changes unless every file is good.
-    fn reload(&self, probe: &Probe) -> Result<()> {
+    fn reload(&self, server: &Server) -> Result<()> {
         let (token_keys, operator_keys) =
             (self.security.token_keys()?, self.security.operator_keys()?);
+        if let Some(clock) = server.agreed_clock() {
+            self.security.check_certificate_dates(clock())?;
+        }
         if let Some((in_use, new)) = self.client_tls.as_ref().zip(self.security.tls_from_files()?) {
             in_use.replace_with(&new);
         }
         self.door.set_keys(operator_keys);
-        probe.with_front(|front| front.set_token_keys(token_keys));
+        server.probe().with_front(|front| front.set_token_keys(token_keys));
         Ok(())
     }
 }

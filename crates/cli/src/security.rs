@@ -1,7 +1,6 @@
 //! The flags of `meridian serve` that say who gets in, and what players may do.
 
 use std::{
-    fs,
     net::TcpListener,
     path::{Path, PathBuf},
 };
@@ -10,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use meridian_access::{Caps, Role, TokenKey};
 use meridian_launcher::{client_authority, read_token_keys};
 use meridian_server::ServerTls;
+use meridian_world::TimeOfDay;
 
 use crate::caps::CapFlags;
 
@@ -98,6 +98,12 @@ impl Security {
         tls.map(Some).context("can't use --tls-cert and --tls-key")
     }
 
+    /// Fails if clients would refuse that certificate for its dates.
+    pub fn check_certificate_dates(&self, now: TimeOfDay) -> Result<()> {
+        let Some(chain) = &self.tls_cert else { return Ok(()) };
+        ServerTls::check_dates(&read(chain)?, now.since_1970()).context("can't use --tls-cert")
+    }
+
     pub fn caps(&self) -> Caps {
         self.caps.caps()
     }
@@ -108,12 +114,12 @@ fn keys_in(files: &[PathBuf]) -> Result<Vec<TokenKey>> {
 }
 
 pub fn read(file: &Path) -> Result<Vec<u8>> {
-    fs::read(file).with_context(|| format!("can't read {}", file.display()))
+    meridian_files::read_as_utf8(file).with_context(|| format!("can't read {}", file.display()))
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
+    use std::{fs, time::Duration};
 
     use clap::Parser;
     use meridian_access::{Claims, Grant, Rejection};
@@ -124,6 +130,19 @@ mod tests {
     struct Serve {
         #[command(flatten)]
         security: Security,
+    }
+
+    #[test]
+    fn a_certificate_and_its_key_may_begin_with_a_byte_order_mark() {
+        let folder = tempfile::TempDir::new().unwrap();
+        let made = rcgen::generate_simple_self_signed([]).unwrap();
+        let files = [("cert", made.cert.pem()), ("key", made.signing_key.serialize_pem())];
+        let flags = files.map(|(name, pem)| {
+            fs::write(folder.path().join(name), format!("\u{feff}{pem}")).unwrap();
+            format!("--tls-{name}={}", folder.path().join(name).display())
+        });
+        let security = Serve::parse_from(["serve", &flags[0], &flags[1]]).security;
+        assert!(security.client_tls(&[0; 32], Vec::new()).unwrap().is_some());
     }
 
     #[test]

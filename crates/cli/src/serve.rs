@@ -272,7 +272,7 @@ impl Running {
             self.server.set_map(map.clone());
             self.map = map;
         }
-        self.reloader.poll(self.server.probe());
+        self.reloader.poll(&self.server);
         let Some(vitals) = self.monitor.examine(&self.server, &self.map) else { return Ok(None) };
         if let Some(clock) = self.server.agreed_clock() {
             self.reloader.door.set_clock(clock);

@@ -315,6 +315,17 @@ async fn a_hangup_reloads_the_certificate_and_the_keys_together_or_not_at_all() 
     hang_up("keeping the old certificate and keys: can't use").await;
     connect(old.clone()).await.unwrap();
 
+    for (years, complaint) in [([2000, 2001], "has expired"), ([3000, 3001], "is not valid yet")] {
+        let mut params = rcgen::CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+        [params.not_before, params.not_after] = years.map(|it| rcgen::date_time_ymd(it, 1, 1));
+        let key = rcgen::KeyPair::generate().unwrap();
+        issue("b");
+        fs::write(path("chain.pem"), params.self_signed(&key).unwrap().pem()).unwrap();
+        fs::write(path("key.pem"), key.serialize_pem()).unwrap();
+        hang_up(complaint).await;
+        connect(old.clone()).await.unwrap();
+    }
+
     let new = issue("c");
     hang_up("reloaded the certificate").await;
     connect(new.clone()).await.unwrap();

@@ -12,7 +12,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-pub use text::text_of;
+pub use text::{read_as_utf8, text_of};
 
 /// Makes a folder and those above it, if they are missing.
 pub fn create_folder(path: &Path) -> io::Result<()> {

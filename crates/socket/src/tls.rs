@@ -3,6 +3,7 @@
 use std::{
     io,
     sync::{Arc, PoisonError, RwLock},
+    time::Duration,
 };
 
 use rcgen::{
@@ -21,12 +22,21 @@ use rustls::{
     server::{VerifierBuilderError, WebPkiClientVerifier},
 };
 
+/// A certificate that was issued just now may be dated by a clock that is a little ahead.
+const CLOCK_SLACK_S: i64 = 60;
+
 /// Why a certificate or a key can't be used.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message is its own documentation")]
 pub enum TlsError {
     #[error("not a PEM certificate or key: {0}")]
     Pem(#[from] pem::Error),
+    #[error("not a chain of certificates in PEM: {0}")]
+    Chain(#[from] ::pem::PemError),
+    #[error("the certificate has expired, on {0}")]
+    Expired(String),
+    #[error("the certificate is not valid yet, but only from {0}")]
+    Premature(String),
     #[error("a certificate could not be made: {0}")]
     Issue(#[from] rcgen::Error),
     #[error("the certificate or its key is unusable: {0}")]
@@ -42,9 +52,25 @@ pub struct ServerTls(pub(crate) Arc<RwLock<Arc<ServerConfig>>>);
 impl ServerTls {
     /// Shows a chain of certificates, with the first one's key, and asks clients for none.
     pub fn from_pem(chain: &[u8], key: &[u8]) -> Result<Self, TlsError> {
-        let chain = CertificateDer::pem_slice_iter(chain).collect::<Result<_, _>>()?;
+        let chain = certificates_in(chain)?;
         let key = PrivateKeyDer::from_pem_slice(key)?;
         Ok(Self::new(server_config()?.with_no_client_auth().with_single_cert(chain, key)?))
+    }
+
+    /// Fails unless the first certificate of a `chain` is valid at this time since 1970.
+    pub fn check_dates(chain: &[u8], now: Duration) -> Result<(), TlsError> {
+        let chain = certificates_in(chain)?;
+        let own = chain.first().ok_or(pem::Error::NoItemsFound)?;
+        let (_, own) = x509_parser::parse_x509_certificate(own)
+            .map_err(|_| rustls::Error::from(rustls::CertificateError::BadEncoding))?;
+        let (dates, now_s) = (own.validity(), now.as_secs() as i64);
+        if now_s > dates.not_after.timestamp() {
+            Err(TlsError::Expired(dates.not_after.to_string()))
+        } else if now_s + CLOCK_SLACK_S < dates.not_before.timestamp() {
+            Err(TlsError::Premature(dates.not_before.to_string()))
+        } else {
+            Ok(())
+        }
     }
 
     fn new(mut config: ServerConfig) -> Self {
@@ -67,6 +93,17 @@ impl ServerTls {
     pub fn accept(&self) -> io::Result<ServerConnection> {
         ServerConnection::new(self.config()).map_err(io::Error::other)
     }
+}
+
+/// Unlike rustls's reader, this finds one that doesn't begin a line, as when `cat` has joined two files.
+fn certificates_in(chain: &[u8]) -> Result<Vec<CertificateDer<'static>>, TlsError> {
+    let blocks = ::pem::parse_many(chain)?;
+    // The parser passes over a block that is cut short.
+    if blocks.len() != String::from_utf8_lossy(chain).matches("-----BEGIN ").count() {
+        return Err(::pem::PemError::MissingEndTag.into());
+    }
+    let blocks = blocks.into_iter().filter(|block| block.tag() == "CERTIFICATE");
+    Ok(blocks.map(|block| block.into_contents().into()).collect())
 }
 
 /// What the end that dials needs for TLS. Cheap to clone.
@@ -195,6 +232,21 @@ mod tests {
     use rustls::pki_types::UnixTime;
 
     use super::*;
+
+    #[test]
+    fn no_certificate_of_a_chain_is_passed_over() {
+        let made = rcgen::generate_simple_self_signed([]).unwrap();
+        let (one, key) = (made.cert.pem(), made.signing_key.serialize_pem());
+        for joint in ["\n", "\r\n", "", "\n\u{feff}"] {
+            let chain = [one.trim(), &one].join(joint);
+            assert_eq!(certificates_in(chain.as_bytes()).unwrap().len(), 2, "{joint:?}");
+            let damaged = [one.trim(), &one.replacen("\nM", "\n?", 1)].join(joint);
+            assert!(ServerTls::from_pem(damaged.as_bytes(), key.as_bytes()).is_err(), "{joint:?}");
+            assert!(
+                ServerTls::from_pem(&chain.as_bytes()[..chain.len() - 99], key.as_bytes()).is_err()
+            );
+        }
+    }
 
     #[test]
     fn a_derived_certificate_is_good_whatever_the_clock_says() {

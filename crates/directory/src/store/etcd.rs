@@ -233,7 +233,7 @@ impl EtcdTls {
 type Pem = (Vec<Certificate<'static>>, Option<PrivateKey<'static>>);
 
 fn read_pem(path: &PathBuf) -> Result<Pem, Error> {
-    let bytes = std::fs::read(path).map_err(Error::file(path))?;
+    let bytes = meridian_files::read_as_utf8(path).map_err(Error::file(path))?;
     let (mut certificates, mut key) = Pem::default();
     for item in ureq::tls::parse_pem(&bytes) {
         match item.map_err(|bad| Error::file(path)(bad.into_io()))? {
