@@ -94,6 +94,11 @@ impl Directory {
         if founders.len() < servers.max(1) {
             return Err(Error::TooFewFounders { found: founders.len(), wanted: servers });
         }
+        for founder in &founders {
+            if self.is_key_older(&format!("{REPORTS}{}", founder.name()))? {
+                return Err(Error::NotUpgraded);
+            }
+        }
         // The names are in order already. This puts `server-10` after `server-9`.
         founders.sort_by_key(|founder| founder.profile.name.len());
         let ledger = Ledger::found(rand::random(), world.clone(), &founders);

@@ -183,7 +183,11 @@ impl Upgrade {
 impl Directory {
     /// Whether the ledger is in an older release's format, so that writing it would lock that release out.
     pub(crate) fn is_ledger_older(&self) -> Result<bool, Error> {
-        Ok(self.read_key(LEDGER)?.as_ref().is_some_and(is_older))
+        self.is_key_older(LEDGER)
+    }
+
+    pub(crate) fn is_key_older(&self, key: &str) -> Result<bool, Error> {
+        Ok(self.read_key(key)?.as_ref().is_some_and(is_older))
     }
 }
 

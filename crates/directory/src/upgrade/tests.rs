@@ -96,3 +96,21 @@ fn with_an_empty_directory_the_folders_own_ledger_says_what_a_majority_is() {
     assert_eq!(cluster.run(&mut upgraded, false), None);
     assert!(cluster.directory.read_ledger().unwrap().is_none());
 }
+
+#[test]
+fn no_world_is_created_on_servers_of_an_older_release() {
+    let (cluster, founder) = (OldCluster::new(), Report::new(profile(0), 0));
+    cluster.put(LEDGER.to_owned(), None);
+    let outcome = thread::scope(|scope| {
+        let creation =
+            scope.spawn(|| cluster.directory.create(&town(), 1, Duration::from_secs(60)));
+        while !creation.is_finished() {
+            let report = document::encode_in(OLDER, &founder);
+            cluster.put(format!("{REPORTS}{}", founder.name()), Some(report));
+            thread::sleep(PAUSE);
+        }
+        creation.join().unwrap()
+    });
+    assert!(matches!(outcome, Err(Error::NotUpgraded)));
+    assert!(matches!(cluster.directory.ledger(), Err(Error::NoWorld)));
+}
