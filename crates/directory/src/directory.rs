@@ -45,7 +45,9 @@ impl Directory {
             Some(("tls", rest)) if has_port(rest) => {
                 Arc::new(Remote::new(rest, Some(secret.ok_or(Error::NeedsSecret)?)))
             }
-            Some(("etcd", rest)) if rest.split('/').take(1).all(|m| m.split(',').all(has_port)) => {
+            Some(("etcd", rest))
+                if rest.split('/').take(1).all(|m| m.split(',').map(str::trim).all(has_port)) =>
+            {
                 Arc::new(Etcd::new(rest, tls)?)
             }
             _ => return Err(Error::BadAddress(address.to_owned())),

@@ -23,6 +23,9 @@ use crate::{Error, error::IS_IT_RUNNING};
 
 const CHECK_CERTIFICATES: &str = "it accepts connections, so check the certificates: an etcd with \
     TLS needs --etcd-authority, and one that asks clients for a certificate --etcd-identity too";
+const NOT_FOUND: u16 = 404;
+const CHECK_GATEWAY: &str = "it doesn't serve etcd's JSON gateway; an etcd 3.4 that is started with \
+    --config-file needs `enable-grpc-gateway: true` in that file";
 const OUT_OF_RESOURCES: u16 = 429;
 const CHECK_SPACE: &str = "it is full or overloaded; if `etcdctl alarm list` shows NOSPACE, compact \
     and defragment it, and disarm the alarm";
@@ -66,7 +69,10 @@ impl Etcd {
             .tls_config(tls.map(EtcdTls::load).transpose()?.unwrap_or_default());
         Ok(Self {
             agent: config.build().into(),
-            urls: members.split(',').map(|member| format!("{scheme}://{member}")).collect(),
+            urls: members
+                .split(',')
+                .map(|member| format!("{scheme}://{}", member.trim()))
+                .collect(),
             turn: AtomicUsize::new(rand::random::<u16>().into()),
             namespace: format!("/meridian/{name}/"),
         })
@@ -96,6 +102,9 @@ impl Etcd {
                 }
                 Err(error @ ureq::Error::StatusCode(OUT_OF_RESOURCES)) => {
                     (problem, advice) = (error.to_string(), CHECK_SPACE);
+                }
+                Err(error @ ureq::Error::StatusCode(NOT_FOUND)) => {
+                    (problem, advice) = (error.to_string(), CHECK_GATEWAY);
                 }
                 Err(error) if advice == IS_IT_RUNNING => problem = error.to_string(),
                 Err(_) => {}

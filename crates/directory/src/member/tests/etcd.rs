@@ -1,7 +1,7 @@
 //! One real etcd for all the tests, and the stories that only it has.
 
 use std::{
-    io::{self, Read},
+    io::{self, Read, Write},
     net::{Shutdown, SocketAddr, TcpListener, TcpStream},
     process::{Child, Command, Stdio},
     sync::LazyLock,
@@ -93,4 +93,25 @@ fn a_server_with_very_many_regions_can_report() {
     let (store, value) = (empty_store(), document::encode(&report));
     store.commit(creation("report", &value)).unwrap();
     assert!(store.read("report").unwrap()[0].value == value);
+}
+
+#[test]
+fn members_may_be_listed_with_spaces() {
+    empty_store();
+    let address = format!("etcd://{} , {}/spaced", dying_member(), ETCD.0);
+    let directory = crate::Directory::at(&address, None, None).unwrap();
+    assert!(matches!(directory.ledger(), Err(crate::Error::NoWorld)));
+}
+
+#[test]
+fn an_etcd_without_its_gateway_is_said_to_lack_that() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let store = store_at(&listener.local_addr().unwrap().to_string());
+    thread::spawn(move || {
+        let (mut client, _) = listener.accept().unwrap();
+        client.read_exact(&mut [0]).unwrap();
+        client.write_all(b"HTTP/1.1 404 Not Found\r\ncontent-length: 0\r\n\r\n").unwrap();
+        io::copy(&mut client, &mut io::sink())
+    });
+    assert!(store.read("").is_err_and(|it| it.to_string().contains("enable-grpc-gateway")));
 }
