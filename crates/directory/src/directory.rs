@@ -45,7 +45,9 @@ impl Directory {
             Some(("tls", rest)) if has_port(rest) => {
                 Arc::new(Remote::new(rest, Some(secret.ok_or(Error::NeedsSecret)?)))
             }
-            Some(("etcd", rest)) if rest.split('/').take(1).all(|m| m.split(',').all(has_port)) => {
+            Some(("etcd", rest))
+                if rest.split('/').take(1).all(|m| m.split(',').map(str::trim).all(has_port)) =>
+            {
                 Arc::new(Etcd::new(rest, tls)?)
             }
             _ => return Err(Error::BadAddress(address.to_owned())),
@@ -93,6 +95,11 @@ impl Directory {
         let mut founders = Vec::from_iter(live.into_values());
         if founders.len() < servers.max(1) {
             return Err(Error::TooFewFounders { found: founders.len(), wanted: servers });
+        }
+        for founder in &founders {
+            if self.is_key_older(&format!("{REPORTS}{}", founder.name()))? {
+                return Err(Error::NotUpgraded);
+            }
         }
         // The names are in order already. This puts `server-10` after `server-9`.
         founders.sort_by_key(|founder| founder.profile.name.len());
