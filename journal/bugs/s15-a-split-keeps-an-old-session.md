@@ -22,6 +22,8 @@ A session that has taken its avatar back in that short time, has then reconnecte
 We didn't answer touches from the outbox: a gateway sends them to the stopped region, behind the avatar's waiting moves. Nor does a Welcome close the old session, since the login may never be made.
 The test is `a_login_that_takes_an_avatar_into_a_stopped_region_closes_its_old_session_within_2_s`, in the simulator's `stories/stopped_regions.rs`. It costs a walk through such outboxes three times a second.
 
+**A region that stops just after a takeover** could no longer confirm what the old session's view had seen. The view's word now counts in the same way, if the connection has had a change accepted at a lower version. The test is `so_does_one_whose_region_stops_as_soon_as_it_has_published_the_login`.
+
 **What can't be helped.** No rule closes the session in time in every case: a region can commit a takeover and stop, or be beyond a split, before the session's server has heard. The session then changes nothing, but stays open until that region is back.
 
 **The tests** are in `node/src/front/split_tests.rs`.

@@ -159,8 +159,8 @@ pub enum FromView {
     /// To a connection whose view was adopted: this next view of the session has written its first frame, on the
     /// server that says so.
     Reopened(Heir),
-    /// By the view's mirror, which may be behind, another session is logged in as the avatar.
-    OtherLogin,
+    /// By the view's mirror, which may be behind, another session is logged in as the avatar at this version.
+    OtherLogin(Version),
     /// The client has been shown changes that the world no longer has, so the view will write no frame.
     Undone,
     /// There is no such view here.

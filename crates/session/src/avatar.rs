@@ -30,6 +30,8 @@ pub(crate) struct Avatar {
     region: Option<RegionId>,
     /// The newest version heard of.
     version: Version,
+    /// The version of the last change that was accepted on this connection.
+    accepted_version: Option<Version>,
     /// The client's last move that has no answer yet, with its sequence number.
     pending_move: Option<(u64, Place)>,
     /// The highest sequence number answered.
@@ -51,7 +53,7 @@ pub(crate) struct Avatar {
     known_since: Moment,
     /// When its region last showed that no other session has taken it.
     confirmed_at: Option<Moment>,
-    /// When a region that it has left told of a takeover, if its own region has not spoken since.
+    /// When a view, or a region that it has left, told of a takeover, if its own region has not spoken since.
     reported_taken_at: Option<Moment>,
     pub lease: Lease,
     login: Login,
@@ -99,6 +101,7 @@ impl Avatar {
             placed_at: Version(0),
             region: None,
             version: Version(0),
+            accepted_version: None,
             pending_move: None,
             answered: 0,
             unanswered: 0,
@@ -247,6 +250,7 @@ impl Avatar {
     ) {
         self.lease.note_answer(sequence, outcome.is_ok());
         self.answered = self.answered.max(sequence);
+        self.accepted_version = self.accepted_version.max(outcome.ok());
         self.unanswered = self.unanswered.saturating_sub(change.edit.takes_a_version().into());
         let is_login = matches!(change.edit, Edit::Login(..));
         self.unanswered_logins = self.unanswered_logins.saturating_sub(is_login.into());
@@ -260,6 +264,8 @@ impl Avatar {
         let is_logout = change.edit.is_deletion() && outcome.is_ok();
         self.unanswered_logout.take_if(|it| *it == sequence);
         if is_logout {
+            // Whoever logs in next takes nothing from this session.
+            self.accepted_version = None;
             self.note_end_of_resends(now);
         }
         self.note_verdict(now, if is_logout { Some(Refusal::UnknownId) } else { outcome.err() });
@@ -413,8 +419,17 @@ impl Avatar {
         self.lease.note_touch_sent(now);
     }
 
-    /// Its view has seen another session's login. Only the region can say whether that is the newer.
-    pub fn doubt_ownership(&mut self) {
+    /// Its view has seen another session logged in as it, at this `version`. That may be an earlier
+    /// session, unless this connection has had a change accepted at a lower one.
+    pub fn note_other_login(&mut self, now: Moment, version: Version) {
+        if self.accepted_version.is_some_and(|own| own < version) && self.unanswered_logins == 0 {
+            self.reported_taken_at.get_or_insert(now);
+        }
+        self.doubt_ownership();
+    }
+
+    /// Has the region asked whose it is.
+    fn doubt_ownership(&mut self) {
         if matches!(self.login, Login::Owned) && !self.lease.is_touch_awaited() {
             self.hasten_touch();
         }
@@ -549,6 +564,18 @@ mod tests {
             if is_contradicted {
                 avatar.note_touch(NOW, Some(Ok(HOME)));
             }
+            assert_eq!(avatar.check(NOW + TIME_TO_CONTRADICT, || (0, 0)).is_err(), ends);
+        }
+    }
+
+    #[test]
+    fn a_login_that_a_view_sees_ends_a_session_only_if_it_is_known_to_be_the_later() {
+        for (own, ends) in [(None, false), (Some(7), false), (Some(5), true)] {
+            let mut avatar = Avatar::new(NOW, ObjectId(1), None);
+            if let Some(own) = own {
+                avatar.note_answer(NOW, (1, &move_to(HOME)), Ok(Version(own)), None);
+            }
+            avatar.note_other_login(NOW, Version(6));
             assert_eq!(avatar.check(NOW + TIME_TO_CONTRADICT, || (0, 0)).is_err(), ends);
         }
     }

@@ -280,7 +280,9 @@ impl ViewServer {
             if view.is_undone(&self.state) {
                 self.outbox.push((view.session(), FromView::Undone));
             } else if view.sees_other_login(&self.state) {
-                self.outbox.push((view.session(), FromView::OtherLogin));
+                let seen = self.state.view.observe(view.viewer().avatar());
+                let version = seen.map(|it| it.version).unwrap_or_default();
+                self.outbox.push((view.session(), FromView::OtherLogin(version)));
             }
             if view.is_abandoned(now) || !review.routes.reaches(server) && !view.has_credit() {
                 abandoned.push(name_of(view.session()));

@@ -647,10 +647,33 @@ fn a_login_that_takes_an_avatar_into_a_stopped_region_closes_its_old_session_wit
         simulation.open();
         for (ms, expected) in [(0, 0), (2000, 1), (6000, 1)] {
             simulation.play_until(after_opening(LATER_MS + ms));
-            let counters = Vec::from_iter(survivors.iter().map(|&it| simulation.counters(it)));
-            let closes = counters.iter().flat_map(|it| it.sessions.closes());
-            let closed: u64 = closes.filter(|it| it.0 == "SUPERSEDED").map(|it| it.1).sum();
-            assert_eq!(closed, expected, "{ms} ms after login {nth}");
+            assert_eq!(superseded(&simulation, &survivors), expected, "{ms} ms after login {nth}");
         }
     }
+}
+
+#[test]
+fn so_does_one_whose_region_stops_as_soon_as_it_has_published_the_login() {
+    for ahead_ms in (110..200).step_by(15) {
+        let Outage { mut scenario, survivors, stopped, .. } = Outage::new();
+        let (avatar, here) = (scenario.ids_of(stopped).next().unwrap(), spot(stopped, 0));
+        let login = |ms| Role {
+            entrance: Some(survivors[0]),
+            ..Role::viewer(after_opening(ms), avatar, here)
+        };
+        scenario.roles = vec![login(STOPS_MS - 600), login(STOPS_MS - ahead_ms)];
+        let mut simulation = Simulation::new(&scenario);
+        simulation.open();
+        for ms in [1800, 6000] {
+            simulation.play_until(after_opening(STOPS_MS + ms));
+            assert_eq!(superseded(&simulation, &survivors), 1, "{ahead_ms} ms ahead, {ms} after");
+        }
+    }
+}
+
+/// How many sessions these `servers` have closed as superseded.
+fn superseded(simulation: &Simulation, servers: &[usize]) -> u64 {
+    let counters = Vec::from_iter(servers.iter().map(|&it| simulation.counters(it)));
+    let closes = counters.iter().flat_map(|it| it.sessions.closes());
+    closes.filter(|it| it.0 == "SUPERSEDED").map(|it| it.1).sum()
 }
