@@ -16,7 +16,7 @@
 **Tests.** `a_step_of_two_seconds_passes_for_a_pause_only_if_the_cluster_keeps_up` and `a_welcome_in_an_overload_asks_for_patience_since_the_next_step_may_be_seconds_away`, in `node/src/front/overload_tests.rs`.
 
 **Cost.** A server that really is paused during a general overload may read its departed clients' changes when it wakes, and take no rest.
-With the rule for the Welcome, `12400309 --overload` takes another course, and has a state 33 ms late at 5.3 s after its squeeze. It passed before. That miss follows a service's move to another server, and was not traced further.
+With the rule for the Welcome, `12400309 --overload` takes another course, and has states that are 333 ms old or so until 5.3 s after its squeeze. It passed before. Those misses come as services move to another server, and were not traced further.
 
 ## What else was tried
 
