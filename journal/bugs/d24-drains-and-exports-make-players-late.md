@@ -15,7 +15,8 @@ Distant viewers also have [a step to spare](d30-no-time-to-spare.md), and [one w
 
 **Tests.** `regions_are_taken_over_at_leisure_unless_their_server_is_slow`, in `balancer/src/balancer/tests.rs`. The story in `drains.rs` is still expected to fail. Its eight cities missed 108 deadlines in six before the fix, and miss 9 in three.
 
-**Cost.** The views of a drain, a restart or a new server take up to 4 s to move, and not 0.8.
+**Cost.** The views of a drain, a restart or a new server take up to 4 s to move, and not 0.8. In one run on real processes, a drain of two servers took 9.3 s, against 3 to 4 s before. We have not traced all of that rise.
+That run was on a quieter machine than those before the fix. Through the drain, a restart and an export, it had no `late`, `leaked` or `stale`.
 
 **What failed.** Each row is the same 17 simulated cities, with two drains.
 
