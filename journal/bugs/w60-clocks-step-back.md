@@ -1,6 +1,6 @@
 # W60. Walkers are refused after the clocks step back
 
-**State:** fixed.
+**State:** fixed. [W70](w70-walkers-refused-after-longer-steps-back.md) has replaced this fix, and its cost.
 
 **Found by** a model tester of the core, on real processes.
 

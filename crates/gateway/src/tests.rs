@@ -12,7 +12,7 @@ use meridian_region::{
 };
 use meridian_world::{
     Change, Data, Edit, Land, Moment, ObjectId, Parcel, Patch, Pose, Refusal, RegionId, Ruling,
-    ServerId, Stamp, TimeOfDay, Version, limits, timing,
+    ServerId, Stamp, Version, limits, timing,
 };
 
 use crate::{Clients, ConnectionId, Gateway, Pending, Sighting, Subject};
@@ -38,8 +38,8 @@ impl Clients for Front {
 
     fn warn(&mut self, _: ConnectionId, _: RegionId) {}
 
-    fn wall_clock(&self) -> TimeOfDay {
-        TimeOfDay(20_000_000)
+    fn running_stamp(&self) -> Stamp {
+        Stamp(20_000_000)
     }
 
     fn locate(&self, _: ObjectId) -> Option<Sighting> {
@@ -275,7 +275,7 @@ fn a_change_that_has_waited_in_the_gateway_says_for_how_long() {
     let [creation] = stage.flush();
     let [speed_mm_per_s, teleport_burst] = [1, 2].map(|n| n.try_into().unwrap());
     let pace = Pace {
-        at: TimeOfDay(0),
+        at: Stamp(0),
         waited_us: 0,
         held_up_ms: 0,
         speed_mm_per_s,

@@ -9,9 +9,7 @@ use std::time::Duration;
 use meridian_region::{
     Absentee, Answer, Batch, Command, Cost, Lead, Operation, Replaced, Request, Trace,
 };
-use meridian_world::{
-    Edit, Land, Moment, ObjectId, Place, Refusal, RegionId, Stamp, TimeOfDay, timing,
-};
+use meridian_world::{Edit, Land, Moment, ObjectId, Place, Refusal, RegionId, Stamp, timing};
 use smallvec::SmallVec;
 
 use crate::{
@@ -100,9 +98,9 @@ impl Pending {
     }
 
     /// Notes in a capped player's change how long it has been here.
-    pub(crate) fn note_wait(&mut self, wall_clock: TimeOfDay) {
+    pub(crate) fn note_wait(&mut self, running_stamp: Stamp) {
         if let Operation::Change(it) = &mut self.operation {
-            it.note_wait(wall_clock);
+            it.note_wait(running_stamp);
         }
     }
 
@@ -584,8 +582,8 @@ mod tests {
 
         fn warn(&mut self, _: ConnectionId, _: RegionId) {}
 
-        fn wall_clock(&self) -> TimeOfDay {
-            TimeOfDay(0)
+        fn running_stamp(&self) -> Stamp {
+            Stamp(0)
         }
 
         fn locate(&self, _: ObjectId) -> Option<Sighting> {

@@ -1,16 +1,15 @@
 //! The time of day, as most of the cluster has it.
 //!
-//! Tokens, bans and the caps on speed go by the wall clock. If each server trusted its own, one that was
-//! ahead would end sessions whose tokens are good, and one that was behind would give players back
-//! what they had used. So heartbeats carry each server's reading, and all go by the middle one.
+//! Tokens and bans go by the wall clock. If each server trusted its own, one that was
+//! ahead would end sessions whose tokens are good, and one that was behind would accept
+//! tokens that have expired. So heartbeats carry each server's reading, and all go by the middle one.
 
 use std::{cmp::Ordering, collections::BTreeMap, time::Duration};
 
 use meridian_mesh::WallClock;
 use meridian_world::{Moment, ServerId, TimeOfDay};
 
-/// A clock that is this near to the cluster's is right. Two such differ by less than the five
-/// seconds of walking that an avatar may save up.
+/// A clock that is this near to the cluster's is right.
 const TOLERANCE_US: u64 = 2_000_000;
 /// A reading that was held up on its way seems behind. So the furthest ahead of each server's
 /// readings counts, for this long or twice as long.

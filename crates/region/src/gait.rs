@@ -6,7 +6,7 @@
 
 use std::num::NonZeroU32;
 
-use meridian_world::{Movement, Place, Refusal, Rotation, Stamp, TimeOfDay};
+use meridian_world::{Movement, Place, Refusal, Rotation, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -23,8 +23,8 @@ const ANGLES_A_RADIAN: u64 = 10_430;
 /// The caps on one move, and when it was made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Pace {
-    /// When the gateway read it, by the time that most servers agree on.
-    pub at: TimeOfDay,
+    /// When the gateway read it, by the running stamp, which never goes back. Older entries have the time of day.
+    pub at: Stamp,
     /// How long after that the change left the gateway. This tells a change that was held up from
     /// a clock that has gone back.
     pub waited_us: u64,
@@ -41,8 +41,8 @@ pub struct Pace {
 
 impl Pace {
     /// The newest reading of the gateway's clock.
-    pub(crate) fn sent(self) -> TimeOfDay {
-        TimeOfDay(self.at.0.saturating_add(self.waited_us))
+    pub(crate) fn sent(self) -> Stamp {
+        Stamp(self.at.0.saturating_add(self.waited_us))
     }
 }
 
@@ -64,8 +64,7 @@ impl Limit {
         };
         let speed_mm_per_s = NonZeroU32::new(top_speed).unwrap_or(NonZeroU32::MIN);
         let uncapped = Pace {
-            // Only the time between two moves counts, and stamps keep that pace.
-            at: TimeOfDay(stamp.0),
+            at: stamp,
             waited_us: 0,
             held_up_ms: 0,
             speed_mm_per_s,
@@ -121,11 +120,11 @@ pub(crate) struct Gait {
     /// Where the object was when it was last deleted.
     pub last_place: Option<Place>,
     /// When it would have got where it is, at full speed.
-    walked_until: TimeOfDay,
+    walked_until: Stamp,
     /// When it earned the last teleport that it has used.
-    teleported_at: TimeOfDay,
+    teleported_at: Stamp,
     /// Like `walked_until`, for its rides in vehicles that players drive from outside.
-    ridden_until: TimeOfDay,
+    ridden_until: Stamp,
     /// It was last charged under a game's rule, perhaps a vehicle's, and under no cap of the cluster's.
     #[serde(with = "since_11")]
     pub is_by_rule_alone: bool,
@@ -146,7 +145,7 @@ impl Gait {
     }
 
     /// Or a clock that once ran ahead would pin the object until the others caught up.
-    pub fn rewind_to(&mut self, now: TimeOfDay) {
+    pub fn rewind_to(&mut self, now: Stamp) {
         self.walked_until = self.walked_until.min(now);
         self.teleported_at = self.teleported_at.min(now);
     }
@@ -176,26 +175,26 @@ impl Gait {
     pub fn ride(self, distance_mm: u64, pace: Pace) -> Option<Self> {
         // No change of the rider's own need come to rewind this, so a time that is far ahead is ignored.
         let is_sound = self.ridden_until.0 <= pace.sent().0.saturating_add(SAVED_UP_US);
-        let since = if is_sound { self.ridden_until } else { TimeOfDay(0) };
+        let since = if is_sound { self.ridden_until } else { Stamp(0) };
         Some(Self { ridden_until: arrival(since, distance_mm, pace)?, ..self })
     }
 
     /// What it is after a teleport, if one has been earned.
     pub fn teleport(self, pace: Pace) -> Option<Self> {
         let gap_us = u64::from(pace.teleport_gap_s) * 1_000_000;
-        let earned = TimeOfDay(self.teleported_at.0.saturating_add(gap_us));
+        let earned = Stamp(self.teleported_at.0.saturating_add(gap_us));
         let spare_us = gap_us.saturating_mul(u64::from(pace.teleport_burst.get() - 1));
-        let teleported_at = earned.max(TimeOfDay(pace.at.0.saturating_sub(spare_us)));
+        let teleported_at = earned.max(Stamp(pace.at.0.saturating_sub(spare_us)));
         (earned <= pace.at).then_some(Self { teleported_at, ..self })
     }
 }
 
 /// When something that was busy `until` then would have gone so far at full speed, if that is by now.
-fn arrival(until: TimeOfDay, distance_mm: u64, pace: Pace) -> Option<TimeOfDay> {
+fn arrival(until: Stamp, distance_mm: u64, pace: Pace) -> Option<Stamp> {
     let saved_up_us = SAVED_UP_US + 1000 * u64::from(pace.held_up_ms);
     let set_out = until.0.max(pace.at.0.saturating_sub(saved_up_us));
     let way_us = distance_mm * 1_000_000 / u64::from(pace.speed_mm_per_s.get());
-    Some(TimeOfDay(set_out.saturating_add(way_us))).filter(|&it| it <= pace.at || distance_mm == 0)
+    Some(Stamp(set_out.saturating_add(way_us))).filter(|&it| it <= pace.at || distance_mm == 0)
 }
 
 /// How much of a descendant's distance counts in a turn. All of a rider's does, or it could be
@@ -213,7 +212,6 @@ pub(crate) fn swing_mm(from: Rotation, to: Rotation, lever_mm: u32) -> u64 {
 
 impl From<format2::Gait> for Gait {
     fn from(format2::Gait { place, walked_until, teleported_at }: format2::Gait) -> Self {
-        let [walked_until, teleported_at] = [walked_until, teleported_at].map(|it| TimeOfDay(it.0));
         Self { last_place: Some(place), walked_until, teleported_at, ..Self::default() }
     }
 }
@@ -231,7 +229,7 @@ mod tests {
         let [speed_mm_per_s, teleport_burst] = [10_000, burst].map(|n| n.try_into().unwrap());
         let (mut gait, mut from_m) = (Gait::default(), 0);
         for &(second, x_m, is_allowed) in moves {
-            let at = TimeOfDay((1000 + second) * 1_000_000);
+            let at = Stamp((1000 + second) * 1_000_000);
             let pace = Pace {
                 at,
                 waited_us: 0,

@@ -145,8 +145,7 @@ impl<'de> Visitor<'de> for Items {
 #[cfg(test)]
 mod tests {
     use meridian_world::{
-        Change, Edit, ObjectId, Patch, Place, Refusal, Rotation, ServerId, Stamp, TimeOfDay,
-        Version,
+        Change, Edit, ObjectId, Patch, Place, Refusal, Rotation, ServerId, Stamp, Version,
     };
     use proptest::{array::uniform7, prelude::*, sample::Index};
 
@@ -161,7 +160,7 @@ mod tests {
         let moved = Patch { place: Some(Place::new(1, 2, 3)), ..Patch::default() };
         let [speed_mm_per_s, teleport_burst] = [6, 8].map(|n| n.try_into().unwrap());
         let pace = Pace {
-            at: TimeOfDay(5),
+            at: Stamp(5),
             waited_us: 0,
             held_up_ms: 0,
             speed_mm_per_s,
@@ -212,7 +211,7 @@ mod tests {
         let number = || (any::<u64>(), 0..64).prop_map(|(bits, shift)| bits >> shift);
         let pace =
             uniform7(number()).prop_map(|[at, waited_us, held_up, speed, gap, burst, _]| Pace {
-                at: TimeOfDay(at),
+                at: Stamp(at),
                 waited_us,
                 held_up_ms: held_up as u32,
                 speed_mm_per_s: (speed as u32).max(1).try_into().unwrap(),

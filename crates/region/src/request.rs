@@ -2,7 +2,7 @@
 
 use meridian_world::{
     Account, Change, CutRequest, Edit, Land, Layers, ObjectId, Patch, Proviso, Refusal, RegionId,
-    Ruling, Stamp, Threshold, TimeOfDay,
+    Ruling, Stamp, Threshold,
 };
 use serde::{Deserialize, Serialize};
 
@@ -198,14 +198,14 @@ impl Submission {
 
     /// Notes in a capped player's change how long it has been at its gateway, whose clock reads so.
     #[inline]
-    pub fn note_wait(&mut self, wall_clock: TimeOfDay) {
+    pub fn note_wait(&mut self, running_stamp: Stamp) {
         let pace = match &mut self.asker {
             Asker::Service => return,
             Asker::Player(player) => &mut player.pace,
             Asker::Avatar(pace) => pace,
         };
         if let Some(pace) = pace {
-            pace.waited_us = wall_clock.0.saturating_sub(pace.at.0);
+            pace.waited_us = running_stamp.0.saturating_sub(pace.at.0);
         }
     }
 

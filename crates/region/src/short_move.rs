@@ -2,7 +2,7 @@
 
 use std::num::NonZeroU32;
 
-use meridian_world::{Change, Edit, ObjectId, Patch, Place, Rotation, TimeOfDay};
+use meridian_world::{Change, Edit, ObjectId, Patch, Place, Rotation, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Asker, Lead, Operation, Pace, Request, Submission, WriterId};
@@ -84,7 +84,7 @@ pub(crate) fn request_of(row: Row, service: Option<WriterId>) -> Request {
     let pace = || {
         Some(Pace {
             speed_mm_per_s: NonZeroU32::new(speed as u32)?,
-            at: TimeOfDay(at),
+            at: Stamp(at),
             waited_us,
             held_up_ms: held_up_ms as u32,
             teleport_gap_s: teleport_gap_s as u32,

@@ -8,7 +8,7 @@ use meridian_region::{
     Transition, Unheard,
 };
 use meridian_world::{
-    Data, Edit, Land, MAX_DATA_BYTES, Patch, Pose, Refusal, RegionId, ServerId, Stamp, TimeOfDay,
+    Data, Edit, Land, MAX_DATA_BYTES, Patch, Pose, Refusal, RegionId, ServerId, Stamp,
 };
 
 /// For each transition: the pose before it, whether it set the data, and its departure.
@@ -103,7 +103,7 @@ fn a_move_that_is_too_fast_is_refused() {
         let mut operation = change(sequence, move_to(if sequence == 2 { B } else { A }));
         let Operation::Change(it) = &mut operation else { unreachable!() };
         it.as_avatar = true;
-        let at = TimeOfDay(1_500_000);
+        let at = Stamp(1_500_000);
         let pace = Some(Pace {
             at,
             waited_us: 0,

@@ -6,7 +6,7 @@ use kit::{stage::*, *};
 use meridian_region::{Answer, Command, Entry, Lead, Operation, Pace, Player, Region, Unheard};
 use meridian_world::{
     Edit, ExtrasPatch, Layer, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, ObjectId, Offset, Patch, Place,
-    Refusal, RegionId, Rotation, Stamp, TimeOfDay,
+    Refusal, RegionId, Rotation, Stamp,
 };
 
 #[test]
@@ -136,7 +136,7 @@ fn a_players_own_object_carries_only_so_much_and_swings_it_only_so_fast() {
     let mut stage = Stage::new();
     let [speed_mm_per_s, teleport_burst] = [10_000, 1].map(|n| n.try_into().unwrap());
     let pace = Pace {
-        at: TimeOfDay(5_000_000),
+        at: Stamp(5_000_000),
         waited_us: 0,
         held_up_ms: 0,
         speed_mm_per_s,
@@ -165,7 +165,7 @@ fn a_cap_on_speed_counts_only_a_riders_own_movement() {
     stage.board(1, CART).unwrap();
     let [speed_mm_per_s, teleport_burst] = [100, 1].map(|n| n.try_into().unwrap());
     let pace = Pace {
-        at: TimeOfDay(5_000_000),
+        at: Stamp(5_000_000),
         waited_us: 0,
         held_up_ms: 0,
         speed_mm_per_s,

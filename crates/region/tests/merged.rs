@@ -6,9 +6,7 @@ use kit::{CUP, HOME, batch, change, commit, create_in, regions, scan};
 use meridian_region::{
     Answer, Batch, Command, Operation, Pace, Player, Region, Replaced, Request, WriterId,
 };
-use meridian_world::{
-    Edit, Outcome, Patch, Place, Refusal, Rotation, ServerId, Stamp, TimeOfDay, Version,
-};
+use meridian_world::{Edit, Outcome, Patch, Place, Refusal, Rotation, ServerId, Stamp, Version};
 use proptest::{collection::vec, prelude::*};
 
 fn step(sequence: u64, y: u32) -> Operation {
@@ -96,7 +94,7 @@ fn a_capped_avatars_teleport_is_not_hidden_in_a_merge() {
         if let Operation::Change(it) = &mut operation {
             let [speed_mm_per_s, teleport_burst] = [1000, 1].map(|it| it.try_into().unwrap());
             let pace = Some(Pace {
-                at: TimeOfDay(0),
+                at: Stamp(0),
                 waited_us: 0,
                 held_up_ms: 0,
                 speed_mm_per_s,

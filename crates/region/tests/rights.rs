@@ -6,7 +6,7 @@ use kit::{stage::*, *};
 use meridian_region::{Answer, Command, Lead, MAX_PLAYER_RECEIPTS, Operation, Pace, Player};
 use meridian_world::{
     Access, ControlChange, Data, Edit, ExtrasPatch, Layer, ObjectId, Offset, Patch, Place, Refusal,
-    Rotation, Tenure, TimeOfDay, Version,
+    Rotation, Stamp, Tenure, Version,
 };
 
 const ADA: u64 = 100;
@@ -339,7 +339,7 @@ fn a_vehicle_does_not_follow_a_riders_parent_into_a_region_that_may_have_stopped
 fn capped(stage: &mut Stage) {
     let [speed_mm_per_s, teleport_burst] = [1, 2].map(|n| n.try_into().unwrap());
     let pace = Some(Pace {
-        at: TimeOfDay(1 << 40),
+        at: Stamp(1 << 40),
         waited_us: 0,
         held_up_ms: 0,
         speed_mm_per_s,

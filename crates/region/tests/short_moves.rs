@@ -11,7 +11,7 @@ use meridian_region::{
 };
 use meridian_world::{
     Area, Data, Edit, Extras, ExtrasPatch, Movement, ObjectId, Offset, Parcel, Patch, Place,
-    Refusal, Reserved, Rotation, RulesPatch, Ruling, ServerId, Stamp, TimeOfDay,
+    Refusal, Reserved, Rotation, RulesPatch, Ruling, ServerId, Stamp,
 };
 use proptest::prelude::*;
 
@@ -214,7 +214,7 @@ impl Run {
     fn make(&mut self, it: &Move) -> (Vec<Answer>, Vec<u64>) {
         self.clock = Stamp(self.clock.0.saturating_add_signed(1000 * it.after_ms));
         let pace = it.is_capped.then_some(Pace {
-            at: TimeOfDay(self.clock.0),
+            at: self.clock,
             waited_us: 0,
             held_up_ms: 0,
             speed_mm_per_s: NonZeroU32::new(200).unwrap(),

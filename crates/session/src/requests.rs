@@ -206,7 +206,7 @@ impl Requests {
         let pace = caps.speed_mm_per_s.map(|speed_mm_per_s| {
             let (teleport_gap_s, teleport_burst) = (caps.teleport_gap_s, caps.teleport_burst);
             Pace {
-                at: cx.wall_clock,
+                at: cx.timestamp(),
                 waited_us: 0,
                 held_up_ms: cx.held_up.as_millis() as u32,
                 speed_mm_per_s,

@@ -18,9 +18,7 @@ use meridian_region::{
 };
 use meridian_view::{Config, DigestKey, HeldSet, Key, Scratch, View, Viewer};
 use meridian_workloads::{Kind, Recipe, Schedule, Script};
-use meridian_world::{
-    Bounds, HashMap, Land, Moment, ObjectId, RegionId, ServerId, Stamp, TimeOfDay, World,
-};
+use meridian_world::{Bounds, HashMap, Land, Moment, ObjectId, RegionId, ServerId, Stamp, World};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -176,7 +174,7 @@ impl Writers {
     fn batches(&mut self, t_ms: u32, land: &Land) -> (Vec<Command>, usize) {
         let sent = Stamp(u64::from(t_ms) * 1000);
         let pace = Some(Pace {
-            at: TimeOfDay(1_800_000_000_000_000 + sent.0),
+            at: Stamp(1_800_000_000_000_000 + sent.0),
             waited_us: 0,
             held_up_ms: 0,
             speed_mm_per_s: const { NonZeroU32::new(125_000).unwrap() },

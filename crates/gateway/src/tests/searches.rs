@@ -20,8 +20,8 @@ impl Clients for Cluster {
 
     fn warn(&mut self, _: ConnectionId, _: RegionId) {}
 
-    fn wall_clock(&self) -> TimeOfDay {
-        TimeOfDay(0)
+    fn running_stamp(&self) -> Stamp {
+        Stamp(0)
     }
 
     fn locate(&self, _: ObjectId) -> Option<Sighting> {

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use meridian_access::{Grant, Role};
 use meridian_protocol::wire::close::Reason;
-use meridian_world::{Data, Edit, Outcome, Place, Refusal};
+use meridian_world::{Data, Edit, ExtrasPatch, Movement, Outcome, Place, Refusal, RulesPatch};
 
 use super::script::{grant_of, move_to};
 use crate::town::{ADA, Town, pose};
@@ -104,4 +105,24 @@ fn a_walker_is_not_refused_when_all_clocks_step_back() {
     town.clocks_ahead = [Duration::ZERO; 2];
     let steps = Vec::from_iter((0..15).map(|step| go_to(town, ada, 10 + step % 2)));
     assert!(steps.iter().all(Result::is_ok), "{steps:?}");
+}
+
+#[test]
+fn nor_is_one_that_may_not_teleport_however_far_they_step_back() {
+    for step_s in [15, 3600] {
+        let town = &mut town();
+        town.clocks_ahead = [Duration::from_secs(step_s); 2];
+        let ada = log_in(town);
+        let game = town.invite(Grant::new("game", Role::Service));
+        let movement = Some(Movement { forbids_teleports: true, ..Movement::NONE });
+        let rules = RulesPatch { movement, ..RulesPatch::default() };
+        town.submit(game, ADA, Edit::Update(ExtrasPatch { rules, ..Default::default() }.into()));
+        town.run(600);
+        assert!(matches!(town.answers(game)[..], [Ok(_)]));
+        go_to(town, ada, 11).unwrap();
+        town.clocks_ahead = [Duration::ZERO; 2];
+        let steps = Vec::from_iter((0..60).map(|step| go_to(town, ada, 10 + step % 2)));
+        assert!(steps.iter().all(Result::is_ok), "{step_s} s: {steps:?}");
+        assert_eq!(go_to(town, ada, 70), Err(Refusal::TooFast));
+    }
 }

@@ -113,6 +113,7 @@ impl<O: Outlet> Parts<O> {
         let mut recipients = Recipients {
             now,
             clock: self.clock,
+            running_stamp: self.time.stamps.at(self.timeouts.real_now()),
             wall_clock: self.time.wall_clock(self.timeouts.real_now()),
             world: &self.map.world,
             sessions: &mut self.sessions,
@@ -215,6 +216,7 @@ impl<O: Outlet> Parts<O> {
 pub(super) struct Recipients<'a, O> {
     now: Moment,
     clock: Stamp,
+    running_stamp: Stamp,
     wall_clock: TimeOfDay,
     world: &'a World,
     sessions: &'a mut Sessions<O>,
@@ -253,7 +255,7 @@ impl<O: Outlet> Clients for Recipients<'_, O> {
         self.routes.owner(region)
     }
 
-    fn wall_clock(&self) -> TimeOfDay {
-        self.wall_clock
+    fn running_stamp(&self) -> Stamp {
+        self.running_stamp.max(self.clock)
     }
 }

@@ -8,9 +8,6 @@ use meridian_world::{Moment, TimeOfDay, timing};
 /// A shorter gap between two steps is well within what an avatar may save up.
 const STALL: Duration = Duration::from_secs(1);
 
-/// A region notices a step back of more than this by itself. After a shorter one, it would take walkers for too fast.
-const LONGEST_SLEW_US: u64 = 11_000_000;
-
 /// Every `now` is by the steady clock.
 pub(super) struct Timekeeper {
     /// What this machine's wall clock last read. It may be wrong, and may jump.
@@ -22,8 +19,6 @@ pub(super) struct Timekeeper {
     /// Whether it has ever had half of the cluster in reach, or a running region. Until then its stamps may be far behind.
     pub has_been_in_touch: bool,
     stepped_at: Moment,
-    /// The time of day then, if it was agreed.
-    time_at_step: Option<TimeOfDay>,
     /// When the last stall ended, and how long it was.
     stall: (Moment, Duration),
 }
@@ -36,7 +31,6 @@ impl Timekeeper {
             stamps: StampClock::default(),
             has_been_in_touch: false,
             stepped_at: now,
-            time_at_step: None,
             stall: (now, Duration::ZERO),
         }
     }
@@ -46,21 +40,15 @@ impl Timekeeper {
         self.agreed.is_some() && self.has_been_in_touch
     }
 
-    /// If the clocks take a short step back, this runs a tenth slower until they have caught up.
+    /// The time of day, as most servers have it.
     pub fn wall_clock(&self, now: Moment) -> TimeOfDay {
-        let time = self.agreed.map_or(self.own, |it| it.correct(self.own, now));
-        let least_us = (now - self.stepped_at).as_micros() as u64 * 9 / 10;
-        let slewed = self.time_at_step.map(|it| TimeOfDay(it.0.saturating_add(least_us)));
-        slewed
-            .filter(|it| (1..LONGEST_SLEW_US).contains(&it.0.saturating_sub(time.0)))
-            .unwrap_or(time)
+        self.agreed.map_or(self.own, |it| it.correct(self.own, now))
     }
 
     pub fn note_step(&mut self, now: Moment) {
         if now - self.stepped_at > STALL {
             self.stall = (now, self.held_up(now));
         }
-        self.time_at_step = self.agreed.map(|_| self.wall_clock(now));
         self.stepped_at = now;
     }
 

@@ -6,7 +6,7 @@ use meridian_region::{Answer, Operation, Pace, Player, Region, RulingCopy};
 use meridian_world::{
     Area, ControlChange, Data, Edit, Extras, ExtrasPatch, Garment, Land, Movement, Object,
     ObjectId, Offset, Outfit, Parcel, Patch, Place, Pose, Refusal, Rotation, Ruling, SavedRule,
-    Stamp, Tenure, TimeOfDay,
+    Stamp, Tenure,
 };
 
 use super::{stage::*, *};
@@ -42,7 +42,7 @@ impl Town {
     /// A player, under the cluster's caps of 10 m/s and a teleport each second.
     pub fn player(&self, avatar: u64) -> Player {
         let pace = Pace {
-            at: TimeOfDay(self.second * 1_000_000),
+            at: Stamp(self.second * 1_000_000),
             waited_us: 0,
             held_up_ms: 0,
             speed_mm_per_s: NonZeroU32::new(10_000).unwrap(),
