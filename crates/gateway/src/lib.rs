@@ -3,6 +3,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod ban_wait;
 mod connection_id;
 mod flights;
 mod gateway;

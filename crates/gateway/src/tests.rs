@@ -1,5 +1,6 @@
 //! A writer that creates a parent and names it, without waiting for the answer.
 
+mod bans;
 mod costs;
 mod losses;
 mod searches;

@@ -24,7 +24,7 @@ impl WriterId {
     }
 
     /// Whether it is held to [`MAX_PLAYER_RECEIPTS`](crate::MAX_PLAYER_RECEIPTS).
-    pub(crate) fn is_player(self) -> bool {
+    pub fn is_player(self) -> bool {
         self.0 & 1 == 1
     }
 }
