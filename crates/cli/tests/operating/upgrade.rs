@@ -254,6 +254,7 @@ fn an_older_log_gets_a_checksum_for_each_record_so_that_a_flipped_bit_is_mended(
 
 /// Leaves out the fields that the old releases' files lack.
 fn as_in_export_2(mut backup: Backup) -> Backup {
+    backup.lacks_regions.clear();
     for item in backup.items.values_mut() {
         (item.life, item.put_back) = (Version(0), None);
         (item.provenance, item.falls_from) = Default::default();
