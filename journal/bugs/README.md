@@ -55,12 +55,15 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [L47](l47-overlapping-imports-take-groups-apart.md) | Overlapping imports take groups apart. | fixed |
 | [L48](l48-replace-drops-a-balcony.md) | `--replace` drops a balcony. | fixed |
 | [L49](l49-export-drops-a-saved-update.md) | An export drops a saved update. | fixed |
-| [L50](l50-repeated-import-rolls-a-player-back.md) | A repeated import rolls a player back. | partly fixed |
+| [L50](l50-repeated-import-rolls-a-player-back.md) | A repeated import rolls a player back. | fixed |
 | [L51](l51-imported-values-outlast-their-rule.md) | Imported values outlast their rule. | fixed |
 | [L52](l52-area-drops-the-parts-of-a-put-back-car.md) | An area takes a car that is put back, but not its parts. | fixed |
 | [L60](l60-replace-deletes-an-imported-lookalike.md) | Restoring an area deletes a lookalike in a world that was imported. | partly fixed |
-| [L61](l61-import-undoes-a-grant.md) | An import undoes a grant that is made while it runs. | partly fixed |
+| [L61](l61-import-undoes-a-grant.md) | An import undoes a grant that is made while it runs. | fixed |
 | [L65](l65-returning-partner-vouches-twice.md) | A partner that was no voter for a while vouches for a second successor. | fixed |
+| [L90](l90-drill-repeated-at-the-live-directory.md) | A drill that is repeated at the live directory replaces the world. | partly fixed |
+| [L91](l91-replace-from-a-salvaged-file.md) | `--replace` from a salvaged file empties the regions that it lacks. | fixed |
+| [L100](l100-import-makes-no-room-after-a-delivery.md) | An import makes no room for the rules of a player who has had a saved update. | fixed |
 | **Wrong answers** | | |
 | [W1](w1-flipped-ledger-spreads.md) | One flipped bit in a ledger changes the world's threshold on every server. | fixed |
 | [W2](w2-two-servers-one-id.md) | An old or stale directory gives two servers one id. | fixed |
@@ -95,10 +98,10 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [W31](w31-child-carried-by-former-parent.md) | A child is carried by its former parent. | partly fixed |
 | [W32](w32-a-refused-ruling-is-in-force.md) | A ban is refused and yet in force. | fixed |
 | [W33](w33-holder-told-not-in-control.md) | A holder is told `NOT_IN_CONTROL`. | fixed |
-| [W34](w34-refusals-that-are-not-true.md) | A takeover or a late view gives a refusal that is not true. | partly fixed |
+| [W34](w34-refusals-that-are-not-true.md) | A takeover or a late view gives a refusal that is not true. | fixed |
 | [W35](w35-fresh-changes-are-forgotten.md) | Fresh changes are `FORGOTTEN` after a server has started cut off. | fixed |
 | [W36](w36-logout-is-never-answered.md) | A logout is made, and never answered. | fixed |
-| [W37](w37-events-vanish-uncounted.md) | Acknowledged events vanish uncounted. | partly fixed |
+| [W37](w37-events-vanish-uncounted.md) | Acknowledged events vanish uncounted. | fixed |
 | [W38](w38-legal-changes-are-refused.md) | Legal logins and changes are refused under a game's rules. | partly fixed |
 | [W39](w39-a-sale-moves-or-glues.md) | A sale glues a thing to a hand, or sends a car off its buyer's parcel. | fixed |
 | [W40](w40-old-step-undoes-a-teleport.md) | An old step undoes a service's teleport, or the player can't move. | fixed |
@@ -121,7 +124,18 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [W58](w58-slow-transfer-loses-messages.md) | A transfer on a slow link loses messages. | fixed |
 | [W65](w65-rider-hears-by-way-of-the-next-life.md) | A rider hears an event by way of its emitter's next life. | fixed |
 | [W66](w66-subscriber-is-shown-a-life-outside.md) | A subscriber is shown a new life that was never over its area. | fixed |
-| [W59](w59-rationed-child-on-a-next-life.md) | A rationed viewer is shown an old child on its parent's next life. | open |
+| [W59](w59-rationed-child-on-a-next-life.md) | A rationed viewer is shown an old child on its parent's next life. | fixed |
+| [W70](w70-walkers-refused-after-longer-steps-back.md) | Walkers are still refused after the clocks step back. | fixed |
+| [W80](w80-cancelled-login-is-sent-after-all.md) | A login that was turned away and cancelled is sent after all. | fixed |
+| [W81](w81-caller-gets-anothers-reply.md) | A caller gets another's reply from a TypeScript service. | fixed |
+| [W82](w82-told-of-a-move-from-before-the-login.md) | A game is told of a move that its login has replaced. | fixed |
+| [W83](w83-rust-listener-misses-settings.md) | A Rust game never hears of its token's layers. | fixed |
+| [W84](w84-queued-calls-are-interrupted.md) | A gentle stop in Rust, C or C# interrupts calls that the game never saw. | fixed |
+| [W85](w85-csharp-calls-back-after-dispose.md) | C# calls back after `Dispose`. | fixed |
+| [W86](w86-two-differences-between-sdks.md) | Two small differences between the SDKs. | open |
+| [W90](w90-certificates-that-no-client-accepts.md) | Certificates that no client accepts, and files as Windows saves them. | fixed |
+| [W91](w91-create-on-older-servers.md) | A new `create` ends the servers of an older release. | fixed |
+| [W120](w120-granted-layer-is-forbidden.md) | A layer that has been granted is forbidden while a feed is late. | fixed |
 | **Security** | | |
 | [S1](s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed |
 | [S2](s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed |
@@ -136,12 +150,18 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [S10](s10-stranger-has-megabytes-decoded.md) | A client with no token has 4 MiB decoded. | fixed |
 | [S11](s11-expired-tokens-by-a-wrong-clock.md) | A server whose clock is behind takes expired tokens. | fixed |
 | [S12](s12-idless-player-makes-forgotten.md) | A player with no ids makes another's moves `FORGOTTEN`. | fixed |
-| [S13](s13-riders-escape-their-rules.md) | Riders escape their movement rules. | partly fixed |
+| [S13](s13-riders-escape-their-rules.md) | Riders escape their movement rules. | fixed |
 | [S14](s14-import-leaves-things-on-parcels.md) | An import leaves visitors' things on parcels. | fixed |
 | [S15](s15-a-split-keeps-an-old-session.md) | In a split, a superseded session still writes. | partly fixed |
 | [S16](s16-sellers-and-cameras-see-too-much.md) | A seller finds what it has sold, and a camera gets a subscriber's frames. | fixed |
 | [S17](s17-gaps-in-bans.md) | Some accounts cannot be banned, and a ban can take 6 s. | fixed |
 | [S18](s18-healed-split-frees-old-session.md) | A healed split makes a superseded session's changes. | fixed |
+| [S71](s71-paused-server-dates-a-change-too-early.md) | A paused server makes a superseded session's late change. | fixed |
+| [S73](s73-banned-players-change-outlasts-a-cut.md) | A banned player's change is made when a cut heals. | fixed |
+| [S74](s74-lease-outlasts-a-suspend.md) | A session's lease outlasts a suspend of its server's machine. | open |
+| [S80](s80-lost-welcome-frees-old-session.md) | A superseded session writes again if it never read its Welcome. | fixed |
+| [S90](s90-recovery-lifts-every-ban.md) | One recovered region lifts every ban, and opens parcels elsewhere. | partly fixed |
+| [S120](s120-forgotten-takeover-frees-old-session.md) | A takeover that the region has forgotten frees the old session's changes. | fixed |
 | **Crashes and hangs** | | |
 | [H1](h1-large-entry-sets-off-elections.md) | One large entry sets off elections without end. | fixed |
 | [H2](h2-snapshot-is-one-packet.md) | A snapshot is one packet, and one write. | fixed |
@@ -195,6 +215,9 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | | [Smaller faults of operation](operations-leads.md). | partly fixed |
 | [H60](h60-drain-that-never-ends.md) | A drain that would cost copies never ends. | fixed |
 | [H65](h65-long-turns-set-off-elections.md) | Large snapshots and hand-overs under load set off elections. | fixed |
+| [H80](h80-failing-transfers-hold-a-drain-and-calls.md) | Transfers that keep failing hold up a drain, and the client's calls. | fixed |
+| [H81](h81-refused-logout-never-ends.md) | A C or C# game that logs out in a stopped region waits for ever. | fixed |
+| [H90](h90-etcd-members-after-a-space.md) | Members of etcd that follow a space are never used. | fixed |
 | **Deadlines, and other promises** | | |
 | [D1](d1-attachments-wait-a-step-at-each-hop.md) | Attachments missed the 250 ms on an idle cluster. | partly fixed |
 | [D2](d2-mutual-attachments.md) | Roots that attach to each other passed on the way. | partly fixed |
@@ -216,17 +239,19 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [D18](d18-kept-parent-stands-still-after-a-reconnect.md) | After a reconnect in a split, a parent that was shown only later stood still. | fixed |
 | [D19](d19-low-budget-after-a-stalled-writer.md) | A low budget adds its wait to that of a stalled writer. | open |
 | [D20](d20-moves-wait-behind-a-refused-deletion.md) | A vehicle's moves wait behind a deletion that is refused for its cargo. | fixed |
-| [D21](d21-parent-stands-still-for-a-lost-child.md) | A parent that is out of sight stands still in sets, for a child in a stopped region. | open |
+| [D21](d21-parent-stands-still-for-a-lost-child.md) | A parent that is out of sight stands still in sets, for a child in a stopped region. | partly fixed |
 | [D22](d22-one-hitch-throttles-for-good.md) | One hitch leaves a player throttled for good. | fixed |
 | [D25](d25-the-nearest-come-late.md) | The nearest objects come late after a teleport, and at a spawn point. | partly fixed |
 | [D26](d26-export-never-ends.md) | An export never ends while a server stalls. | fixed |
 | [D28](d28-firefox-waits-for-a-hung-server.md) | A login in Firefox waits for one hung server. | fixed |
-| [D29](d29-chromium-behind-haproxy.md) | Chromium behind HAProxy pauses when a server hangs. | open |
+| [D29](d29-chromium-behind-haproxy.md) | Chromium behind HAProxy pauses when a server hangs. | fixed |
 | [D23](d23-hiccups-and-crowds-miss-deadlines.md) | Hiccups and crowds miss deadlines. | open |
-| [D24](d24-drains-and-exports-make-players-late.md) | Drains and exports make players late. | open |
+| [D24](d24-drains-and-exports-make-players-late.md) | Drains and exports make players late. | partly fixed |
 | [D27](d27-other-missed-deadlines.md) | Other missed deadlines. | open |
 | [D30](d30-no-time-to-spare.md) | Distant players and attachments had no time to spare. | partly fixed |
 | [D31](d31-refusal-waits-for-other-ground.md) | A refusal waited while the mirror took on other ground. | partly fixed |
+| [D130](d130-short-ticks-ate-low-budgets.md) | Short ticks and early turns ate low budgets. | fixed |
+| [D131](d131-overload-sends-clients-round.md) | A deep overload sent clients from server to server. | fixed |
 | **Holes in the tests** | | |
 | [T1](t1-failing-seeds-were-swapped.md) | Failing seeds were swapped, and not fixed. | partly fixed |
 | [T2](t2-checker-overlooks-a-lost-object.md) | The checker passed the loss of an object that it could not trace. | fixed |
