@@ -1140,8 +1140,8 @@ Each verdict is that of a model tester that had not written the change. It read 
 
 | change | what now gets through | how to narrow it |
 | --- | --- | --- |
-| The checker lets a former parent carry a child from 0.5 s after it set out, beside a stop. It allowed that after 3 s, with or without a fault, and never for a detachment or a deletion | Stricter with no fault. But any stop counts, wherever it is. So does all of a storm after its first 2.5 s, and a cut of 0.5 s that has long healed | Have `Run::stops` name regions, and ask that the child's had no owner for 3 s |
-| `lives.rs` and the view's `partings.rs` expect that child to stay on, where it had to leave | Stricter on `flicker`. But they now pass on an open case of W31, which no expected failure shows | Add one, which demands that the child is not carried |
+| The checker lets a former parent carry a child from 0.5 s after it set out, beside a stop. It allowed that after 3 s, with or without a fault, and never for a detachment or a deletion | Stricter with no fault. Since narrowed in the simulator: some server must have known of no owner for 1.8 s, for a region that the child or an ancestor needs. On real processes any planned stop still counts, wherever it is | Record `Run::vacancies` there too |
+| `lives.rs` and the view's `partings.rs` expect that child to stay on, where it had to leave | Stricter on `flicker`. They pass on an open case of W31 | Done: `and_it_is_not_carried_meanwhile` is an expected failure |
 | `outages.rs` counts the avatar's regions among those that a change needs | A refusal of a change to a running region, which is [the lease's price](bugs/s15-a-split-keeps-an-old-session.md). Beyond that, the avatar's *home* counts, though the avatar is elsewhere and the server knows where | Count that home only around a login, a new connection or a handoff |
 | `check_fence` waits 2 s after the heal before its second deletion | A refusal in those 2 s. The guide allows 5 s, but the old test passed with no wait | Submit as soon as the front knows of the region's owner |
 | The gateway's test of small batches sends back any of over 128, with quotes | Its helper returns only batches of up to 128, so that assertion can't fail. A gateway that needs many rounds passes, and one that ignores quotes hangs the test. The window's bound stands, and H32's case must pass | Assert that no request is sent back twice |
@@ -1150,7 +1150,7 @@ Each verdict is that of a model tester that had not written the change. It read 
 | S13's test puts the slow part on the parcel before it is hung there | It demands both exact places. But its first case, a part that is fetched from outside, is no longer played | Play both |
 | W47's expected failure in `node` is now a test of real processes, which demands a close | Stricter for a directory that was restored. The case of one that is still empty is gone | Resume once before `restore-directory` |
 | The play of operators' actions stops all groups but one if `restore-directory` finds several. That failed the test | The ledger must still be restored. But a false report of several groups passes, in any seed | Allow it only if the play has really parted their histories |
-| The expected failures of S15, W34, W37, W47 and D25 must pass | Stricter. But each bug has a remainder, which no test shows | Add an expected failure for each |
+| The expected failures of S15, W34, W37, W47 and D25 must pass | Stricter. The remainders of W34 and W37 have since been fixed, with tests, and S15's has an expected failure. Those of W47 and D25 are smaller, and no test shows them | Add an expected failure for each of those two |
 
 ### The others
 
@@ -1174,22 +1174,42 @@ Each verdict is that of a model tester that had not written the change. It read 
 | `tick.rs` expects more frames at a confirmed distance, and the feed's cohort answers echoes | As strict. The old figures are kept for an unconfirmed one |
 | `400030935 --tumble` must pass, and more seeds are kept | Stricter |
 
+## With a lost child's parent kept up to date, and vacant regions
+
+These are the changes to existing tests since 884e1b1f. Each verdict is that of a model tester that had not written the change. It read the old test and the new one, and ran nothing. No test or kept seed was removed.
+
+| change | verdict |
+| --- | --- |
+| D21's four expected failures must pass | Stricter: the three stories no longer allow `stale` or `leaked`. **But what is left of D21 has no expected failure.** `and_none_at_all_for_a_watch_that_may_have_been_sent_again` demands the old state, and passes |
+| The simulator's overlapping drains each drain their server, where only the first did | A harder fault. **But it changes the course of any old seed whose storm has two at once,** which may then miss the bug that it was kept for. The reading didn't find out whether a kept seed has them. Only `drains.rs` needs the change |
+| W38's fallen part must pass | Stricter. What is left of W38, a record that was collected before the upgrade, has no expected failure |
+| `lost_children.rs` expects the ferry in the set, once a lost child's van has boarded it out of sight | As strict. The old set was D21's. The new one is exact too, and all must still leave when the van is deleted. The viewer now learns of the ferry, which is [that fix's cost](bugs/d21-parent-stands-still-for-a-lost-child.md) |
+| The checker counts a child's news as lost only if a region that it needs was vacant | Stricter, in the simulator alone. The old condition must hold too, so a vacancy that the system causes excuses nothing |
+| The audit lets a paced viewer hear an earlier life's event only as the next life enters | Stricter. No new story shows it |
+| W31's child that goes straight to another parent must pass | Stricter. Its helper now checks every frame's digest, and counts the events. Two open cases are new expected failures |
+| L50's expected failure must pass, and wants the login's own value where it wanted none | The old one was wrong: each login brings that value, so it could never pass. The new one also demands the later file's size |
+| Exports are compared without each saved value's date, and old fixtures without `lacks_regions` | As strict. Both fields are new, and have tests of their own. The second is also dropped from a live export, where it could be demanded to be empty |
+| The reloading of certificates also tries one that has expired, and one that isn't valid yet | Stricter |
+| The view's stage answers a read with the object's state too. The town can hold feeds back, and the host's cluster counts echoes | As strict. The real server does the first, and no old test uses the others |
+| `bursts.rs`, `split_tests.rs` and the sleeping client's test share their steps with new tests | As strict. The workloads and the assertions are the same |
+| Paces have stamps for times of day, `tick.rs` names the full budget, and `clients.rs` passes a clock | As strict. The figures are the same |
+
 ## Older changes that asked less, as they stand
 
-The same tester read these again.
+A model tester that had not written them read these again.
 
 | change | now |
 | --- | --- |
 | Three seeds that became known failures, or missed more | `400030935`, `263007097` and `2000022004750` must all pass |
-| Three stories that passed in 0.1.0 are expected failures of D21 | **Still weaker** |
+| Three stories that passed in 0.1.0 were expected failures of D21 | They must pass again |
 | After a recovery among parcels, an orphan could skip a version, and an object end at a later one | Narrowed enough. Each has a story |
 | A change that followed a late one could be made again after a recovery | Narrowed enough: its client must have lost its server meanwhile |
 | A restored record with no object excused a refused login | Narrowed enough, and it has a story |
-| The excuse for lost children | Ground level is no longer an edge. **The rest is as wide, and now excuses a carried child too.** `Run::stops` names no regions, a storm counts throughout, and five of the feed's tests have no successor |
-| The audit takes `UNAVAILABLE` for `FORBIDDEN`, and paced walkers are no witnesses | The first is what the guide says. **The second still asks less**: one who ever dawdled may hear an earlier life's event at any time. It should be allowed only in the frame that ends that life |
+| The excuse for lost children | Ground level is no longer an edge. In the simulator, even in a storm, a region that the child or an ancestor needs must have been vacant. **On real processes it is as wide.** It excuses a carried child too, and five of the feed's tests have no successor |
+| The audit takes `UNAVAILABLE` for `FORBIDDEN`, and paced walkers are no witnesses | The first is what the guide says. The second is narrowed: one who has dawdled is still no witness, but may hear an earlier life's event only in the frame that brings the next life |
 | The concert of luck 3 is judged within its team | **Still weaker**, for fairness alone. It must keep every promise |
 | Stories cut the power where they killed, and a kill need not hurt | As strict. **A bus that is deleted or hidden after a known stop still has no story** |
-| The sleeping client's socket no longer fills | **Still weaker.** A client that never reads must be closed, but no test of the front has one wake to a full socket |
+| The sleeping client's socket no longer fills | Mended. A new test fills the socket, and demands that nothing more is sent, and that the client catches up when it wakes |
 | The TLS fuzzer forges no alerts or handshake messages | It lost only the cases of a parser that is gone |
 | In `names.rs`, a returning server could lose its id, and a placement could differ | Each id is demanded again. No promise is about the placement |
 | A dead server's regions go to exactly two. A starvation needs a refusal in three lucks of four. The balancer's hot spot is full | The first and the last follow rules that were changed on purpose. The second is as strict: three lucks must refuse, as before |
