@@ -64,6 +64,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [L90](l90-drill-repeated-at-the-live-directory.md) | A drill that is repeated at the live directory replaces the world. | partly fixed |
 | [L91](l91-replace-from-a-salvaged-file.md) | `--replace` from a salvaged file empties the regions that it lacks. | fixed |
 | [L100](l100-import-makes-no-room-after-a-delivery.md) | An import makes no room for the rules of a player who has had a saved update. | fixed |
+| [L140](l140-import-hangs-a-child-on-a-reused-id.md) | A slow import hangs a child on another object with its parent's id. | open |
 | **Wrong answers** | | |
 | [W1](w1-flipped-ledger-spreads.md) | One flipped bit in a ledger changes the world's threshold on every server. | fixed |
 | [W2](w2-two-servers-one-id.md) | An old or stale directory gives two servers one id. | fixed |
