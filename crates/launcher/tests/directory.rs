@@ -161,12 +161,13 @@ fn a_folder_from_another_server_world_or_format_is_refused() {
         drop(servers);
         assert!(matches!(stage.join("b", "a"), Err(Error::OtherServer { .. })));
 
+        let own = format!(r#""format":{}"#, meridian_directory::FORMAT);
         for copy in ["b/membership.json", "b/membership.json.spare"] {
             let cache = stage.folder.path().join(copy);
             let text = fs::read_to_string(&cache).unwrap();
-            fs::write(&cache, text.replacen(r#""format":7"#, r#""format":9"#, 1)).unwrap();
+            fs::write(&cache, text.replacen(&own, r#""format":99"#, 1)).unwrap();
         }
-        assert!(matches!(stage.join("b", "b"), Err(Error::UnknownFormat { found: 9, .. })));
+        assert!(matches!(stage.join("b", "b"), Err(Error::UnknownFormat { found: 99, .. })));
 
         stage.start_empty_directory();
         let _founder = stage.join("z", "z").unwrap();

@@ -4,7 +4,7 @@
 //! told of it. So a snapshot and an entry begin with a mark that says in which format they are.
 //!
 //! - Formats 1 and 2 have frozen copies of their types and rules, in [`format1`] and [`format2`].
-//! - Formats 3 to 11 are replayed by today's code. Fields that they lack are marked [`since_4`] to
+//! - Formats 3 to 12 are replayed by today's code. Fields that they lack are marked [`since_4`] to
 //!   [`since_12`], and each rule that has changed asks which [`Rules`] hold. An old entry must leave all
 //!   those fields at their defaults, since another replica may start from a snapshot that lacks them.
 //!   The test in [`format3`](crate::format3) holds the code to entries that were recorded at the time.
@@ -20,7 +20,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::{append, format1, format2};
 
 /// The format that is written.
-const CURRENT: u8 = 12;
+const CURRENT: u8 = 13;
 /// Format 1 has no mark, and starts with a varint. This is a zero in two bytes, which it never wrote.
 pub(crate) const ESCAPE: [u8; 2] = [0x80, 0x00];
 /// No program wrote this mark. [`Marks`](crate::Marks) puts it in the place of an early 4.
@@ -52,6 +52,7 @@ impl<'a> Stored<'a> {
             Some([9, rest @ ..]) => Some(Self::Live(Rules::Format9, rest)),
             Some([10, rest @ ..]) => Some(Self::Live(Rules::Format10, rest)),
             Some([11, rest @ ..]) => Some(Self::Live(Rules::Format11, rest)),
+            Some([12, rest @ ..]) => Some(Self::Live(Rules::Format12, rest)),
             Some([CURRENT, rest @ ..]) => Some(Self::Live(Rules::Current, rest)),
             Some(_) => None,
         }
@@ -72,6 +73,7 @@ pub(crate) enum Rules {
     Format9,
     Format10,
     Format11,
+    Format12,
     Current,
 }
 
@@ -113,7 +115,12 @@ impl Rules {
     }
 
     pub fn are_since_12(self) -> bool {
-        self >= Self::Current
+        self >= Self::Format12
+    }
+
+    #[allow(dead_code, reason = "no rule has changed yet")]
+    pub fn are_since_13(self) -> bool {
+        self > Self::Format12
     }
 
     pub fn max_group_objects(self) -> usize {

@@ -177,6 +177,20 @@ fn so_does_one_in_format_11_whose_stamps_have_leapt() {
 }
 
 #[test]
+fn a_world_in_format_12_opens_with_all_its_rules_and_goes_on() {
+    let old = Fixture::new(12, "plain").open(4);
+    old.check_control();
+    old.check().check_rules_of_format_11();
+}
+
+#[test]
+fn a_world_in_format_12_that_was_recovered_by_force_opens_with_nothing_lost_and_goes_on() {
+    let old = Fixture::new(12, "recovered").open(4);
+    old.check_control();
+    old.check().check_kept_copies_and_a_new_folder();
+}
+
+#[test]
 fn an_export_of_a_world_in_format_11_imports_whole_with_its_rules() {
     let (mut stage, fixture) = (Stage::new(1), Fixture::new(11, "plain"));
     stage.run(&format!("import {}", fixture.folder.join("objects.jsonl").display())).unwrap();
@@ -311,6 +325,11 @@ impl Fixture {
         Backup::read(export.as_bytes(), &self.world.land).unwrap()
     }
 
+    /// Leaves out what its release's files lack.
+    fn as_in_its_day(&self, backup: Backup) -> Backup {
+        if self.format < 12 { as_in_export_2(backup) } else { backup }
+    }
+
     /// The numbers on each line of a file.
     fn table<const N: usize>(&self, name: &str) -> Vec<[u64; N]> {
         let numbers = |line: &str| Vec::from_iter(line.split(' ').map(|it| it.parse().unwrap()));
@@ -387,7 +406,7 @@ impl OldWorld {
             stage.run(&format!("salvage {} old.jsonl", data.display())).unwrap();
             let salvaged = fs::read_to_string(stage.folder.path().join("old.jsonl")).unwrap();
             let expected = fixture.read(&format!("salvaged-{server}.jsonl"));
-            assert_eq!(as_in_export_2(fixture.parse(&salvaged)), fixture.parse(&expected));
+            assert_eq!(fixture.as_in_its_day(fixture.parse(&salvaged)), fixture.parse(&expected));
         }
 
         // A new folder is given copies that have been through that recovery, and can start with them.
@@ -407,7 +426,7 @@ impl OldWorld {
             stage.runtime.block_on(meridian_backup::export(&client, |_| ())).unwrap()
         };
         let expected = fixture.expected();
-        assert_eq!(as_in_export_2(export(stage)), expected);
+        assert_eq!(fixture.as_in_its_day(export(stage)), expected);
 
         // Each object is found, and can be handed off. A deleted id goes on from its last version.
         let client = stage.connect();
