@@ -44,6 +44,24 @@ pub(crate) fn is_stranger(attempt: Attempt, forest: &Forest, rules: Rules) -> bo
     })
 }
 
+/// What a [stranger](is_stranger) is told. Whether a fallen part is in its player's reach depends on that player's layers, and a
+/// session that vetoes a change for want of a view, or of a parent in sight, may not know them. So the veto is the answer.
+pub(crate) fn refusal_of_stranger(attempt: Attempt, forest: &Forest, rules: Rules) -> Refusal {
+    let id = attempt.id();
+    let has_fallen = |player: &&Player| {
+        forest.get(id).is_some_and(|it| player.owns(id, it) && fell_from(id, forest).is_some())
+    };
+    let Some(veto) = attempt.submission.veto.filter(|_| rules.are_since_13()) else {
+        return Refusal::NotOwner;
+    };
+    match (veto, attempt.player().filter(has_fallen)) {
+        (Refusal::Unavailable, Some(_)) => veto,
+        // For any other id, the session itself turns `NotOwner` into this, when that shows nothing.
+        (Refusal::Forbidden, Some(player)) if player.has_id(id) => veto,
+        _ => Refusal::NotOwner,
+    }
+}
+
 /// Whether an object hangs from a thing that another account owns, or from one that the player hung it on and has
 /// since lost. Nearly any change to it would show where that thing is.
 fn is_part_of_anothers(player: &Player, id: ObjectId, forest: &Forest, rules: Rules) -> bool {

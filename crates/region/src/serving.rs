@@ -264,8 +264,10 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
     /// not show whether the id is in use.
     fn fence(&mut self, attempt: Attempt) -> Option<Outcome> {
         let Some(change) = attempt.edit().control() else {
-            let is_stranger = rights::is_stranger(attempt, self.commit.forest, self.commit.rules);
-            return is_stranger.then(|| self.turn_away(attempt, Refusal::NotOwner));
+            let (forest, rules) = (&*self.commit.forest, self.commit.rules);
+            let why = rights::is_stranger(attempt, forest, rules)
+                .then(|| rights::refusal_of_stranger(attempt, forest, rules))?;
+            return Some(self.turn_away(attempt, why));
         };
         #[cfg(feature = "planted-bugs")]
         if self.commit.bug == Some(crate::Bug::IgnoreTerms) {

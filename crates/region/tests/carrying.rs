@@ -3,7 +3,7 @@
 mod kit;
 
 use kit::{stage::*, town::*, *};
-use meridian_region::{Answer, Lead, Operation};
+use meridian_region::{Answer, Lead, Operation, Player};
 use meridian_world::{
     ControlChange, Data, Edit, Layer, Movement, ObjectId, Patch, Pose, Refusal, Rotation, Tenure,
 };
@@ -245,6 +245,31 @@ fn a_part_that_falls_off_a_hidden_thing_stays_out_of_its_sellers_reach() {
         town.service(POLE, extras(|it| it.layer = Some(Layer::PUBLIC)));
         assert_eq!(fell_from(town, POLE), None);
         town.by(ADA, POLE, Edit::DeleteWithChildren).unwrap();
+    }
+}
+
+#[test]
+fn a_fallen_part_is_not_said_to_be_anothers_when_its_players_layers_may_be_unknown() {
+    for veto in [Refusal::Unavailable, Refusal::Forbidden] {
+        let town = &mut town_with_riders(&[]);
+        town.by(ADA, POLE, hang(CART, 0)).unwrap();
+        for edit in [sell_to(Some("bob")), extras(|it| it.layer = Some(Layer(7))), go(2500)] {
+            town.service(CART, edit);
+        }
+        town.by(BOB, CART, Edit::Delete).unwrap();
+        let mut send = |avatar, veto, layers: &[Layer]| {
+            let layers = layers.iter().copied().collect();
+            town.stage.player = Some(Player { layers, ..town.player(avatar) });
+            let (writer, mut operation) = town.stage.request(POLE, turn(1), Lead::Unknown);
+            let Operation::Change(it) = &mut operation else { unreachable!() };
+            (it.sequence, it.veto) = (1000, veto);
+            serve(&mut town.stage.regions, writer, operation).outcome().unwrap().0
+        };
+        assert_eq!(send(ADA, Some(veto), &[]), Err(veto));
+        // A retry through a server that knows her layers gets the same answer.
+        assert_eq!(send(ADA, None, &[Layer(7)]), Err(veto));
+        // Anyone else is answered as for an unused id.
+        assert_eq!(send(BOB, Some(veto), &[]), Err(Refusal::NotOwner));
     }
 }
 

@@ -1,7 +1,8 @@
 //! A refusal that rests on what a player sees must be true, whatever its view or session has yet to learn.
 
 use meridian_access::Grant;
-use meridian_world::{ExtrasPatch, Layer};
+use meridian_checker::{Excuse, Scope};
+use meridian_world::{ExtrasPatch, Layer, RulesPatch};
 
 use super::*;
 
@@ -54,6 +55,37 @@ fn a_bus_whose_region_has_stopped_before_telling_of_it_is_not_said_to_be_unknown
     let sessions = simulation.counters(door).sessions;
     let refusals = Vec::from_iter(sessions.refusals().filter(|(_, count)| *count > 0));
     assert_eq!(refusals, [("UNAVAILABLE", 1)]);
+}
+
+/// Her lid has fallen off Bob's chest, on a layer that she has. Then she loses her server, and her avatar's region stops.
+#[test]
+fn a_player_whose_layers_cannot_be_learned_is_not_told_that_her_fallen_part_is_anothers() {
+    let mut scenario = Scenario::strip(5, 15, 1);
+    let (placement, [there, here]) = (scenario.placement(), [3, 4].map(RegionId));
+    let home = &placement[here.index()];
+    let is_at_home_there = |id: u64| scenario.world.land.home_of(ObjectId(id)) == there;
+    let lid = (1000..).find(|&it| is_at_home_there(it)).map(ObjectId).unwrap();
+    let (avatar, chest) = (ObjectId(lid.0 - 1), scenario.ids_of(there).next().unwrap());
+    let (mut game, mut ada) = (Role::default(), player(avatar, 0, spot(here, 0), home[0]));
+    let rules = RulesPatch { owner: Some(Some("bob".into())), ..RulesPatch::default() };
+    let sale = ExtrasPatch { rules, layer: Some(Layer(7)), ..ExtrasPatch::default() };
+    [chest, lid].into_iter().for_each(|id| game.create(after_opening(0), id, spot(there, 0), 500));
+    game.submit(after_opening(500), lid, Edit::Update(Patch::attach(chest)));
+    game.submit(after_opening(1000), chest, Edit::Update(sale.into()));
+    game.submit(after_opening(1500), chest, Edit::Delete);
+    for ms in [2000, 9000, 16_000] {
+        ada.move_to(after_opening(ms), lid, spot(there, ms as u32));
+    }
+    scenario.roles = vec![game, ada];
+    scenario.strike(Blow::Kill, &home[..2], after_opening(2500), Duration::from_secs(10));
+    scenario.quiet = after_opening(19_000);
+
+    let verdict = Simulation::new(&scenario).run();
+    let (mut history, from) = (verdict.history.unwrap(), after_opening(2500));
+    // That excuses `UNAVAILABLE`, but no refusal that states a fact.
+    history.run.excuses = vec![Excuse { from, until: scenario.healed, scope: Scope::Everything }];
+    assert_kept(&history, &verdict.complaints, "");
+    assert_eq!(verdict.coverage["changes refused by a stopped region"], 1);
 }
 
 /// A player boards a new bus so long after its creation. The bus is so many `regions` away, and that feed has stalled.
