@@ -12,6 +12,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgGroup, value_parser};
+use meridian_access::Caps;
 use meridian_bots::{
     Bench, ClusterOptions, Credentials, Distances, FaultPlan, Hiring, LinkProfile, Page,
     ServerCores, TargetCluster, Witnesses,
@@ -21,7 +22,7 @@ use meridian_workloads::{Motion, Recipe, Script, Wobble, Workload};
 use meridian_world::World;
 use tempfile::TempDir;
 
-use crate::{directory::Location, progress::ProgressLine};
+use crate::{caps, directory::Location, progress::ProgressLine};
 
 #[derive(clap::Args)]
 #[command(group(ArgGroup::new("what").args(["workload", "script"]).required(true)))]
@@ -206,13 +207,14 @@ struct Elsewhere {
     meters: usize,
 }
 
-pub fn run(args: Args) -> Result<()> {
+pub fn run(mut args: Args) -> Result<()> {
     if let Some(factor) = args.local.slow_time.filter(|&it| it != meridian_bots::slowdown()) {
         meridian_bots::restart_in_slowed_time(factor)?;
     }
     // Short enough to type, and to survive any JSON reader.
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let (script, overload_ms) = args.script(seed)?;
+    let caps = args.fit_caps_to(&script)?;
     // Logs from elsewhere come when the run is over, and the check needs the memory.
     let history = match args.elsewhere.listen {
         Some(_) => Folder::new(args.record.as_deref(), folder_on_a_real_disk)?,
@@ -230,6 +232,7 @@ pub fn run(args: Args) -> Result<()> {
     let bench = Bench {
         binary: env::current_exe()?,
         target,
+        caps,
         hiring: Hiring { listen, workers, meters, expects_faults, beside_servers },
         distances: Distances { links, narrow, seed, real_round_trip },
         stays: args.stay,
@@ -306,6 +309,30 @@ impl Args {
             owners,
         };
         Ok((recipe.generate()?, recipe.surge_ms()))
+    }
+
+    /// Adds the flags that a script folder needs to the servers' arguments, unless the user has set those caps.
+    /// Returns the caps for the checker.
+    fn fit_caps_to(&mut self, script: &Script) -> Result<Caps> {
+        let needed = self.script.as_ref().map(|_| meridian_bots::caps_for(script));
+        let mut flags = needed.map(caps::flags_for).unwrap_or_default();
+        let given = &mut self.local.serve_arg;
+        if self.local.attackers > 0 {
+            ensure!(
+                flags.is_empty(),
+                "attackers test the default caps, and this script needs {}; play it without them",
+                flags.join(" ")
+            );
+            return Ok(Caps::default());
+        }
+        let is_given = |name: &str| given.iter().any(|it| caps::name_of(it) == name);
+        flags.retain(|flag| !is_given("--no-caps") && !is_given(caps::name_of(flag)));
+        if !flags.is_empty() {
+            let who = if self.local.servers.is_some() { "get" } else { "with token keys need" };
+            eprintln!("For this script's avatars, the servers {who} {}", flags.join(" "));
+        }
+        given.extend(flags);
+        caps::caps_among(given).context("a --serve-arg is wrong")
     }
 
     fn joined_target(&self) -> Result<TargetCluster> {

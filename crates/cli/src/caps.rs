@@ -3,6 +3,7 @@
 use std::num::NonZeroU32;
 
 use anyhow::{Context, Result};
+use clap::{Args, FromArgMatches};
 use meridian_access::Caps;
 
 /// A cap that the operator has set, or has turned off by saying `none`.
@@ -74,6 +75,46 @@ impl CapFlags {
     }
 }
 
+/// The flags that change the defaults to `caps`, which differ at most in sizes, or by having no speed or no rate.
+pub fn flags_for(caps: Caps) -> Vec<String> {
+    let values = |caps: Caps| {
+        let metres = |mm: u32| (f64::from(mm) / 1000.0).to_string();
+        [
+            ("--min-avatar-size", caps.least_avatar_size_mm.map(metres)),
+            ("--giant-size", caps.giant_size_mm.map(metres)),
+            ("--max-size", caps.size_mm.map(metres)),
+            ("--max-speed", caps.speed_mm_per_s.map(|it| metres(it.get()))),
+            ("--max-rate", caps.messages_per_s.map(|it| it.to_string())),
+        ]
+    };
+    let usual = values(Caps::default());
+    let changed = values(caps).into_iter().filter(|it| !usual.contains(it));
+    changed.map(|(flag, value)| format!("{flag}={}", value.as_deref().unwrap_or("none"))).collect()
+}
+
+/// The caps that `meridian serve` has with these arguments. They may include others, even of another release.
+pub fn caps_among(serve_args: &[String]) -> Result<Caps> {
+    let command = CapFlags::augment_args(clap::Command::new("serve").no_binary_name(true));
+    let (mut rest, mut own) = (serve_args.iter(), vec!["--token-key"]);
+    while let Some(word) = rest.next() {
+        let name = name_of(word).strip_prefix("--");
+        if let Some(flag) = command.get_arguments().find(|it| it.get_long() == name) {
+            own.push(word);
+            if flag.get_action().takes_values() && !word.contains('=') {
+                own.extend(rest.next().map(String::as_str));
+            }
+        }
+    }
+    let key = clap::Arg::new("token_key").long("token-key").action(clap::ArgAction::SetTrue);
+    let matches = command.arg(key).try_get_matches_from(own)?;
+    Ok(CapFlags::from_arg_matches(&matches)?.caps())
+}
+
+/// A flag without any value that is joined to it.
+pub fn name_of(flag: &str) -> &str {
+    flag.split_once('=').map_or(flag, |(name, _)| name)
+}
+
 fn cap<T>(text: &str, parse: fn(&str) -> Result<T>) -> Result<Cap<T>> {
     Ok(Cap((text != "none").then(|| parse(text)).transpose()?))
 }
@@ -117,5 +158,14 @@ mod tests {
         let only_size =
             Caps { teleport_gap_s, teleport_burst, giants, size_mm: Some(2500), ..Caps::NONE };
         assert_eq!(caps("--no-caps --max-size 2.5"), only_size);
+    }
+
+    #[test]
+    fn caps_are_found_among_other_arguments_and_are_written_back_exactly() {
+        let words = "--less-detail --max-size 499.999 --name a --min-avatar-size=0.001";
+        let found = caps_among(&Vec::from_iter(words.split(' ').map(String::from))).unwrap();
+        assert_eq!((found.size_mm, found.least_avatar_size_mm), (Some(499_999), Some(1)));
+        let wider = Caps { speed_mm_per_s: None, messages_per_s: None, ..found };
+        assert_eq!(caps_among(&flags_for(wider)).unwrap(), wider);
     }
 }

@@ -427,6 +427,37 @@ fn a_run_that_loses_a_worker_from_elsewhere_has_figures_and_is_invalid() {
     assert!(figures["valid"] == false && figures["changes_checked"] != 0);
 }
 
+/// A mouse, a giant, and one who teleports a hundred times a second.
+fn write_script_beyond_the_caps(folder: &Path) {
+    let mut moves = MOVES.to_owned()
+        + "5,avatar,spawn,0,96000,50000,0,1,0\n6,avatar,spawn,0,97000,50000,0,500000,0\n\
+           7,avatar,spawn,0,0,0,0,1800,0\n";
+    for step in 1..200 {
+        moves += &format!("7,avatar,jump,{},0,0,{},1800,0\n", step * 10, step % 2 * 4_000_000);
+    }
+    write_script(folder, &moves);
+}
+
+#[test]
+fn a_script_is_played_whatever_caps_its_avatars_pass() {
+    for more in ["", "--serve-arg=--no-caps"] {
+        let folder = tempdir().unwrap();
+        write_script_beyond_the_caps(folder.path());
+        check_in(folder.path(), &format!("--script . --servers 1 --record run {more}"));
+        assert!(!logs(&folder.path().join("run")).contains("OverLimit"));
+    }
+}
+
+#[test]
+fn a_refusal_in_set_up_is_named_with_its_id_and_its_cap() {
+    let folder = tempdir().unwrap();
+    write_script_beyond_the_caps(folder.path());
+    let words = "bench --script . --servers 1 --serve-arg=--min-avatar-size --serve-arg=0.5";
+    let said = all_said(&meridian(folder.path(), words).output().unwrap());
+    let (_, why) = said.split_once("Id 5 was refused as OVER_LIMIT").expect(&said);
+    assert!(why.contains("--min-avatar-size"), "{said}");
+}
+
 #[test]
 fn a_mistake_is_named_before_anything_starts() {
     let folder = tempdir().unwrap();

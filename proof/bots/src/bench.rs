@@ -7,12 +7,14 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
+use meridian_access::Caps;
 use meridian_checker::{Excuse, History, Run, Scope};
 use meridian_launcher::LocalCluster;
 use meridian_placement::Map;
+use meridian_protocol::wire;
 use meridian_workloads::{Kind, Script, Wobble};
-use meridian_world::{HashSet, Moment, ObjectId};
+use meridian_world::{HashSet, Moment, ObjectId, Refusal};
 
 use crate::{
     Distances, FaultCosts, Figures, Hiring, Progress, Pulse, Stage, TargetCluster, Watcher,
@@ -26,6 +28,7 @@ use crate::{
     crew::{Crew, Returns},
     faults::{FaultInjector, Injected},
     figures::Observed,
+    link::FirstRefusal,
     parcels,
     scraper::Scraper,
 };
@@ -39,6 +42,8 @@ pub struct Bench {
     pub binary: PathBuf,
     /// The servers.
     pub target: TargetCluster,
+    /// Their caps, to which the checker holds players.
+    pub caps: Caps,
     /// The workers.
     pub hiring: Hiring,
     /// How far the avatars are from the servers.
@@ -136,7 +141,7 @@ impl Bench {
         // A server that never came back would otherwise go unnoticed behind the other two copies.
         cluster.as_mut().map_or(Ok(()), LocalCluster::wait_until_ready)?;
 
-        let (caps, run) = (crate::passes::caps(), Run::new(world, timed.start, end));
+        let (caps, run) = (crate::caps::for_checker(self.caps), Run::new(world, timed.start, end));
         let run = Run { clock_error_us, faults, excuses, splits, caps, ..run };
         let usage =
             totals.iter().filter_map(|it| it.usage).chain(meter.usage()).reduce(|a, b| a.and(b));
@@ -270,9 +275,14 @@ fn has_subscribers(script: &Script) -> bool {
 }
 
 fn check_set_up(pulse: &Pulse) -> Result<()> {
-    let refused = pulse.tally.refused;
-    ensure!(refused == 0, "{refused} spawns were refused; the world must be empty, and healthy");
-    Ok(())
+    let Some(FirstRefusal { id, refusal, cap }) = &pulse.first_refusal else { return Ok(()) };
+    let why = match (refusal, cap) {
+        (Refusal::DuplicateId, _) => "the id is in use; the world must be empty".to_owned(),
+        (_, Some(cap)) => format!("{cap}; start the servers with wider caps"),
+        (_, None) => refusal.to_string(),
+    };
+    let (code, count) = (wire::Refusal::from(*refusal).as_str_name(), pulse.tally.refused);
+    bail!("set-up has failed, with {count} refused. Id {id} was refused as {code}: {why}")
 }
 
 /// How many avatars are logged in, as a mean over the timed part.

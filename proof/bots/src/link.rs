@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use meridian_workloads::{Script, Wobble};
-use meridian_world::Moment;
+use meridian_world::{Moment, ObjectId, Refusal};
 use rustix::{
     io::Errno,
     net::{RecvFlags, recv},
@@ -90,7 +90,7 @@ pub struct Share {
     pub part: Option<String>,
     /// The objects of the whole script that are ever attached, and their parents. The history has
     /// their states in full.
-    pub described: Vec<meridian_world::ObjectId>,
+    pub described: Vec<ObjectId>,
     pub passes: Passes,
     pub distances: Distances,
     /// Whether clients ignore a server that asks them to follow their views.
@@ -166,6 +166,19 @@ pub struct Pulse {
     pub unanswered: u64,
     /// How many viewers each server has, by its URL.
     pub viewers: BTreeMap<String, u64>,
+    /// The first change that some worker had refused.
+    pub first_refusal: Option<FirstRefusal>,
+}
+
+/// A refused change, to show as an example.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FirstRefusal {
+    /// Its object.
+    pub id: ObjectId,
+    /// Its answer.
+    pub refusal: Refusal,
+    /// The server's words for the cap that it passed, if it passed one.
+    pub cap: Option<String>,
 }
 
 impl Pulse {
@@ -175,6 +188,7 @@ impl Pulse {
         for pulse in pulses {
             all.phase = all.phase.min(pulse.phase);
             all.tally += pulse.tally;
+            all.first_refusal = all.first_refusal.or_else(|| pulse.first_refusal.clone());
             all.unanswered += pulse.unanswered;
             for (url, viewers) in &pulse.viewers {
                 *all.viewers.entry(url.clone()).or_default() += viewers;

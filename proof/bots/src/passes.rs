@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fs, path::Path, time::SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use meridian_access::{Claims, Grant, Role, TokenKey};
+use meridian_access::{Caps, Claims, Grant, Role, TokenKey};
 use meridian_checker::Player;
 use meridian_client::Config;
 use meridian_workloads::{Act, Kind, Script, Track};
@@ -76,7 +76,7 @@ impl Credentials {
 fn check_outfit(avatar: ObjectId, belongings: &[Track]) -> Result<()> {
     let actions = belongings.iter().flat_map(|track| track.actions.iter());
     let worn = actions.filter(|it| it.t_ms == 0 && matches!(it.act, Act::Under { .. })).count();
-    let most = caps().carried.unwrap_or(u32::MAX);
+    let most = Caps::default().carried.unwrap_or(u32::MAX);
     ensure!(
         worn <= most as usize,
         "avatar {avatar} wears {worn} things, and the default caps let a player carry {most}; \
@@ -109,21 +109,6 @@ pub(crate) fn player_of(grant: &Grant) -> Option<Player> {
         account: grant.subject.clone(),
         layers: grant.layers.iter().map(|layer| layer.0).collect(),
     })
-}
-
-/// The caps that the checker holds players to. The bench's servers have the defaults.
-pub(crate) fn caps() -> meridian_checker::Caps {
-    let caps = meridian_access::Caps::default();
-    meridian_checker::Caps {
-        speed: caps.speed_mm_per_s.is_some(),
-        least_avatar_size_mm: caps.least_avatar_size_mm,
-        size_mm: caps.size_mm,
-        giant_size_mm: caps.giant_size_mm,
-        giants: caps.giants,
-        objects: caps.objects,
-        carried: caps.carried,
-        property_bytes: caps.property_bytes,
-    }
 }
 
 impl Passes {

@@ -52,7 +52,7 @@ impl Script {
     pub fn read(folder: &Path) -> Result<Self, ScriptError> {
         let mut script = read_world(&folder.join(WORLD_FILE))?;
         let file = folder.join(MOVES_FILE);
-        let moves = BufReader::new(File::open(&file).map_err(ScriptError::io(&file))?);
+        let moves = open_text(&file).map_err(ScriptError::io(&file))?;
         script.tracks = read_moves(&file, moves, &script.world.land)?;
         actions::read(&folder.join(ACTIONS_FILE), &script.world.land, &mut script.tracks)?;
         Ok(script)
@@ -80,6 +80,37 @@ impl Script {
     }
 }
 
+/// Reads a file as editors and shells save it.
+fn read_text(file: &Path) -> io::Result<String> {
+    String::from_utf8(meridian_files::read_as_utf8(file)?)
+        .map_err(|_| io::Error::new(io::ErrorKind::InvalidData, "save it as UTF-8"))
+}
+
+/// The same for a file that may be huge. Only one in UTF-16 is read whole.
+fn open_text(file: &Path) -> io::Result<Box<dyn BufRead>> {
+    let mut reader = BufReader::new(File::open(file)?);
+    Ok(match reader.fill_buf()? {
+        [0xFF, 0xFE, ..] | [0xFE, 0xFF, ..] => Box::new(io::Cursor::new(read_text(file)?)),
+        _ => Box::new(reader),
+    })
+}
+
+/// A line's fields, without the spaces or quotes around them. No field has a comma in it.
+fn fields(line: &str) -> impl Iterator<Item = &str> {
+    let fields = line.split(',').map(str::trim_ascii);
+    fields.map(|it| it.strip_prefix('"').and_then(|it| it.strip_suffix('"')).unwrap_or(it))
+}
+
+fn check_header(file: &Path, line: &str, header: &str) -> Result<(), ScriptError> {
+    let line = line.trim_start_matches('\u{feff}');
+    if fields(line).eq(header.split(',')) {
+        return Ok(());
+    }
+    let start = String::from_iter(line.chars().take(header.len() + 10));
+    let problem = format!("the header must be `{header}`, not `{}`", start.escape_debug());
+    Err(ScriptError::invalid(file, 1, problem))
+}
+
 /// Reads all of a script but its tracks.
 fn read_world(file: &Path) -> Result<Script, ScriptError> {
     #[derive(Deserialize)]
@@ -87,7 +118,7 @@ fn read_world(file: &Path) -> Result<Script, ScriptError> {
         warmup_ms: Spanned<u32>,
         duration_ms: u32,
     }
-    let text = fs::read_to_string(file).map_err(ScriptError::io(file))?;
+    let text = read_text(file).map_err(ScriptError::io(file))?;
     let invalid_at = |offset: usize, problem: &str| {
         ScriptError::invalid(file, text[..offset].matches('\n').count() + 1, problem)
     };
@@ -105,9 +136,7 @@ fn read_world(file: &Path) -> Result<Script, ScriptError> {
 fn read_moves(file: &Path, moves: impl BufRead, land: &Land) -> Result<Vec<Track>, ScriptError> {
     let mut lines = moves.lines();
     let header = lines.next().transpose().map_err(ScriptError::io(file))?.unwrap_or_default();
-    if header.trim_start_matches('\u{feff}').trim() != HEADER {
-        return Err(ScriptError::invalid(file, 1, format!("the header must be `{HEADER}`")));
-    }
+    check_header(file, &header, HEADER)?;
     let (mut tracks, mut rows) = (Vec::new(), Vec::<Row>::new());
     for (text, line) in lines.zip(2..) {
         let invalid = |problem| ScriptError::invalid(file, line, problem);
@@ -146,7 +175,7 @@ struct Row {
 
 impl Row {
     fn parse(text: &str, land: &Land) -> Result<Self, String> {
-        let fields: Vec<&str> = text.split(',').map(str::trim_ascii).collect();
+        let fields: Vec<&str> = fields(text).collect();
         let [id, kind, step, t_ms, x, y, z, size, hz] = fields[..] else {
             return Err(format!("a row has 9 fields ({HEADER}), not {}", fields.len()));
         };

@@ -23,7 +23,7 @@ const MOVES: &str = "id,kind,step,t_ms,x,y,z,size,hz
 8,object,glide,2500,5400,6000,40,260,2
 ";
 
-fn read(world: &str, moves: &str) -> Result<Script, ScriptError> {
+fn read(world: impl AsRef<[u8]>, moves: impl AsRef<[u8]>) -> Result<Script, ScriptError> {
     let folder = tempdir().unwrap();
     fs::write(folder.path().join("world.toml"), world).unwrap();
     fs::write(folder.path().join("moves.csv"), moves).unwrap();
@@ -47,6 +47,30 @@ fn tracks_are_played_together_until_the_script_ends() {
         "0 login 3, 200 update 3, 300 create 8, 400 update 3, 500 update 8, 700 delete 3, \
          1000 update 8"
     );
+}
+
+#[test]
+fn files_are_read_alike_however_an_editor_or_a_shell_has_saved_them() {
+    let ways: [fn(&str) -> Vec<u8>; _] = [
+        |text| format!("\u{feff}{}", text.trim_end().replace('\n', "\r\n")).into(),
+        |text| format!("{text}\n\r\n").replace(',', ", ").into(),
+        |text| format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect(),
+        |text| format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_be_bytes).collect(),
+    ];
+    let plain = read(WORLD, MOVES).unwrap();
+    for save in ways {
+        assert_eq!(read(save(WORLD), save(MOVES)).unwrap(), plain);
+    }
+    let quoted = MOVES.lines().map(|line| format!("\"{}\"\n", line.replace(',', "\",\"")));
+    assert_eq!(read(WORLD, String::from_iter(quoted)).unwrap(), plain);
+}
+
+#[test]
+fn a_header_with_other_separators_is_shown_as_it_was_read() {
+    for (usual, other, shown) in [(",", ";", "not `id;kind;"), ("\n", "\r", "hz\\r3,avatar")] {
+        let error = read(WORLD, MOVES.replace(usual, other)).unwrap_err().to_string();
+        assert!(error.contains(shown), "{error}");
+    }
 }
 
 #[test]

@@ -12,7 +12,7 @@ use meridian_world::{
 use super::{eyes::Eyes, lines::News};
 use crate::{
     calls::{self, CallLog},
-    link::Share,
+    link::{FirstRefusal, Share},
     tally::Tally,
 };
 
@@ -27,6 +27,7 @@ pub struct Books {
     /// What bots have read back. It is made when first needed.
     pub states: Option<StateLog>,
     pub tally: Tally,
+    pub first_refusal: Option<FirstRefusal>,
     pub calls: CallLog,
     pub is_timed: bool,
     pub broken_sessions: BTreeMap<String, u64>,
@@ -202,6 +203,11 @@ impl<E: Eyes> Bot<E> {
                     self.servers.push((now, url));
                     self.note_contact(now, Contact::InTouch, books);
                 }
+                // It comes just before the answer.
+                Event::Status(Status::OverLimit { id, cap }) => {
+                    let (refusal, cap) = (Refusal::OverLimit, Some(cap));
+                    books.first_refusal.get_or_insert(FirstRefusal { id, refusal, cap });
+                }
                 Event::Status(Status::Lost) => self.note_contact(now, Contact::OutOfTouch, books),
                 Event::Read { result: Ok(object), .. } => {
                     if let Some(recorder) = &books.recorder {
@@ -251,16 +257,20 @@ impl<E: Eyes> Bot<E> {
         if self.rehangings.extract_if(.., |it| *it == sequence).count() > 0 && outcome.is_ok() {
             _ = self.session.read(id);
         }
-        if let Ok(version) = outcome {
-            books.tally.accepted += 1;
-            if let Some(newest) = books.newest.get_mut(&id) {
-                *newest = version.max(*newest);
+        match outcome {
+            Ok(version) => {
+                books.tally.accepted += 1;
+                if let Some(newest) = books.newest.get_mut(&id) {
+                    *newest = version.max(*newest);
+                }
             }
-        } else {
-            books.tally.refused += 1;
-            // A viewer whose login was refused will never see anything.
-            if self.avatar.is_some() && sequence == 1 {
-                self.session.stop();
+            Err(refusal) => {
+                books.tally.refused += 1;
+                books.first_refusal.get_or_insert(FirstRefusal { id, refusal, cap: None });
+                // A viewer whose login was refused will never see anything.
+                if self.avatar.is_some() && sequence == 1 {
+                    self.session.stop();
+                }
             }
         }
     }

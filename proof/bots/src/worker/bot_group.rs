@@ -438,6 +438,7 @@ impl<E: Eyes> Work for BotGroup<E> {
             tally: self.books.tally,
             unanswered: self.unanswered(),
             viewers: self.viewers.0.clone(),
+            first_refusal: self.books.first_refusal.clone(),
         })
     }
 

@@ -8,14 +8,14 @@ use std::{
 
 use meridian_world::{Area, Land, ObjectId};
 
-use super::{ScriptError, number};
+use super::{ScriptError, check_header, fields, number, read_text};
 use crate::{Act, Action, Kind, Step, Track};
 
 const HEADER: &str = "id,t_ms,action,arguments";
 
 /// Gives `tracks` their actions, if there is such a file.
 pub(super) fn read(file: &Path, land: &Land, tracks: &mut [Track]) -> Result<(), ScriptError> {
-    match fs::read_to_string(file) {
+    match read_text(file) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         text => parse(file, &text.map_err(ScriptError::io(file))?, land, tracks),
     }
@@ -28,9 +28,7 @@ pub(super) fn parse(
     tracks: &mut [Track],
 ) -> Result<(), ScriptError> {
     let mut lines = text.lines();
-    if lines.next().unwrap_or_default().trim_start_matches('\u{feff}').trim() != HEADER {
-        return Err(ScriptError::invalid(file, 1, format!("the header must be `{HEADER}`")));
-    }
+    check_header(file, lines.next().unwrap_or_default(), HEADER)?;
     let (mut rows, mut owned, mut worn) = (Vec::new(), Vec::new(), Vec::new());
     for (text, line) in lines.zip(2..).filter(|(text, _)| !text.trim().is_empty()) {
         let invalid = |problem| ScriptError::invalid(file, line, problem);
@@ -65,8 +63,7 @@ pub(super) fn parse(
 
 /// An action, and the position of its track.
 fn row(text: &str, land: &Land, tracks: &[Track]) -> Result<(usize, Action), String> {
-    let fields: Vec<&str> =
-        text.trim_end_matches([',', ' ']).split(',').map(str::trim_ascii).collect();
+    let fields: Vec<&str> = fields(text.trim_end_matches([',', ' '])).collect();
     let [id, t_ms, ref act @ ..] = fields[..] else {
         return Err(format!("a row has the form {HEADER}"));
     };
