@@ -15,7 +15,7 @@ Only a directory that lists that recovery ends the halt. That covers a directory
 | --- | --- |
 | The 5 s, also with an empty directory | The host stands still until the directory speaks or the server halts. It sends no packet and no answer (`HostThread::run`). |
 | Only the fronts' link had met the peer, or only the peer had dialled. | Every lane tells the host's, and a caller with a later recovery is dialled back at once. |
-| The peer had started without its directory, and so halted in the given-up servers' stead. | Its word counts too, unless this very process knew that server before the recovery. Such a process was not off, as a given-up one must be. That keeps [H28](h28-tested-folder-stops-live-servers.md) closed. The peer stays at its address for a second, to be found. |
+| The peer had started without its directory, and so halted in the given-up servers' stead. | Its word counts too, unless this very process knew that server before the recovery. Such a process was not off, as a given-up one must be. That keeps [H28](h28-tested-folder-stops-live-servers.md) closed. The peer stays at its address for a second, to be found. Since [H200](h200-stray-folder-halts-true-servers.md), such a word ends once this server's directory has judged the peer. |
 | A halted server was restarted out of the others' reach. | The file `passed-over` in its folder keeps the halt. It is written as soon as the server stands still. |
 
 A second tester broke two details of that. The file was written only at the halt, so a restart in those 5 s forgot the recovery.

@@ -24,7 +24,7 @@ use crate::{
     Directory, Error, Health, KeptCopy, Ledger, Listing, Permit, Profile, Report,
     cache::Cache,
     generation::Generation,
-    passed_over,
+    passed_over::{PassedOver, Word},
     reporter::{Claim, Reporter},
     store::Revision,
 };
@@ -39,8 +39,7 @@ pub(crate) struct Member {
     changed: Condvar,
     /// Held while the ledger is read, written and saved, so that no older one is saved last.
     editing: Mutex<()>,
-    /// As the data folder has it (see `passed_over.rs`).
-    unlisted_recovery: Mutex<Option<Identity>>,
+    passed_over: Mutex<PassedOver>,
 }
 
 impl Member {
@@ -61,11 +60,11 @@ impl Member {
         if let Some(cache) = cache {
             state.set_cache(cache);
         }
-        let (data, state, (changed, editing, unlisted_recovery)) =
-            (data.to_owned(), state.into(), Default::default());
-        let member =
-            Self { directory, data, name, folder, state, changed, editing, unlisted_recovery };
-        if let Some(halt) = passed_over::load(&member.data)? {
+        let (passed_over, (changed, editing)) = (PassedOver::load(data)?, Default::default());
+        let halt = passed_over.halt();
+        let (data, state, passed_over) = (data.to_owned(), state.into(), passed_over.into());
+        let member = Self { directory, data, name, folder, state, changed, editing, passed_over };
+        if let Some(halt) = halt {
             member.halt(halt);
         }
         match member.level() {
@@ -163,8 +162,8 @@ impl Member {
 
     /// Has the server stop taking part, after which it only says why.
     pub fn halt(&self, why: Halt) {
-        if let Halt::PassedOver { server, identity } = why {
-            self.remember_recovery(server, identity);
+        if let Some(word) = Word::behind(&why) {
+            self.remember(word);
         }
         let mut state = self.state.lock();
         if !state.is_halted() {
@@ -380,13 +379,19 @@ impl Member {
             }
         }
         let is_settled = |recovery| is_drill || theirs.history.includes(recovery);
-        self.forget_recovery_if(is_settled)?;
+        let mut passed_over = self.passed_over.lock();
+        passed_over.forget_if(is_settled)?;
+        passed_over.forget_if_judged(&self.directory, theirs)?;
+        let is_passed_over = passed_over.halt().is_some();
+        // Taken first, so that no halt comes between the look at the word and the verdict.
         let mut state = self.state.lock();
+        drop(passed_over);
         match &state.life {
             Life::Halted(Halt::Forked { .. } | Halt::ForgottenRestart { .. })
             | Life::Cleared(_)
             | Life::Over => {}
-            Life::Halted(Halt::PassedOver { identity, .. }) if !is_settled(*identity) => {}
+            Life::Halted(Halt::PassedOver { .. } | Halt::UnjudgedPeer { .. }) if is_passed_over => {
+            }
             Life::Halted(why) => state.life = Life::Cleared(why.clone()),
             _ if state.contradicts_orders(theirs) => {
                 tracing::warn!(
@@ -406,31 +411,23 @@ impl Member {
                 drop(state);
                 self.adopt(theirs)?;
                 // A peer's word may have come while that was being saved.
-                self.forget_recovery_if(is_settled)?;
+                self.passed_over.lock().forget_if(is_settled)?;
             }
         }
         Ok(None)
     }
 
-    /// Saves a peer's word of a recovery, until a directory lists that.
+    /// Saves a confirmed peer's word of a recovery, until a directory lists that.
     pub fn remember_recovery(&self, server: ServerId, identity: Identity) {
-        let mut saved = self.unlisted_recovery.lock();
-        let is_listed = self.own_ledger().is_some_and(|it| it.history.includes(identity));
-        if !is_listed
-            && saved.replace(identity) != Some(identity)
-            && let Err(error) = passed_over::save(&self.data, server, identity)
-        {
-            tracing::warn!("{error}");
-        }
+        self.remember(Word::Confirmed(server, identity));
     }
 
-    fn forget_recovery_if(&self, is_settled: impl Fn(Identity) -> bool) -> Result<(), Error> {
-        let mut saved = self.unlisted_recovery.lock();
-        if saved.is_some_and(is_settled) {
-            passed_over::forget(&self.data)?;
-            *saved = None;
+    fn remember(&self, word: Word) {
+        let mut passed_over = self.passed_over.lock();
+        let is_listed = self.own_ledger().is_some_and(|it| it.history.includes(word.identity()));
+        if !is_listed && let Err(error) = passed_over.remember(word) {
+            tracing::warn!("{error}");
         }
-        Ok(())
     }
 
     fn go_without_ledger(&self) {

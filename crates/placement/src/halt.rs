@@ -50,6 +50,14 @@ pub enum Halt {
     )]
     PassedOver { server: ServerId, identity: Identity },
     #[error(
+        "server {server} has told of a forced recovery that may have given this server's copies up, \
+         but had reached no directory. Start that server with the right --directory. If that is this \
+         server's, this one then goes on by itself, and otherwise start this one with it too. If \
+         that server is gone and its folder was from a drill, start an empty one under its name, or \
+         delete the file `passed-over` from this server's data folder and restart this server"
+    )]
+    UnjudgedPeer { server: ServerId, identity: Identity },
+    #[error(
         "its directory is empty, while that of the other servers holds the world. Start it with \
          the same --directory as they have"
     )]

@@ -242,6 +242,33 @@ fn nor_if_it_comes_in_a_power_cut_and_the_directory_is_the_last_to_start() {
     assert_eq!(objects(&stage), [1, 2]);
 }
 
+#[test]
+fn servers_that_met_a_stray_folder_before_the_directory_did_go_on_once_that_has_turned_it_away() {
+    let mut stage = test_a_backup();
+    cut_power(&mut stage);
+    start(&mut stage, &[1, 2]);
+    eventually("the directory to confirm them", || {
+        stage.cluster.status().is_ok_and(|it| it.servers[1..].iter().all(|it| it.health.is_some()))
+    });
+    stage.cluster.directory().kill_all();
+    stage.cluster.restart(0).unwrap();
+    eventually("the two sides to meet", || {
+        // It stays at its address for only a second.
+        if get(&stage, 0, "/metrics").is_ok_and(|page| page.contains("meridian_halted 1")) {
+            stage.cluster.restart(0).unwrap();
+        }
+        (1..3).any(|server| stage.cluster.data_dir(server).join("passed-over").exists())
+    });
+    cut_power(&mut stage);
+    start(&mut stage, &[0, 1, 2]);
+    await_halt(&mut stage, 0, "doesn't list");
+
+    stage.destroy(0);
+    stage.cluster.restart(0).unwrap();
+    stage.settle();
+    assert_eq!(objects(&stage), [1, 2]);
+}
+
 /// Waits until a server has refused to start, since its log has been through an unknown recovery.
 /// The others have `kept` so many copies that were set aside before.
 pub fn await_refusal(stage: &mut Stage, kept: usize) {

@@ -46,6 +46,8 @@ pub struct Gate {
     directory_doubt: Option<(Moment, ServerId)>,
     /// The same for each identity with a later forced recovery than this server's directory has told of.
     recovery_doubts: BTreeMap<Identity, (Moment, ServerId)>,
+    /// A later recovery, told of by a peer that no directory has judged. Its folder may be a stray one.
+    unjudged_recovery: Option<(ServerId, Identity)>,
 }
 
 #[derive(Default)]
@@ -66,6 +68,7 @@ impl Gate {
             folder_doubt: None,
             directory_doubt: None,
             recovery_doubts: BTreeMap::new(),
+            unjudged_recovery: None,
         }
     }
 
@@ -87,6 +90,7 @@ impl Gate {
             (self.folder_doubt, self.directory_doubt) = (None, None);
         }
         self.recovery_doubts.retain(|identity, _| !map.history.includes(*identity));
+        self.unjudged_recovery.take_if(|(_, identity)| map.history.includes(*identity));
         is_news
     }
 
@@ -142,24 +146,30 @@ impl Gate {
         }
     }
 
-    /// The peer may be a drill's, but nothing tells that from a cluster that has gone on without this
-    /// server. So the side with the earlier recovery stops, whatever its own directory has said.
+    /// A confirmed peer may be a drill's, but nothing tells that from a cluster that has gone on without
+    /// this server. So the side with the earlier recovery stops, whatever its own directory has said.
+    /// Any other peer may yet be turned away by that very directory, so its word counts only until then.
     pub fn compare_recoveries(&mut self, now: Moment, theirs: &Greeting) {
         let own = &self.own;
+        if theirs.identity == own.identity
+            || theirs.last_recovery == 0
+            || (theirs.last_recovery, theirs.identity) < (own.last_recovery, own.identity)
+        {
+            return;
+        }
         // A process that knew the peer before that recovery was not off for it, as given-up ones must be.
         let was_ally = self.listed.get(&theirs.from).is_some_and(|it| it.was_ally);
-        let is_credible = theirs.contact.was_confirmed()
-            || own.contact.was_confirmed() && !was_ally && theirs.last_recovery > own.last_recovery;
-        if is_credible
-            && theirs.identity != own.identity
-            && theirs.last_recovery > 0
-            && (theirs.last_recovery, theirs.identity) > (own.last_recovery, own.identity)
-        {
+        if theirs.contact.was_confirmed() {
             // It may only be slower to read the same directory.
             let may_catch_up = theirs.last_recovery == own.last_recovery
                 || own.contact.was_confirmed() && theirs.identity.has_origin_of(own.identity);
             let wait = if may_catch_up { CATCH_UP_TIME } else { Duration::ZERO };
             self.recovery_doubts.entry(theirs.identity).or_insert((now + wait, theirs.from));
+        } else if own.contact.was_confirmed()
+            && !was_ally
+            && theirs.last_recovery > own.last_recovery
+        {
+            self.unjudged_recovery = Some((theirs.from, theirs.identity));
         }
     }
 
@@ -203,6 +213,10 @@ impl Gate {
         let mut doubts = self.recovery_doubts.iter();
         if let Some((&identity, &(_, server))) = doubts.find(|(_, (due, _))| *due <= now) {
             return Some(Halt::PassedOver { server, identity });
+        } else if let Some((server, identity)) = self.unjudged_recovery
+            && self.recovery_doubts.is_empty()
+        {
+            return Some(Halt::UnjudgedPeer { server, identity });
         } else if self.directory_doubt.take_if(|(due, _)| *due <= now).is_some() {
             return Some(Halt::OtherDirectory);
         }

@@ -381,6 +381,24 @@ fn a_tested_folder_without_a_directory_halts_alone_among_servers_that_knew_the_t
 }
 
 #[test]
+fn only_a_peer_that_a_directory_has_confirmed_gets_a_lasting_verdict_for_its_recovery() {
+    use Contact::{Confirmed, Empty, Lost, Unanswered};
+    for contacts in [&[Unanswered][..], &[Empty], &[Lost], &[Unanswered, Confirmed, Unanswered]] {
+        let map = cluster("127.0.0.1").1;
+        let mut gate = Gate::new(Greeting::new(ServerId(0), 1, None, &map));
+        for &contact in contacts {
+            let theirs = Greeting::new(ServerId(1), 1, None, &with_recovery(&map, contact));
+            gate.compare_identities(Moment(0), &theirs);
+        }
+        let is_confirmed = contacts.iter().any(|it| it.was_confirmed());
+        assert_eq!(gate.unlisted_recovery().is_some(), is_confirmed, "{contacts:?}");
+        assert_eq!(gate.poll_halt(Moment(0)).is_some(), !is_confirmed, "{contacts:?}");
+        let halt = gate.poll_halt(Moment(0) + gate::CATCH_UP_TIME).unwrap();
+        assert_eq!(matches!(halt, Halt::PassedOver { .. }), is_confirmed, "{contacts:?}");
+    }
+}
+
+#[test]
 fn a_later_recovery_is_noticed_whichever_end_dials_and_on_any_lane() {
     for dialler in 0..3 {
         let (listeners, map) = cluster("127.0.0.1");

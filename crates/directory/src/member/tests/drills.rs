@@ -336,6 +336,53 @@ fn or_for_an_operator_even_if_it_was_restarted_in_doubt_and_its_directory_turns_
     assert_eq!(cluster.id_on(1), Some(1));
 }
 
+/// Server 0 is off, and its folder has been through a recovery elsewhere. It has told server 1 of that,
+/// before it had reached any directory.
+fn tell_of_an_unjudged_recovery(cluster: &mut Cluster) -> Halt {
+    let mut elsewhere = drill_of(cluster, &[0], true);
+    elsewhere.force_recovery(0, &[1, 2]);
+    let identity = elsewhere.ledger().history.identity();
+    let halt = Halt::UnjudgedPeer { server: meridian_world::ServerId(0), identity };
+    cluster.kill(&[0]);
+    put_folder(cluster, 0, &folder(&elsewhere, 0));
+    cluster.process(1).member.halt(halt.clone());
+    halt
+}
+
+#[test]
+fn an_unjudged_peers_word_outlasts_restarts_and_ends_once_the_directory_hears_from_that_server() {
+    for is_folder_moved_aside in [false, true] {
+        in_any_order(|cluster| {
+            let halt = tell_of_an_unjudged_recovery(cluster);
+            for is_down in [true, false] {
+                cluster.set_directory_down(is_down);
+                cluster.start(1);
+                cluster.run(10);
+                assert_eq!(cluster.process(1).member.halted(), Some(halt.clone()));
+            }
+            if is_folder_moved_aside {
+                fs::remove_dir_all(cluster.data(0)).unwrap();
+            }
+            cluster.start(0);
+            cluster.run(10);
+            assert_eq!(cluster.id_on(1), Some(1));
+            assert_eq!(cluster.process(0).member.halted().is_none(), is_folder_moved_aside);
+        });
+    }
+}
+
+#[test]
+fn an_unjudged_peers_word_does_not_take_the_place_of_a_confirmed_ones() {
+    let cluster = &mut Cluster::found(1, 3);
+    let halt = tell_of_an_unjudged_recovery(cluster);
+    let Halt::UnjudgedPeer { server, identity } = halt else { unreachable!() };
+    cluster.process(1).member.remember_recovery(server, identity);
+    cluster.process(1).member.halt(halt);
+    (0..2).for_each(|server| cluster.start(server));
+    cluster.run(10);
+    assert_eq!(cluster.process(1).member.halted(), Some(Halt::PassedOver { server, identity }));
+}
+
 /// A drill of these servers, which has heard from server 2 of a recovery that was forced after the copy.
 fn drill_that_met_a_later_recovery(servers: &[usize], has_directory: bool) -> Cluster {
     let live = &mut Cluster::found(1, 3);
