@@ -8,10 +8,13 @@
 
 **Cause.** A drill's folders have a later identity than the live ones, so the directory looked like one from a backup. And a halted process was named only by its server's name.
 
-**Fix.** A directory that has a ledger is not restored while a server offers an older generation of a folder than that has reported there (`Directory::check_generation`). `status` gives both addresses of a halted process that is not at its name's.
+**The first fix** refused while a server offered an older generation of a folder than had reported there. That was a guess: a drill that had run for longer than the live world since the copy passed it, and took the directory.
+
+**Fix.** `restore-directory` fills only an empty directory, and writes only if the ledger's key is still absent. Nothing tells a directory from a backup from a live one that a drill reports to, so the operator says which by emptying it.
+`status` gives both addresses of a halted process that is not at its name's.
+
+Generations stay for their other use, which is to refuse an old copy that would take a silent server's name at a new address.
 
 **Tests.** The two that use `drill_repeated_at`, in `crates/directory/src/member/tests/drills.rs`.
 
-**Cost.** None. An empty directory can still be restored from any copies.
-
-**What is left.** A drill that has run for longer than the live world has since the copy can't be told from a world that has moved. Such folders halt, and don't exit.
+**Cost.** One more step for a directory that was put back to before a recovery.

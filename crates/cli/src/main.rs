@@ -82,7 +82,7 @@ enum Command {
     Token(token::Args),
     /// Create a world on the servers that are waiting for one.
     Create(create::Args),
-    /// Fill a directory that has lost the world, or a drill's, from the servers that report to it.
+    /// Fill an empty directory, after a loss or for a drill, from the servers that report to it.
     RestoreDirectory(restore_directory::Args),
     /// Show the servers, their work, and whatever is wrong.
     Status(status::Args),

@@ -1,4 +1,4 @@
-//! `meridian restore-directory`: fills a directory that has lost its ledger, from its servers.
+//! `meridian restore-directory`: fills an empty directory from its servers.
 
 use meridian_directory::IfMissing;
 

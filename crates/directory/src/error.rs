@@ -80,13 +80,15 @@ pub enum Error {
     Halted(Halt),
     #[error(
         "the directory lacks the ledger that `{server}` goes by; if this is the right directory for \
-         that server, run `meridian restore-directory`"
+         that server, see that it is empty, and run `meridian restore-directory`"
     )]
     LedgerLost { server: String },
     #[error(
-        "the directory holds the world `{0}` and has lost nothing of it; see `meridian status`"
+        "nothing was changed, since the directory holds the world `{0}`, and only an empty one is \
+         restored. For a drill, use a directory of its own. If this one was put back from a backup \
+         and `meridian status` asks for a restore, empty it first"
     )]
-    NotLost(String),
+    NotEmpty(String),
     #[error(
         "no server with a world in its data folder answers in this directory; start the servers \
          with this --directory, and try again"

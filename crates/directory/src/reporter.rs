@@ -52,28 +52,6 @@ struct Rival {
     signs_of_life: u32,
 }
 
-impl Directory {
-    /// Fails if the `current` report under a server's name, or else its former one, came from a later state of its `own` folder.
-    pub(crate) fn check_generation(
-        &self,
-        own: &Report,
-        current: Option<Report>,
-    ) -> Result<(), Error> {
-        let former = || self.read_former_report(own.name()).transpose();
-        let is_later = |last: &Report| {
-            last.incarnation != own.incarnation
-                && last.folder == own.folder
-                && last.generation > own.generation
-        };
-        match current.map(Ok).or_else(former).transpose()?.filter(is_later) {
-            Some(Report { profile, .. }) => {
-                Err(Error::OlderCopy { name: profile.name, address: profile.peer_address })
-            }
-            None => Ok(()),
-        }
-    }
-}
-
 impl Reporter {
     pub fn new(directory: Directory) -> Self {
         Self { directory, guard: None, run: None, rival: None, aftermath: None }
@@ -118,7 +96,18 @@ impl Reporter {
     /// Fails if the last report under this name came from a later state of this process's folder.
     pub fn check_generation(&mut self, own: &Report) -> Result<(), Error> {
         let (current, _) = self.read(own)?;
-        self.directory.check_generation(own, current)
+        let former = || self.directory.read_former_report(own.name()).transpose();
+        let is_later = |last: &Report| {
+            last.incarnation != own.incarnation
+                && last.folder == own.folder
+                && last.generation > own.generation
+        };
+        match current.map(Ok).or_else(former).transpose()?.filter(is_later) {
+            Some(Report { profile, .. }) => {
+                Err(Error::OlderCopy { name: profile.name, address: profile.peer_address })
+            }
+            None => Ok(()),
+        }
     }
 
     /// Any other process's report under this one's name.

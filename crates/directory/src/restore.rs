@@ -3,6 +3,9 @@
 //! An empty directory may be a lost one, a drill's, or a misspelt one, and a server can't tell. So
 //! servers only report to it. The command asks the one with the latest ledger for a copy, and writes
 //! that under a new identity. From then on, only the servers of this directory link with each other.
+//!
+//! A ledger is never replaced. A directory from a backup and a live one that a drill's folders report to
+//! look just alike, so the operator must empty the former.
 
 use std::{
     collections::BTreeMap,
@@ -50,39 +53,28 @@ impl Directory {
             thread::sleep(POLL);
         }
         let live = Vec::from_iter(self.live_reports(WAIT, |_| false)?.into_values());
-        let read_at = self.ask_for_ledger(&live)?;
+        self.ask_for_ledger(&live)?;
         let deadline = Instant::now() + OFFER_PATIENCE;
         while Instant::now() < deadline {
             thread::sleep(POLL);
-            if let Some(ledger) = self.take_offer(&live, read_at, if_missing, rand::random())? {
+            if let Some(ledger) = self.take_offer(&live, if_missing, rand::random())? {
                 return Ok(ledger);
             }
         }
         // Another run of the command may have taken the offer.
-        let is_unchanged = self.read_ledger()?.is_none_or(|(_, revision)| revision == read_at);
+        let is_unchanged = self.read_ledger()?.is_none();
         Err(if is_unchanged { Error::NothingToRestore } else { Error::RestoreOvertaken })
     }
 
-    /// Asks the best of the `live` servers for its ledger. Returns the revision of the key to replace.
-    pub(crate) fn ask_for_ledger(&self, live: &[Report]) -> Result<Revision, Error> {
+    /// Asks the best of the `live` servers for its ledger.
+    pub(crate) fn ask_for_ledger(&self, live: &[Report]) -> Result<(), Error> {
+        if let Some((ledger, _)) = self.read_ledger()? {
+            return Err(Error::NotEmpty(ledger.world.name));
+        }
         let mut groups = BTreeMap::<_, Vec<&Report>>::new();
         for report in live {
             if let Some((cluster, _)) = report.belongs_to {
                 groups.entry((report.seen.identity, cluster)).or_default().push(report);
-            }
-        }
-        let found = self.read_ledger()?;
-        if let Some((ledger, _)) = &found
-            && groups.keys().all(|&(identity, cluster)| {
-                cluster != ledger.cluster || ledger.history.includes(identity)
-            })
-        {
-            return Err(Error::NotLost(ledger.world.name.clone()));
-        }
-        if found.is_some() {
-            // A drill's folders have a later identity than the live ones, and older data.
-            for report in groups.values().flatten() {
-                self.check_generation(report, self.read_report(report.name())?.0)?;
             }
         }
         if groups.len() > 1 {
@@ -91,8 +83,7 @@ impl Directory {
         }
         let latest = groups.into_values().flatten().max_by_key(|report| report.seen);
         let incarnation = latest.ok_or(Error::NothingToRestore)?.incarnation;
-        self.write_step(Some(&Step::Wanted { incarnation }), None)?;
-        Ok(found.map_or(Revision::ABSENT, |(_, revision)| revision))
+        self.write_step(Some(&Step::Wanted { incarnation }), None)
     }
 
     /// Hands over a server's ledger, if the command has asked this very process for it.
@@ -114,7 +105,6 @@ impl Directory {
     pub(crate) fn take_offer(
         &self,
         live: &[Report],
-        read_at: Revision,
         if_missing: IfMissing,
         random: u64,
     ) -> Result<Option<Ledger>, Error> {
@@ -125,7 +115,7 @@ impl Directory {
         if if_missing == IfMissing::Refuse && !missing.is_empty() {
             return Err(Error::ServersMissing(missing));
         }
-        if !self.write_ledger(&ledger, read_at, None)? {
+        if !self.write_ledger(&ledger, Revision::ABSENT, None)? {
             return Err(Error::RestoreOvertaken);
         }
         Ok(Some(ledger))

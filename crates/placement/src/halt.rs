@@ -11,7 +11,8 @@ pub enum Halt {
     #[error(
         "its data folder has been through a restore, a move or a forced recovery that this directory \
          doesn't list. If the folder is from a drill or was given up, {START_EMPTY}. If it is the \
-         directory that was put back to an earlier state, run `meridian restore-directory`"
+         directory that was put back to an earlier state, empty that, and \
+         run `meridian restore-directory`"
     )]
     Stray,
     #[error(

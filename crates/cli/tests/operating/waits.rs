@@ -96,6 +96,10 @@ fn a_halted_server_starts_again_by_itself_though_its_programs_file_has_been_repl
     eventually("its halt", || stage.run("status").unwrap().contains("server-0 has halted"));
 
     fs::remove_file(&program).unwrap();
+    assert!(stage.run("restore-directory").unwrap_err().contains("empty it first"));
+    stage.cluster.directory().kill_all();
+    fs::remove_dir_all(&directory).unwrap();
+    stage.cluster.directory().restart_all().unwrap();
     restore(&mut stage);
     eventually("its readiness", || {
         stage.cluster.check().unwrap();

@@ -232,11 +232,21 @@ impl Cluster {
     /// Does as `meridian restore-directory` does, and gives the servers time to follow.
     pub fn restore(&mut self, if_missing: IfMissing) -> Result<Ledger, Error> {
         let live = self.live_reports()?;
-        let read_at = self.directory.ask_for_ledger(&live)?;
+        self.directory.ask_for_ledger(&live)?;
         self.run(1);
-        let ledger = self.directory.take_offer(&live, read_at, if_missing, self.rng.random())?;
+        let ledger = self.directory.take_offer(&live, if_missing, self.rng.random())?;
         self.run(3);
         ledger.ok_or(Error::NothingToRestore)
+    }
+
+    /// The same, but first empties a directory that has a ledger, if the status says to.
+    pub fn restore_as_told(&mut self, if_missing: IfMissing) -> Result<Ledger, Error> {
+        let asks = |problem: &String| problem.contains("run `meridian restore-directory`");
+        if self.status().is_ok_and(|status| status.problems.iter().any(asks)) {
+            self.restore_directory(BTreeMap::new());
+            self.run(5);
+        }
+        self.restore(if_missing)
     }
 
     /// Has the machine's server offer its copy of [`REGION`], and returns the order that accepts that.

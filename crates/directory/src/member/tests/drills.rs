@@ -64,7 +64,7 @@ fn servers_run_on_without_a_lost_directory_and_fill_it_only_on_command() {
         assert_eq!(contacts(cluster), [Some(Contact::Confirmed); 3]);
         assert_eq!(after.listings, before.listings);
         assert_ne!(after.history.identity(), before.history.identity());
-        assert!(matches!(cluster.restore(IfMissing::Refuse), Err(Error::NotLost(_))));
+        assert!(matches!(cluster.restore(IfMissing::Refuse), Err(Error::NotEmpty(_))));
     });
 }
 
@@ -97,7 +97,8 @@ fn the_command_picks_no_side_and_leaves_no_server_out_unasked() {
     live.run(2);
     assert_eq!(live.process(0).member.halted(), Some(Halt::Stray));
     assert!(live.status().unwrap().problems[0].starts_with("s0 has halted"));
-    assert!(matches!(live.restore(IfMissing::Proceed), Err(Error::SeveralClusters(_))));
+    assert!(matches!(live.restore(IfMissing::Proceed), Err(Error::NotEmpty(_))));
+    assert!(matches!(live.restore_as_told(IfMissing::Proceed), Err(Error::SeveralClusters(_))));
 }
 
 #[test]
@@ -114,7 +115,8 @@ fn a_directory_from_before_a_recovery_counts_as_lost() {
             assert_eq!(contacts(cluster), [(!is_power_cut).then_some(Contact::Lost); 3]);
             assert!(cluster.status().unwrap().problems[0].contains("restore-directory"));
 
-            let restored = cluster.restore(IfMissing::Refuse).unwrap();
+            assert!(matches!(cluster.restore(IfMissing::Refuse), Err(Error::NotEmpty(_))));
+            let restored = cluster.restore_as_told(IfMissing::Refuse).unwrap();
             assert_eq!(restored.history.last_recovery_of(REGION), cluster.permits[0].1.number);
             assert_eq!(contacts(cluster), [Some(Contact::Confirmed); 3]);
         });
@@ -240,9 +242,9 @@ fn play(seed: u64) {
                     live.start_over(backup, &ALL);
                 }
                 live.run(5);
-                let outcome = live.restore(IfMissing::Refuse);
+                let outcome = live.restore_as_told(IfMissing::Refuse);
                 assert!(
-                    matches!(outcome, Ok(_) | Err(Error::NotLost(_))),
+                    matches!(outcome, Ok(_) | Err(Error::NotEmpty(_))),
                     "seed {seed}: {outcome:?}"
                 );
             }
@@ -430,25 +432,28 @@ fn a_drill_with_a_copy_of_the_directory_runs_though_it_has_met_a_later_recovery(
 }
 
 /// Runs a drill, and later starts its folders again with what the live directory then holds.
-fn drill_repeated_at(live: &mut Cluster) -> Cluster {
+fn drill_repeated_at(live: &mut Cluster, drill_s: u64) -> Cluster {
     let mut drill = drill_of(live, &ALL, false);
     drill.restore(IfMissing::Refuse).unwrap();
+    drill.run(drill_s);
     live.run(60);
     drill.start_over(live.back_directory_up(), &ALL);
     drill
 }
 
 #[test]
-fn a_directory_is_not_restored_from_older_copies_of_the_folders_that_it_knows() {
-    let live = &mut Cluster::found(1, 3);
-    let mut drill = drill_repeated_at(live);
-    assert!(matches!(drill.restore(IfMissing::Proceed), Err(Error::OlderCopy { .. })));
-    assert_eq!(drill.ledger(), live.ledger());
+fn a_directory_that_has_a_ledger_is_not_restored_from_a_drill_however_long_that_has_run() {
+    for drill_s in [0, 120] {
+        let live = &mut Cluster::found(1, 3);
+        let mut drill = drill_repeated_at(live, drill_s);
+        assert!(matches!(drill.restore(IfMissing::Proceed), Err(Error::NotEmpty(_))));
+        assert_eq!(drill.ledger(), live.ledger());
+    }
 }
 
 #[test]
 fn a_copy_that_has_halted_is_not_taken_for_the_server_whose_name_it_has() {
-    let problems = drill_repeated_at(&mut Cluster::found(1, 3)).status().unwrap().problems;
+    let problems = drill_repeated_at(&mut Cluster::found(1, 3), 0).status().unwrap().problems;
     assert!(problems[0].starts_with("not the server at live-0, but"), "{problems:?}");
     assert!(problems[0].contains("at drill-0"));
 }

@@ -50,7 +50,7 @@ fn play(seed: u64) {
                 .choose(&mut cluster.rng)
                 .into_iter()
                 .for_each(|it| drop(cluster.directory.give(it))),
-            14 | 15 => _ = cluster.restore(IfMissing::Proceed),
+            14 | 15 => _ = cluster.restore_as_told(IfMissing::Proceed),
             _ => {
                 let Some(order) = cluster.offer(machine, &[]) else { continue };
                 _ = cluster.directory.give(&order);
@@ -68,13 +68,13 @@ fn play(seed: u64) {
     cluster.processes.values_mut().for_each(|process| process.is_paused = false);
     cluster.run(5);
     // The operator does as the command says, and keeps the last group.
-    if let Err(Error::SeveralClusters(groups)) = cluster.restore(IfMissing::Proceed) {
+    if let Err(Error::SeveralClusters(groups)) = cluster.restore_as_told(IfMissing::Proceed) {
         let identity = |it: &Process| it.member.state.lock().report.seen.identity;
         let last = cluster.processes.values().map(identity).max();
         cluster.processes.retain(|_, it| Some(identity(it)) == last);
         cluster.run(5);
         let outcome = cluster.restore(IfMissing::Proceed);
-        assert!(matches!(outcome, Ok(_) | Err(Error::NotLost(_))), "seed {seed}: {groups:?}");
+        assert!(matches!(outcome, Ok(_) | Err(Error::NotEmpty(_))), "seed {seed}: {groups:?}");
     }
     // Newcomers may have to wait for the dead to be declared lost.
     cluster.run(45);

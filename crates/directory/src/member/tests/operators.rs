@@ -225,7 +225,9 @@ impl Play {
     }
 
     fn restore(&mut self) {
-        if let Err(Error::SeveralClusters(mut groups)) = self.cluster.restore(IfMissing::Proceed) {
+        if let Err(Error::SeveralClusters(mut groups)) =
+            self.cluster.restore_as_told(IfMissing::Proceed)
+        {
             groups.pop();
             let others = Vec::from_iter(groups.concat().iter().map(|it| it[1..].parse().unwrap()));
             self.stop(&others, false);

@@ -16,7 +16,7 @@ fn an_order_is_carried_out_once_however_often_it_comes() {
         cluster.directory.give(&order).unwrap();
         cluster.run(2);
         cluster.restore_directory(backup);
-        cluster.restore(IfMissing::Proceed).unwrap();
+        cluster.restore_as_told(IfMissing::Proceed).unwrap();
         cluster.run(60);
         assert_eq!(cluster.permits.len(), 1);
         assert_eq!(cluster.ledger().history.last_recovery_of(REGION), cluster.permits[0].1.number);
