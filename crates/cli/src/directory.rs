@@ -2,7 +2,8 @@
 
 use std::{net::SocketAddr, path::PathBuf};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
+use clap::{Arg, ArgAction, Command};
 use meridian_directory::{Directory, EmbeddedService, EtcdTls};
 use meridian_launcher::read_secret;
 
@@ -41,7 +42,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 /// How other subcommands find the directory.
 #[derive(clap::Args)]
-#[command(next_help_heading = "Directory")]
+#[command(next_help_heading = "Directory", defer = offer_insecure)]
 pub struct Location {
     /// [tls://]HOST:PORT of an embedded directory, or etcd://HOST:PORT,HOST:PORT/NAME.
     #[arg(long, env = "MERIDIAN_DIRECTORY", default_value = DEFAULT_ADDRESS, value_name = "ADDRESS")]
@@ -55,16 +56,96 @@ pub struct Location {
     /// The certificate and private key to show to etcd.
     #[arg(long, env = "MERIDIAN_ETCD_IDENTITY", value_name = "PEM", requires = "etcd_authority")]
     etcd_identity: Option<PathBuf>,
+    #[arg(from_global)]
+    insecure: bool,
+}
+
+/// Adds `--insecure` to a subcommand, unless that has the flag already for a risk of its own.
+fn offer_insecure(command: Command) -> Command {
+    if command.get_arguments().any(|it| it.get_id() == "insecure") {
+        return command;
+    }
+    let flag = Arg::new("insecure").long("insecure").env("MERIDIAN_INSECURE");
+    let help = "Reach etcd on another machine without TLS. Whoever reaches it can edit the cluster";
+    command.arg(flag.action(ArgAction::SetTrue).help(help).help_heading("Directory"))
 }
 
 impl Location {
     pub fn open(&self) -> anyhow::Result<Directory> {
         let identity = self.etcd_identity.clone();
         let tls = self.etcd_authority.clone().map(|authority| EtcdTls { authority, identity });
-        Ok(Directory::at(&self.directory, self.secret()?.as_ref(), tls.as_ref())?)
+        let directory = Directory::at(&self.directory, self.secret()?.as_ref(), tls.as_ref())?;
+        if tls.is_none()
+            && !self.insecure
+            && let Some(member) = self.etcd_members().find(|member| !is_on_this_machine(member))
+        {
+            bail!(
+                "etcd at {member} would be reached without TLS, so anyone who reaches it could edit \
+                 the cluster; give --etcd-authority and --etcd-identity, or say --insecure"
+            );
+        }
+        Ok(directory)
+    }
+
+    fn etcd_members(&self) -> impl Iterator<Item = &str> {
+        let members = self.directory.strip_prefix("etcd://").and_then(|it| it.split('/').next());
+        members.into_iter().flat_map(|it| it.split(',')).map(str::trim)
     }
 
     pub fn secret(&self) -> anyhow::Result<Option<[u8; 32]>> {
         self.secret_file.as_deref().map(read_secret).transpose()
+    }
+}
+
+/// No other name counts, since it may lead elsewhere by the time that it is dialled.
+fn is_on_this_machine(address: &str) -> bool {
+    match address.parse::<SocketAddr>() {
+        Ok(address) => address.ip().to_canonical().is_loopback(),
+        Err(_) => address.rsplit_once(':').is_some_and(|(host, _)| host == "localhost"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct Status {
+        #[command(flatten)]
+        directory: Location,
+    }
+
+    #[derive(Parser)]
+    struct Serve {
+        #[command(flatten)]
+        directory: Location,
+        #[command(flatten)]
+        security: crate::security::Security,
+    }
+
+    /// Opening a directory dials nothing.
+    #[test]
+    fn etcd_on_another_machine_needs_tls_or_insecure() {
+        let pem = tempfile::NamedTempFile::new().unwrap();
+        let authority = format!("--etcd-authority={}", pem.path().display());
+        for (members, flag, is_allowed) in [
+            ("192.0.2.1:2379", None, false),
+            ("127.0.0.1:2379, etcd.invalid:2379/town", None, false),
+            ("localhost.invalid:2379", None, false),
+            ("127.0.0.1:2379,[::1]:2379, localhost:2379/town", None, true),
+            ("192.0.2.1:2379", Some("--insecure"), true),
+            ("192.0.2.1:2379", Some(&*authority), true),
+        ] {
+            let address = format!("--directory=etcd://{members}");
+            let words = || ["meridian", &address].into_iter().chain(flag);
+            for it in [Status::parse_from(words()).directory, Serve::parse_from(words()).directory]
+            {
+                let refusal = it.open().err().map(|error| error.to_string());
+                assert_eq!(refusal.is_none(), is_allowed, "{members}: {refusal:?}");
+                assert!(refusal.is_none_or(|it| it.contains("--insecure")));
+            }
+        }
     }
 }
