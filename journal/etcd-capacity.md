@@ -26,6 +26,10 @@ Fetching the ids from each server's admin port would keep them out of etcd. We d
 Each survivor writes the ledger once as it takes its orders. If all 1,000 do so within one interval, the sum is 1.22 GB. Values of those sizes, written to a real etcd 3.4.23 with its defaults, gave a database
 that levelled off at 251 MB, and at 1.45 GB after that burst. The four servers above now stay under 1 MiB.
 
+## An etcd that others share
+
+The coordinator now compacts [only a history that is all Meridian's](bugs/l203-compaction-of-a-shared-etcd.md).
+
 ## Limits
 
 The ledger is still one value, and survivors take turns at it. How many get theirs within an order's 10 s has not been measured at this size. The operator repeats the command for the rest.

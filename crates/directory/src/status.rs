@@ -127,6 +127,7 @@ impl Directory {
         {
             status.problems = vec![format!("no server can report, since writes fail: {error}")];
         }
+        status.problems.extend(self.store.lack_of_room());
         Ok(status)
     }
 }

@@ -88,8 +88,13 @@ pub(crate) trait Store: Send + Sync {
         None
     }
 
-    /// Lets a store that keeps old revisions drop those `before` this one.
+    /// Lets a store that keeps old revisions drop those `before` this one, unless some are another program's.
     fn compact(&self, _before: Revision) -> Result<(), Error> {
         Ok(())
+    }
+
+    /// What to tell an operator, if the store is filling up.
+    fn lack_of_room(&self) -> Option<String> {
+        None
     }
 }

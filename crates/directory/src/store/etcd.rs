@@ -1,9 +1,12 @@
 //! The store in etcd, through the JSON gateway that every etcd from 3.4 on serves.
 
+mod history;
+
 use std::{
     io::{BufRead, BufReader, ErrorKind, Read},
     path::PathBuf,
     sync::{
+        Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
         mpsc::{Receiver, channel},
     },
@@ -21,6 +24,8 @@ use ureq::{
 use super::{Commit, Entry, MAX_ANSWER_BYTES, PATIENCE, Revision, Store, WAIT, Witness};
 use crate::{Error, error::IS_IT_RUNNING};
 
+/// The keys of every world begin with this.
+const ROOT: &str = "/meridian/";
 const CHECK_CERTIFICATES: &str = "it accepts connections, so check the certificates: an etcd with \
     TLS needs --etcd-authority, and one that asks clients for a certificate --etcd-identity too";
 const NOT_FOUND: u16 = 404;
@@ -44,13 +49,15 @@ pub struct EtcdTls {
     pub identity: Option<PathBuf>,
 }
 
+#[derive(Clone)]
 pub(crate) struct Etcd {
     agent: Agent,
     urls: Vec<String>,
     /// Counts failures, so that each sends the next request to another member.
-    turn: AtomicUsize,
+    turn: Arc<AtomicUsize>,
     /// Keeps this cluster's keys apart from others' in the same etcd.
     namespace: String,
+    compactor: history::Compactor,
 }
 
 struct Reply {
@@ -73,8 +80,9 @@ impl Etcd {
                 .split(',')
                 .map(|member| format!("{scheme}://{}", member.trim()))
                 .collect(),
-            turn: AtomicUsize::new(rand::random::<u16>().into()),
-            namespace: format!("/meridian/{name}/"),
+            turn: AtomicUsize::new(rand::random::<u16>().into()).into(),
+            namespace: format!("{ROOT}{name}/"),
+            compactor: Arc::default(),
         })
     }
 
@@ -84,6 +92,11 @@ impl Etcd {
 
     fn guard(&self, key: &str, revision: Revision) -> Value {
         json!({"key": self.key(key), "target": "MOD", "result": "EQUAL", "mod_revision": revision.0})
+    }
+
+    /// The member that answered last, or else the next to try.
+    fn member(&self) -> &str {
+        &self.urls[self.turn.load(Relaxed) % self.urls.len()]
     }
 
     /// Tries each member once. Every request here is a read, is guarded, or may be made twice.
@@ -116,6 +129,19 @@ impl Etcd {
 
     fn ask(&self, path: &str, request: &Value) -> Result<Value, Error> {
         self.parse(self.post(path, request, PATIENCE)?.body)
+    }
+
+    /// What a watch says, until the time is up.
+    fn watch(
+        &self,
+        watch: &Value,
+        timeout: Duration,
+    ) -> Result<impl Iterator<Item = Value>, Error> {
+        let reply = self.post("watch", &json!({"create_request": watch}), timeout)?;
+        let lines = BufReader::new(reply.body.into_reader()).lines().map_while(Result::ok);
+        Ok(lines.filter_map(|line| {
+            Some(serde_json::from_str::<Value>(&line).ok()?.get_mut("result")?.take())
+        }))
     }
 
     fn parse(&self, body: Body) -> Result<Value, Error> {
@@ -168,11 +194,7 @@ impl Store for Etcd {
             return Ok(true);
         }
         let watch = json!({"key": self.key(key), "start_revision": revision(&answer) + 1});
-        let stream =
-            self.post("watch", &json!({"create_request": watch}), WAIT)?.body.into_reader();
-        let lines = BufReader::new(stream).lines().map_while(Result::ok);
-        let mut messages = lines.filter_map(|line| serde_json::from_str::<Value>(&line).ok());
-        Ok(messages.any(|message| message["result"]["events"].is_array()))
+        Ok(self.watch(&watch, WAIT)?.any(|result| result["events"].is_array()))
     }
 
     /// All are asked at once, so that a silent one keeps no other's answer waiting.
@@ -186,7 +208,12 @@ impl Store for Etcd {
     }
 
     fn compact(&self, before: Revision) -> Result<(), Error> {
-        self.ask("kv/compaction", &json!({"revision": before.0})).map(drop)
+        self.compact_own_history(before);
+        Ok(())
+    }
+
+    fn lack_of_room(&self) -> Option<String> {
+        self.find_lack_of_room()
     }
 }
 
@@ -197,14 +224,18 @@ fn testify(agent: &Agent, url: &str, key: &str) -> Option<(Witness, String)> {
     let answer: Value =
         post.build().send_json(json!({"key": key})).ok()?.body_mut().read_json().ok()?;
     let [member, term] = ["member_id", "raft_term"].map(|name| number(&answer["header"][name]));
-    let get = agent.get(format!("{url}/metrics")).config().timeout_global(Some(PATIENCE));
-    let metrics = get.build().call().ok()?.into_body().read_to_string().ok()?;
+    let metrics = metrics_at(agent, url)?;
     let values =
         |name| String::from_iter(metrics.lines().filter_map(|line| line.strip_prefix(name)));
     let run = RUN_METRICS.map(values);
     let witness = Witness { member: member?, run: run.concat(), term: term? };
     (!run[..2].contains(&String::new()))
         .then(|| (witness, text(&answer["kvs"][0]["value"]).unwrap_or_default()))
+}
+
+fn metrics_at(agent: &Agent, url: &str) -> Option<String> {
+    let get = agent.get(format!("{url}/metrics")).config().timeout_global(Some(PATIENCE));
+    get.build().call().ok()?.into_body().read_to_string().ok()
 }
 
 fn is_never_sent(error: &ureq::Error) -> bool {

@@ -4,17 +4,19 @@ use std::{
     io::{self, Read, Write},
     net::{Shutdown, SocketAddr, TcpListener, TcpStream},
     process::{Child, Command, Stdio},
-    sync::LazyLock,
+    sync::{Arc, LazyLock},
     thread,
     time::{Duration, Instant},
 };
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use meridian_world::{RegionId, ServerId};
+use serde_json::{Value, json};
 
 use super::cluster::temporary_folder;
 use crate::{
-    Owned, Report,
-    coordinator::tests::profile,
+    Directory, Ledger, Owned, Report,
+    coordinator::tests::{profile, town},
     document,
     store::{Commit, Etcd, Revision, Store},
 };
@@ -22,7 +24,10 @@ use crate::{
 /// A shell ends etcd and deletes its folder once the tests' process has ended.
 const WARDEN: &str = r#"etcd --data-dir "$0" "$@" & read -r _; kill -9 $!; wait; rm -r "$0""#;
 
-static ETCD: LazyLock<(SocketAddr, Child)> = LazyLock::new(|| {
+static ETCD: LazyLock<(SocketAddr, Child)> = LazyLock::new(|| start_etcd(&[]));
+
+/// It ends when the child is dropped.
+fn start_etcd(flags: &[&str]) -> (SocketAddr, Child) {
     // No other test takes ports at this address.
     let ports = [(); 2].map(|()| TcpListener::bind("127.0.0.97:0").unwrap());
     let addresses = ports.map(|port| port.local_addr().unwrap());
@@ -31,10 +36,10 @@ static ETCD: LazyLock<(SocketAddr, Child)> = LazyLock::new(|| {
     command.args(["-c", WARDEN]).arg(temporary_folder().keep());
     command.args(["--listen-client-urls", &clients, "--advertise-client-urls", &clients]);
     command.args(["--listen-peer-urls", &peers, "--initial-advertise-peer-urls", &peers]);
-    command.args(["--initial-cluster", &format!("default={peers}")]);
+    command.args(["--initial-cluster", &format!("default={peers}")]).args(flags);
     command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
     (addresses[0], command.spawn().unwrap())
-});
+}
 
 fn store_at(members: &str) -> Etcd {
     Etcd::new(&format!("{members}/{}", rand::random::<u64>()), None).unwrap()
@@ -42,7 +47,11 @@ fn store_at(members: &str) -> Etcd {
 
 /// A namespace of its own.
 pub fn empty_store() -> Etcd {
-    let (store, started) = (store_at(&ETCD.0.to_string()), Instant::now());
+    empty_store_at(ETCD.0)
+}
+
+fn empty_store_at(etcd: SocketAddr) -> Etcd {
+    let (store, started) = (store_at(&etcd.to_string()), Instant::now());
     while let Err(error) = store.read("") {
         assert!(started.elapsed() < Duration::from_secs(60), "is etcd installed? {error}");
         thread::sleep(Duration::from_millis(100));
@@ -114,4 +123,72 @@ fn an_etcd_without_its_gateway_is_said_to_lack_that() {
         io::copy(&mut client, &mut io::sink())
     });
     assert!(store.read("").is_err_and(|it| it.to_string().contains("enable-grpc-gateway")));
+}
+
+/// Makes a request as another program, and says whether etcd has served it.
+fn ask(etcd: SocketAddr, path: &str, request: Value) -> bool {
+    let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
+    agent.post(format!("http://{etcd}/v3/kv/{path}")).send_json(request).is_ok()
+}
+
+/// Writes, and compacts up to that write. Returns its revision.
+fn write_and_compact(store: &Etcd) -> Revision {
+    let revision = store.commit(Commit { guards: Vec::new(), ..creation("key", "value") });
+    let revision = revision.unwrap().unwrap();
+    store.compact(revision).unwrap();
+    revision
+}
+
+fn has_revision(etcd: SocketAddr, revision: u64) -> bool {
+    ask(etcd, "range", json!({"key": "AA==", "revision": revision}))
+}
+
+fn await_compaction(etcd: SocketAddr, store: &Etcd) {
+    let (first, started) = (write_and_compact(store), Instant::now());
+    while has_revision(etcd, first.0) {
+        assert!(started.elapsed() < Duration::from_secs(120), "it was never compacted");
+        write_and_compact(store);
+    }
+}
+
+#[test]
+fn an_etcd_that_only_meridians_worlds_use_is_compacted_again_and_again() {
+    let (etcd, _process) = start_etcd(&[]);
+    let worlds = [(); 2].map(|()| empty_store_at(etcd));
+    worlds.iter().cycle().take(4).for_each(|world| await_compaction(etcd, world));
+}
+
+#[test]
+fn another_programs_history_is_kept_even_after_it_has_deleted_its_keys() {
+    for key in ["/locks/a", "/meridian", "/meridian0", "/registry/pods"] {
+        let (etcd, _process) = start_etcd(&[]);
+        let (store, key) = (empty_store_at(etcd), json!({"key": BASE64_STANDARD.encode(key)}));
+        let mut last = Revision::ABSENT;
+        for request in ["put", "deleterange"] {
+            assert!(ask(etcd, request, key.clone()));
+            for _ in 0..3 {
+                last = write_and_compact(&store);
+                assert!(has_revision(etcd, 2), "after {request} of {key}");
+            }
+        }
+        // Once the owner has dropped it, all that is left is Meridian's.
+        assert!(ask(etcd, "compaction", json!({"revision": last.0})));
+        await_compaction(etcd, &store);
+    }
+}
+
+#[test]
+fn the_status_says_that_etcd_is_filling_up_while_it_still_takes_writes() {
+    let (etcd, _process) = start_etcd(&["--quota-backend-bytes", "8388608"]);
+    let directory = Directory { store: Arc::new(empty_store_at(etcd)) };
+    let ledger = Ledger::found(7, town(), &[Report::new(profile(0), 0)]);
+    directory.write_ledger(&ledger, Revision::ABSENT, None).unwrap();
+    let is_said = || {
+        directory.status().unwrap().problems.iter().any(|it| it.contains("of its 8 MiB, and takes"))
+    };
+    assert!(!is_said());
+    for key in 0..10 {
+        directory.store.commit(creation(&key.to_string(), &"x".repeat(500_000))).unwrap();
+    }
+    assert!(is_said() && directory.check_writes().is_ok());
 }
