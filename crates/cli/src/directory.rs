@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, path::PathBuf};
 
 use anyhow::{bail, ensure};
-use clap::{Arg, ArgAction, Command};
+use clap::{Arg, ArgAction, ArgMatches, Command};
 use meridian_directory::{Directory, EmbeddedService, EtcdTls};
 use meridian_launcher::read_secret;
 
@@ -42,7 +42,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 /// How other subcommands find the directory.
 #[derive(clap::Args)]
-#[command(next_help_heading = "Directory", defer = offer_insecure)]
+#[command(next_help_heading = "Directory")]
 pub struct Location {
     /// [tls://]HOST:PORT of an embedded directory, or etcd://HOST:PORT,HOST:PORT/NAME.
     #[arg(long, env = "MERIDIAN_DIRECTORY", default_value = DEFAULT_ADDRESS, value_name = "ADDRESS")]
@@ -56,18 +56,38 @@ pub struct Location {
     /// The certificate and private key to show to etcd.
     #[arg(long, env = "MERIDIAN_ETCD_IDENTITY", value_name = "PEM", requires = "etcd_authority")]
     etcd_identity: Option<PathBuf>,
-    #[arg(from_global)]
-    insecure: bool,
+    #[command(flatten)]
+    insecure: Insecure,
 }
 
-/// Adds `--insecure` to a subcommand, unless that has the flag already for a risk of its own.
-fn offer_insecure(command: Command) -> Command {
-    if command.get_arguments().any(|it| it.get_id() == "insecure") {
-        return command;
+/// The flag `--insecure`. A subcommand that has it already, for a risk of its own, keeps that one.
+struct Insecure(bool);
+
+impl clap::Args for Insecure {
+    fn augment_args(command: Command) -> Command {
+        command.defer(|command| {
+            if command.get_arguments().any(|it| it.get_id() == "insecure") {
+                return command;
+            }
+            let flag = Arg::new("insecure").long("insecure").env("MERIDIAN_INSECURE");
+            let help = "Reach etcd on another machine without TLS, though others then can too";
+            command.arg(flag.action(ArgAction::SetTrue).help(help).help_heading("Directory"))
+        })
     }
-    let flag = Arg::new("insecure").long("insecure").env("MERIDIAN_INSECURE");
-    let help = "Reach etcd on another machine without TLS. Whoever reaches it can edit the cluster";
-    command.arg(flag.action(ArgAction::SetTrue).help(help).help_heading("Directory"))
+
+    fn augment_args_for_update(command: Command) -> Command {
+        Self::augment_args(command)
+    }
+}
+
+impl clap::FromArgMatches for Insecure {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
+        Ok(Self(matches.get_flag("insecure")))
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        Self::from_arg_matches(matches).map(|new| *self = new)
+    }
 }
 
 impl Location {
@@ -76,7 +96,7 @@ impl Location {
         let tls = self.etcd_authority.clone().map(|authority| EtcdTls { authority, identity });
         let directory = Directory::at(&self.directory, self.secret()?.as_ref(), tls.as_ref())?;
         if tls.is_none()
-            && !self.insecure
+            && !self.insecure.0
             && let Some(member) = self.etcd_members().find(|member| !is_on_this_machine(member))
         {
             bail!(

@@ -179,16 +179,22 @@ fn another_programs_history_is_kept_even_after_it_has_deleted_its_keys() {
 
 #[test]
 fn the_status_says_that_etcd_is_filling_up_while_it_still_takes_writes() {
-    let (etcd, _process) = start_etcd(&["--quota-backend-bytes", "8388608"]);
+    let (etcd, _process) = start_etcd(&["--quota-backend-bytes", "33554432"]);
     let directory = Directory { store: Arc::new(empty_store_at(etcd)) };
     let ledger = Ledger::found(7, town(), &[Report::new(profile(0), 0)]);
     directory.write_ledger(&ledger, Revision::ABSENT, None).unwrap();
     let is_said = || {
-        directory.status().unwrap().problems.iter().any(|it| it.contains("of its 8 MiB, and takes"))
+        directory
+            .status()
+            .unwrap()
+            .problems
+            .iter()
+            .any(|it| it.contains("of its 32 MiB, and takes"))
     };
     assert!(!is_said());
-    for key in 0..10 {
+    for key in 0..36 {
         directory.store.commit(creation(&key.to_string(), &"x".repeat(500_000))).unwrap();
     }
-    assert!(is_said() && directory.check_writes().is_ok());
+    assert!(is_said());
+    directory.check_writes().unwrap();
 }
