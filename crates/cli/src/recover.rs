@@ -198,7 +198,7 @@ mod tests {
         let (name, peer_address, client_url, admin_url, domain) = Default::default();
         let server = ServerStatus {
             id: ServerId(0),
-            profile: Profile { name, peer_address, client_url, admin_url, domain },
+            profile: Profile { name, peer_address, client_url, admin_url, domain, kernel: None },
             phase: Phase::Serving,
             is_empty: false,
             is_starting: false,

@@ -47,7 +47,8 @@ pub struct Args {
     /// This machine's address, as other servers and clients reach it.
     #[arg(long, env = "MERIDIAN_HOST", default_value = "127.0.0.1")]
     host: String,
-    /// Servers that may fail together share a domain, and hold no two copies [default: HOST]
+    /// Servers that may fail together share a domain, and hold no two copies [default: one for
+    /// each machine, which its containers share]
     #[arg(long, env = "MERIDIAN_DOMAIN")]
     domain: Option<String>,
     /// Unique in the cluster, and the same after a restart [default: HOST:PORT for peers]
@@ -436,8 +437,18 @@ impl Args {
                 _ => format!("http://{}", address(admin)?),
             },
             domain: self.domain.as_ref().unwrap_or(&self.host).clone(),
+            kernel: self.domain.is_none().then(kernel_id).transpose()?,
         })
     }
+}
+
+/// It is the same in all of a machine's containers, until the machine boots again.
+fn kernel_id() -> Result<String> {
+    const FILE: &str = "/proc/sys/kernel/random/boot_id";
+    let id = std::fs::read_to_string(FILE).with_context(|| {
+        format!("can't tell from {FILE} which machine this is; name it or its rack with --domain")
+    })?;
+    Ok(id.trim().to_owned())
 }
 
 fn parse_route(text: &str) -> Result<(ServerId, String)> {

@@ -74,6 +74,7 @@ fn report(server: usize) -> Report {
         client_url: format!("wss://{host}:7400"),
         admin_url: format!("http://{host}:8400"),
         domain: format!("eu-central-1-rack-{}", server % 50),
+        kernel: None,
     };
     let random = u64::MAX - server as u64;
     Report { folder: random, ..Report::new(profile, random) }

@@ -203,7 +203,7 @@ impl Coordinator {
                 unlisted.push(report);
                 continue;
             };
-            ledger.listings.entry(id).and_modify(|it| it.profile.clone_from(&report.profile));
+            ledger.listings.entry(id).and_modify(|it| it.take_profile(&report.profile));
             ledger.tenures.entry(id).and_modify(|it| it.handle_health(&report.health));
             for owned in &report.health.owned {
                 ledger.history.add_lineage(owned.region, owned.last_recovery);
@@ -230,6 +230,7 @@ impl Coordinator {
                 None => {}
             }
         }
+        ledger.group_by_machine(survey.alive.values().map(|report| &report.profile));
     }
 
     /// When most are absent, the likelier fault is the way to the directory, or a power cut. So each

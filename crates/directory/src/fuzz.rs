@@ -8,7 +8,8 @@ use crate::{
 
 fn report(name: &str) -> Report {
     let [name, peer_address, client_url, admin_url, domain] = [name; 5].map(str::to_owned);
-    let mut report = Report::new(Profile { name, peer_address, client_url, admin_url, domain }, 9);
+    let profile = Profile { name, peer_address, client_url, admin_url, domain, kernel: None };
+    let mut report = Report::new(profile, 9);
     report.pid = 1;
     let voters = [0, 1].map(ServerId)[..].into();
     report.health.owned.push(Owned {

@@ -154,7 +154,9 @@ impl Ledger {
         };
         let listing =
             |founder: &Report| (ledger.admit(founder, Phase::Serving), founder.incarnation);
+        let profiles = founders.iter().map(|founder| &founder.profile);
         let founders = founders.iter().map(listing).collect();
+        ledger.group_by_machine(profiles);
         ledger.history.note_all_lineages();
         ledger.replan(&vec![1; ledger.world.land.region_count()]);
         Self { revision: 1, founders, ..ledger }
@@ -277,7 +279,7 @@ impl Ledger {
             let is_listed = |id: &ServerId| next.folder_of(*id) == Some(report.folder);
             let Some(id) = next.id_of(report.name()).filter(is_listed) else { continue };
             let profile = Profile { name: report.name().to_owned(), ..report.profile.clone() };
-            next.listings.entry(id).and_modify(|listing| listing.profile = profile);
+            next.listings.entry(id).and_modify(|listing| listing.take_profile(&profile));
             next.unheard.remove(&id);
         }
         let has_stayed = |id: &ServerId| next.address_of(*id) == self.address_of(*id);
@@ -479,7 +481,8 @@ impl Ledger {
         if !self.listings.contains_key(&id) {
             let phase = if self.forgotten.remove(&id) { Phase::Draining } else { phase };
             let folder = DataFolder { id: report.folder, since: self.revision + 1 };
-            self.listings.insert(id, Listing { profile: report.profile.clone(), phase });
+            let profile = Profile { kernel: None, ..report.profile.clone() };
+            self.listings.insert(id, Listing { profile, phase });
             self.tenures.insert(id, Tenure::first(folder));
         }
         id

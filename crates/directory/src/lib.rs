@@ -19,6 +19,7 @@ mod folder;
 mod fuzz;
 mod generation;
 mod ledger;
+mod machines;
 mod member;
 mod membership;
 mod note;

@@ -21,6 +21,10 @@ pub struct Profile {
     pub admin_url: String,
     /// Servers that may fail together share a domain.
     pub domain: String,
+    /// The id of its running kernel, if it was given no domain. `domain` is then its host, and the
+    /// ledger lists it in the domain of its machine. A listing has no kernel.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kernel: Option<String>,
 }
 
 /// One process's sign of life. It is also how a new server asks to join.

@@ -18,6 +18,7 @@ pub(crate) fn profile(server: usize) -> Profile {
         client_url: format!("ws://{name}:2"),
         admin_url: format!("http://{name}:3"),
         domain: name.clone(),
+        kernel: None,
         name,
     }
 }

@@ -23,6 +23,7 @@ fn report(server: u64) -> Report {
         client_url: format!("wss://{host}:7400"),
         admin_url: format!("http://{host}:8400"),
         domain: format!("eu-central-1-rack-{:02}", server % 50),
+        kernel: None,
     };
     Report { folder: u64::MAX - server, ..Report::new(profile, u64::MAX - server) }
 }
