@@ -6,10 +6,11 @@ use std::{
     path::{Path, PathBuf},
     process::Command,
     sync::Arc,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
+use boot_time::Instant;
 use meridian_admin::{Admin, Door, Monitor, cluster_routes};
 use meridian_directory::{
     Error, Health, KeptCopy, Membership, ORDERS_LAPSE_AFTER, Permit, Profile,

@@ -6,9 +6,10 @@ use std::{
     path::Path,
     sync::Arc,
     thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
+use boot_time::Instant;
 use meridian_placement::{Halt, Identity, Map};
 use meridian_world::{Moment, ServerId};
 use parking_lot::{Condvar, Mutex};
@@ -32,6 +33,7 @@ struct Shared {
     member: Member,
     directory: Directory,
     name: String,
+    /// By a clock that counts a suspend, since orders to recover must lapse in one.
     started: Instant,
     is_stopping: Mutex<bool>,
     stopped: Condvar,

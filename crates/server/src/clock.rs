@@ -2,14 +2,16 @@
 
 use std::{
     io::{self, ErrorKind},
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, SystemTime},
 };
 
+use boot_time::Instant;
 use meridian_world::{Moment, TimeOfDay};
 use mio::{Events, Poll};
 use rustix::time::{ClockId, clock_gettime};
 
-/// The steady clock that a server's threads share.
+/// The steady clock that a server's threads share. Leases go by it, so it counts the time for
+/// which the machine was suspended, as the standard library's `Instant` doesn't.
 ///
 /// Its seconds start with the wall clock's, so servers whose clocks agree take their steps and
 /// close their slots together, and one wake-up serves many packets. If not, it only costs time.

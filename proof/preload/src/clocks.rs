@@ -10,6 +10,7 @@ use crate::{original, settings::SLOW_TIME, work};
 
 const CLOCK_REALTIME: c_int = 0;
 pub const CLOCK_MONOTONIC: c_int = 1;
+const CLOCK_BOOTTIME: c_int = 7;
 const TIMER_ABSTIME: c_int = 1;
 const SYS_FUTEX: c_long = if cfg!(target_arch = "x86_64") { 202 } else { 98 };
 const FUTEX_WAIT: c_long = 0;
@@ -56,7 +57,7 @@ impl Pace {
     /// `None` for a clock that counts CPU time, which is not slowed.
     fn start_ns(self, clock: c_int) -> Option<i128> {
         match clock {
-            CLOCK_MONOTONIC => Some(self.monotonic_start_ns),
+            CLOCK_MONOTONIC | CLOCK_BOOTTIME => Some(self.monotonic_start_ns),
             CLOCK_REALTIME => Some(self.realtime_start_ns),
             _ => None,
         }

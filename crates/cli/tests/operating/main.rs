@@ -17,6 +17,7 @@ mod recovery;
 mod slow_imports;
 mod stage;
 mod stored_rules;
+mod suspend;
 mod up;
 mod upgrade;
 mod waits;
