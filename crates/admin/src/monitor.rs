@@ -102,7 +102,8 @@ impl Monitor {
     }
 
     /// How the server is doing by `map`, unless it is too busy or too broken to say.
-    pub fn examine(&mut self, server: &Server, map: &Map) -> Option<Vitals> {
+    /// `is_new` is as in [`Health`].
+    pub fn examine(&mut self, server: &Server, map: &Map, is_new: bool) -> Option<Vitals> {
         if self.finds_disk_stuck(server) {
             return None;
         }
@@ -141,11 +142,13 @@ impl Monitor {
         let is_left_behind = found.misses_a_newcomer && regions_unheard > 0;
         self.takes_clients = is_serving
             && is_open
+            && !is_new
             && !is_left_behind
             && (self.takes_clients || is_ready || serves_the_rest);
         let health = Health {
             revision: map.revision,
             is_ready,
+            is_new,
             unreached: found.unreached,
             clients: front.sessions.connections,
             clock_error_s: host.clock_error_s,

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use meridian_directory::Order;
 
-use crate::console;
+use crate::{console, status};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -34,9 +34,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let names = args.servers.iter().map(name).collect::<anyhow::Result<Vec<_>>>()?;
     let deadline = Instant::now() + Duration::from_secs(args.timeout_s.into());
     loop {
-        let left = console.status()?.remainder(&names);
+        let status = console.status()?;
+        let left = status.remainder(&names);
         if left.is_empty() {
             println!("Drained. Stop them for good, and the cluster will forget them.");
+            status::print_spare_folders(&status);
             return Ok(());
         }
         ensure!(Instant::now() < deadline, "they aren't empty yet; `meridian status` says why");

@@ -18,6 +18,7 @@ mod demo;
 mod directory;
 mod drain;
 mod export;
+mod farewell;
 mod import;
 mod keys;
 mod log_writer;
@@ -152,16 +153,14 @@ fn main() -> ExitCode {
     allow_many_sockets();
     let outcome = run(command).and_then(|()| output::check());
     log.finish();
-    match outcome {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) if log_format == LogFormat::Json => {
-            tracing::error!("{error:#}");
-            ExitCode::FAILURE
-        }
-        Err(error) => {
-            log.write_last(&format!("error: {error:#}\n"));
-            ExitCode::FAILURE
-        }
+    let Err(error) = outcome else { return ExitCode::SUCCESS };
+    match log_format == LogFormat::Json {
+        true => tracing::error!("{error:#}"),
+        false => log.write_last(&format!("error: {error:#}\n")),
+    }
+    match error.is::<farewell::LastCopies>() {
+        true => meridian_launcher::LEFT_LAST_COPIES.into(),
+        false => ExitCode::FAILURE,
     }
 }
 

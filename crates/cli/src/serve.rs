@@ -27,6 +27,7 @@ use ureq::http::Uri;
 use crate::{
     create,
     directory::Location,
+    farewell::Farewell,
     reload::Reloader,
     security::Security,
     signals::{self, StopRequest},
@@ -249,23 +250,26 @@ impl Running {
         match (outcome, self.server.stop()) {
             (Err(Error::Halted(_)), _) => {}
             (Err(refusal), _) => return Err(refusal.into()),
-            (Ok(()), Err(failure)) => self.membership.halt(failure.downcast::<Halt>()?),
-            (Ok(()), Ok(())) => return Ok(()),
+            (Ok(_), Err(failure)) => self.membership.halt(failure.downcast::<Halt>()?),
+            (Ok(farewell), Ok(())) => return farewell.say(),
         }
         stand_by(&self.membership, &self.admin, &stop)
     }
 
-    fn work_until(&mut self, stop: &StopRequest) -> Result<(), Error> {
+    fn work_until(&mut self, stop: &StopRequest) -> Result<Farewell, Error> {
         while self.server.is_running() && !stop.is_made() {
             self.pulse()?;
         }
+        let mut farewell = None;
         if self.server.is_running() {
             self.hand_over()?;
             self.wait_for_silent_voters_to_be_dropped();
+            farewell = self.farewell();
             self.leave_seats();
         }
         // That may be what has stopped it.
-        self.membership.next_map(Duration::ZERO).map(drop)
+        self.membership.next_map(Duration::ZERO)?;
+        Ok(farewell.unwrap_or(Farewell::Copies))
     }
 
     /// Carries the directory's word to the server, and the server's health to those who ask.
@@ -275,7 +279,8 @@ impl Running {
             self.map = map;
         }
         self.reloader.poll(&self.server);
-        let Some(vitals) = self.monitor.examine(&self.server, &self.map) else { return Ok(None) };
+        let vitals = self.monitor.examine(&self.server, &self.map, self.membership.is_new());
+        let Some(vitals) = vitals else { return Ok(None) };
         if let Some(clock) = self.server.agreed_clock() {
             self.reloader.door.set_clock(clock);
         }
@@ -326,7 +331,7 @@ impl Running {
             let left = health.as_ref().map(|health| (health.owned.len(), health.clients));
             let is_serving = |id: &ServerId| self.map.members[id].standing == Standing::Serving;
             let obstacle = if left == Some((0, 0)) && !is_serving(&self.id) {
-                tracing::info!("all is handed over");
+                tracing::info!("other servers have taken over its regions and clients");
                 return Ok(());
             } else if !self.do_others_serve() {
                 "no other server takes work"
@@ -345,6 +350,11 @@ impl Running {
             tracing::warn!(regions, clients, "stopping without a full hand-over, since {obstacle}");
             return Ok(());
         }
+    }
+
+    fn farewell(&self) -> Option<Farewell> {
+        let (me, map, is_drained) = (self.id, self.map.clone(), self.membership.is_drained());
+        self.server.probe().with_host(move |host| Farewell::of(me, &map, host, is_drained))
     }
 
     /// A seat may name entries that were committed without this disk, and only a log that has them can fill it.

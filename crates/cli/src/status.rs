@@ -1,6 +1,6 @@
 //! `meridian status`: the servers, their work, and whatever is wrong.
 
-use meridian_directory::{Health, ServerStatus, Status};
+use meridian_directory::{Health, Phase, ServerStatus, Status};
 
 use crate::console;
 
@@ -48,12 +48,33 @@ fn print(status: &Status) {
              acknowledged changes that the world lacks, which `meridian salvage` can read."
         ),
     }
+    print_spare_folders(status);
+    for server in servers.iter().filter(|it| it.health.as_ref().is_some_and(|it| it.is_new)) {
+        println!(
+            "{} is new: its /ready fails until it has work, and every region has all its copies.",
+            server.profile.name
+        );
+    }
     problems.iter().for_each(|problem| println!("! {problem}"));
     if problems.is_empty() {
         match regions.iter().filter(|region| !region.is_settled()).count() {
             0 => println!("All is well."),
             moving => println!("All is well. Regions on the move: {moving}."),
         }
+    }
+}
+
+/// Says whose data folders no region needs.
+pub fn print_spare_folders(status: &Status) {
+    let is_spare = |it: &&ServerStatus| {
+        it.phase == Phase::Draining
+            && it.health.as_ref().is_none_or(|health| health.kept.is_empty())
+            && status.remainder(&[&it.profile.name]).regions == 0
+    };
+    let spare = Vec::from_iter(status.servers.iter().filter(is_spare).map(|it| &*it.profile.name));
+    match spare.is_empty() {
+        true => println!("Keep every data folder. To be rid of one, run `meridian drain NAME`."),
+        false => println!("Drained, so their data folders may be deleted: {}.", spare.join(", ")),
     }
 }
 

@@ -1,6 +1,7 @@
 //! Turns the servers' reports into edits of the ledger. It has no clock and does no I/O.
 
 mod balance;
+mod newcomers;
 mod restarts;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -108,6 +109,7 @@ impl Coordinator {
             next.replan(&self.balance.loads());
         }
         next.count_copies(&survey.voters);
+        self.release_newcomers(now, &mut next, &survey);
         Self::note_empty(&mut next, &survey);
         if survey.all_regions_run() {
             let is_draining =
@@ -226,6 +228,7 @@ impl Coordinator {
                 None if is_current => {
                     let id = ledger.admit(report, Phase::Joining);
                     ledger.empty.insert(id);
+                    ledger.newcomers.insert(id);
                 }
                 None => {}
             }

@@ -63,6 +63,9 @@ pub struct Ledger {
     /// The servers that no region needs: they are new and have had no work, or their drains have ended.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub(crate) empty: BTreeSet<ServerId>,
+    /// The servers with new data folders that may not yet say that they are ready (`coordinator/newcomers.rs`).
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(crate) newcomers: BTreeSet<ServerId>,
     /// The servers that were drained and then forgotten.
     #[serde(default)]
     forgotten: BTreeSet<ServerId>,
@@ -144,6 +147,7 @@ impl Ledger {
             given_up: BTreeSet::new(),
             tenures: BTreeMap::new(),
             empty: BTreeSet::new(),
+            newcomers: BTreeSet::new(),
             forgotten: BTreeSet::new(),
             dropped_copies: Vec::new(),
             plan: Vec::new(),
@@ -366,6 +370,7 @@ impl Ledger {
             }
         }
         self.tenures.insert(id, tenure);
+        self.newcomers.insert(id);
         Ok(())
     }
 
@@ -511,6 +516,7 @@ impl Ledger {
         self.given_up.remove(&id);
         self.unheard.remove(&id);
         self.empty.remove(&id);
+        self.newcomers.remove(&id);
         self.forgotten.insert(id);
     }
 

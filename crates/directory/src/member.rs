@@ -95,6 +95,11 @@ impl Member {
         self.state.lock().cache.as_ref().map(|it| it.ledger.listings.clone()).unwrap_or_default()
     }
 
+    /// Puts a question about this server to the last ledger that listed it.
+    pub fn is_so(&self, question: impl FnOnce(&Ledger, ServerId) -> bool) -> bool {
+        self.state.lock().cache.as_ref().is_some_and(|it| question(&it.ledger, it.id))
+    }
+
     pub fn set_health(&self, now: Moment, mut health: Health) {
         let mut state = self.state.lock();
         if state.cache.as_ref().is_none_or(|cache| !cache.ledger.has_recovered) {
@@ -300,7 +305,7 @@ impl Member {
         let (id, profile) = (ledger.find(&self.name)?, self.state.lock().report.profile.clone());
         ledger.replace_folder(id, self.folder, former.as_ref())?;
         // Or the others would dial the old process's address until the coordinator's next round.
-        ledger.listings.entry(id).and_modify(|listing| listing.profile = profile);
+        ledger.listings.entry(id).and_modify(|listing| listing.take_profile(&profile));
         ledger.revision += 1;
         if self.directory.write_ledger_if_silent(&ledger, read_at, &self.name, silent_at)? {
             tracing::warn!("this data folder has taken the place of a silent one");

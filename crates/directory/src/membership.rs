@@ -1,13 +1,7 @@
 //! The threads and clocks around a [`Member`]: one thread reports, one watches the ledger, one
 //! stands for coordinator, and one raises the folder's generation, which may wait for the disk.
 
-use std::{
-    collections::BTreeMap,
-    path::Path,
-    sync::Arc,
-    thread,
-    time::Duration,
-};
+use std::{collections::BTreeMap, path::Path, sync::Arc, thread, time::Duration};
 
 use boot_time::Instant;
 use meridian_placement::{Halt, Identity, Map};
@@ -16,7 +10,7 @@ use parking_lot::{Condvar, Mutex};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    Directory, Error, Health, KeptCopy, Listing, Permit, Profile, directory::LEDGER,
+    Directory, Error, Health, KeptCopy, Listing, Permit, Phase, Profile, directory::LEDGER,
     election::Candidate, member::Member, reporter::Reporter, store::Revision,
 };
 
@@ -67,6 +61,18 @@ impl Membership {
     /// Every server in the last ledger that was heard of.
     pub fn listings(&self) -> BTreeMap<ServerId, Listing> {
         self.shared.member.listings()
+    }
+
+    /// Whether this server's data folder is new, and the regions have not had all their copies since.
+    pub fn is_new(&self) -> bool {
+        self.shared.member.is_so(|ledger, id| ledger.newcomers.contains(&id))
+    }
+
+    /// Whether this server's drain has ended, so that no region needs it.
+    pub fn is_drained(&self) -> bool {
+        self.shared.member.is_so(|ledger, id| {
+            ledger.empty.contains(&id) && ledger.listings[&id].phase == Phase::Draining
+        })
     }
 
     /// Sets what the next report says. A server that stops calling this is taken to be hung.

@@ -116,6 +116,10 @@ pub struct Health {
     pub revision: u64,
     /// Whether it hears from every region, and has caught up on those that it holds.
     pub is_ready: bool,
+    /// Whether it takes no clients from a load balancer yet, since its data folder is new, and the
+    /// regions have not had all their copies since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_new: bool,
     /// The other servers in that map that it doesn't hear, not even through a third.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unreached: BTreeSet<ServerId>,

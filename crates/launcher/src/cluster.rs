@@ -228,6 +228,11 @@ impl LocalCluster {
         self.servers.iter_mut().try_for_each(Server::check)
     }
 
+    /// The exit status of the last process of this server that [`Self::check`] has found ended.
+    pub fn exit_code(&self, server: usize) -> Option<i32> {
+        self.servers[server].exit_code
+    }
+
     /// Starts one more server, and returns its number.
     pub fn add(&mut self, plan: ServerPlan) -> anyhow::Result<usize> {
         let server = self.len();

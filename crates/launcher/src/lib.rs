@@ -16,3 +16,4 @@ pub use directory::LocalDirectory;
 pub use keys::{Keys, client_authority, read_secret, read_signing_key, read_token_keys};
 pub use plan::{ClusterPlan, DirectoryPlan, ServerPlan};
 pub use port::Port;
+pub use server::LEFT_LAST_COPIES;

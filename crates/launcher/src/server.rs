@@ -14,6 +14,9 @@ use crate::{
     process::{Process, last_words, on_cores},
 };
 
+/// The exit status of a server that has stopped in order, and left regions without a majority.
+pub const LEFT_LAST_COPIES: u8 = 3;
+
 pub(crate) struct Server {
     pub name: String,
     pub data: PathBuf,
@@ -22,6 +25,7 @@ pub(crate) struct Server {
     pub client_port: Port,
     pub admin_port: Port,
     pub peer_port: Port,
+    pub exit_code: Option<i32>,
     process: Option<Process>,
     last_signal: Option<Signal>,
 }
@@ -37,6 +41,7 @@ impl Server {
             admin_port: Port::given_or_free(plan.admin_port)?,
             peer_port: Port::given_or_free(plan.peer_port)?,
             plan,
+            exit_code: None,
             process: None,
             last_signal: None,
         })
@@ -84,12 +89,13 @@ impl Server {
         self.process.is_some() && self.last_signal.is_none_or(|signal| signal == Signal::CONT)
     }
 
-    /// Notices if it has ended, and fails unless it was told to and did so cleanly.
+    /// Notices if it has ended, and fails unless it was told to and did so in order.
     pub fn check(&mut self) -> anyhow::Result<()> {
         let Some(status) = self.process.as_mut().and_then(Process::exit) else { return Ok(()) };
         let was_told = self.last_signal == Some(Signal::TERM);
         self.kill();
-        if !(was_told && status.success()) {
+        self.exit_code = status.code();
+        if !(was_told && (status.success() || self.exit_code == Some(LEFT_LAST_COPIES.into()))) {
             bail!("{} ended ({status}); {}", self.name, last_words(&self.log));
         }
         Ok(())

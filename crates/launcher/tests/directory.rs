@@ -41,7 +41,7 @@ impl Stage {
         let data = self.folder.path().join(data);
         fs::create_dir_all(&data).unwrap();
         let [name, peer_address, client_url, admin_url, domain] = [name; 5].map(str::to_owned);
-        let profile = Profile { name, peer_address, client_url, admin_url, domain };
+        let profile = Profile { name, peer_address, client_url, admin_url, domain, kernel: None };
         Membership::join(self.directory.client(), &data, profile, rand::random())
     }
 

@@ -14,6 +14,7 @@ mod monitoring;
 mod one_area;
 mod one_instant;
 mod recovery;
+mod replacement;
 mod slow_imports;
 mod stage;
 mod stored_rules;

@@ -69,11 +69,14 @@ fn a_session_that_was_superseded_while_its_server_was_suspended_changes_nothing(
     let [library, file] = ["suspend.so", "suspended"].map(|it| stage.folder.path().join(it));
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operating/suspend.c");
     let mut compiler = Command::new("cc");
-    assert!(compiler.args(["-shared", "-fPIC", source, "-o"]).arg(&library).status().unwrap().success());
+    assert!(
+        compiler.args(["-shared", "-fPIC", source, "-o"]).arg(&library).status().unwrap().success()
+    );
     let suspended_ns = File::create(&file).unwrap();
     suspended_ns.set_len(8).unwrap();
     let env = [("LD_PRELOAD", library), ("SUSPENDED_NS", file)];
-    stage.cluster.plan_mut(0).env = env.map(|(it, path)| (it.into(), path.display().to_string())).into();
+    stage.cluster.plan_mut(0).env =
+        env.map(|(it, path)| (it.into(), path.display().to_string())).into();
     stage.cluster.restart(0).unwrap();
     stage.settle();
 

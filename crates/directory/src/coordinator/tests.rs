@@ -254,3 +254,29 @@ fn drains_that_together_would_cost_a_copy_are_refused_in_any_order() {
         assert_eq!(outcomes, [true, true, false]);
     }
 }
+
+#[test]
+fn a_newcomer_is_held_back_until_the_copies_of_a_stopped_server_are_rebuilt() {
+    let mut cluster = Cluster::new(3);
+    cluster.reports[0].0.is_leaving = true;
+    cluster.start(3);
+    cluster.run(10);
+    assert_eq!(cluster.ledger.newcomers, [ServerId(3)].into());
+    cluster.stopped.push(0);
+    cluster.run(25);
+    assert_eq!(cluster.ledger.newcomers, [ServerId(3)].into());
+    cluster.run(10);
+    assert_eq!((cluster.share(0).1, cluster.ledger.newcomers.len()), (0, 0));
+}
+
+#[test]
+fn a_newcomer_is_not_held_back_once_no_other_server_takes_clients() {
+    let mut cluster = Cluster::new(3);
+    cluster.voters_of_last_region = 2;
+    cluster.start(3);
+    cluster.run(60);
+    assert_eq!(cluster.ledger.newcomers, [ServerId(3)].into());
+    cluster.stopped.extend(0..3);
+    cluster.run(5);
+    assert!(cluster.ledger.newcomers.is_empty());
+}
