@@ -4,7 +4,7 @@ use std::fs;
 
 use meridian_directory::Phase;
 use meridian_launcher::ServerPlan;
-use meridian_world::ServerId;
+use meridian_world::{ObjectId, ServerId};
 
 use crate::{
     monitoring::get,
@@ -35,11 +35,10 @@ fn servers_that_are_replaced_with_their_disks_whenever_a_new_one_is_ready_lose_n
 
         let (code, log) = stop(&mut stage, old);
         assert_eq!(code, Some(0), "{log}");
-        assert_says(&log, "keep its data folder");
         stage.destroy(old);
     }
     let client = stage.connect();
-    for id in Traffic::IDS.map(meridian_world::ObjectId) {
+    for id in Traffic::IDS.map(ObjectId) {
         assert_eq!(stage.runtime.block_on(client.read(id)).unwrap().version, version);
     }
 }
@@ -56,9 +55,9 @@ fn while_a_domain_is_down_a_restarted_server_is_ready_and_a_new_one_says_why_it_
         listings.get(&ServerId(3)).is_some_and(|it| it.phase == Phase::Serving)
     };
     eventually("the newcomer's share", || is_serving(&stage));
-    eventually("the reason", || stage.run("status").unwrap().contains("server-3 is new"));
     stage.cluster.wait_until_ready().unwrap();
     assert!(!is_ready(&stage, new));
+    eventually("the reason", || stage.run("status").unwrap().contains("server-3 is new"));
 
     stage.stop(2);
     stage.cluster.restart(2).unwrap();
@@ -87,4 +86,5 @@ fn only_a_drained_servers_folder_is_said_to_be_free_to_delete() {
     let (code, log) = stop(&mut stage, 0);
     assert_says(&log, "drained: its data folder may be deleted");
     assert_eq!(code, Some(0));
+    assert_says(&stop(&mut stage, 1).1, "keep its data folder");
 }
