@@ -3,7 +3,7 @@
 use std::{fmt, time::Duration};
 
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation, errors::ErrorKind};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 use crate::{Grant, KeyError, Role, signature};
 
@@ -26,7 +26,10 @@ pub struct Claims {
 
 /// RFC 7519 lets a time have a fraction, and many a login service writes one.
 fn whole_seconds<'de, D: Deserializer<'de>>(time: D) -> Result<u64, D::Error> {
-    f64::deserialize(time).map(|seconds| seconds as u64)
+    match f64::deserialize(time)? as u64 {
+        seconds @ ..=Claims::LATEST_S => Ok(seconds),
+        _ => Err(D::Error::custom("`exp` and `nbf` must be seconds since 1970, not milliseconds")),
+    }
 }
 
 /// Why a token lets nobody in.
@@ -115,6 +118,10 @@ impl fmt::Debug for TokenKey {
 }
 
 impl Claims {
+    /// The latest time that a token may name, some 30,000 years from now. A later one is today's
+    /// date in a smaller unit, and would make a token that never expires.
+    pub const LATEST_S: u64 = 999_999_999_999;
+
     /// A token without the line end or the byte order mark that a file may have given it.
     pub fn trim(token: &str) -> &str {
         token.trim_start_matches('\u{feff}').trim_ascii()

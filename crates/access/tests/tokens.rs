@@ -222,3 +222,13 @@ fn a_secret_or_a_token_is_the_same_however_it_was_saved() {
         assert_eq!(verify(&token, &[file]), Ok(ada()));
     }
 }
+
+#[test]
+fn a_token_whose_end_is_in_milliseconds_is_refused_and_not_kept_for_ever() {
+    let ending_at = |exp| verify(&hs256(SECRET, &ADA.replace("2000", exp)), &[SECRET]);
+    for exp in ["1799539200000", "1799539200000000", "1.7995392e18"] {
+        assert!(ending_at(exp).unwrap_err().to_string().contains("not milliseconds"), "{exp}");
+    }
+    let end_of_9999 = "253402300799";
+    assert!(ending_at(end_of_9999).is_ok());
+}

@@ -5,10 +5,11 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use axum::Router;
 use hyper::server::conn::http1;
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use tokio::{net::TcpListener, task::JoinHandle};
+
+use crate::operators::Routes;
 
 /// Clients leave at least 256 files for this port, the log and the links to other servers.
 const MAX_CONNECTIONS: usize = 64;
@@ -16,14 +17,15 @@ const PAUSE_AFTER_AN_ERROR: Duration = Duration::from_millis(100);
 
 /// Serves `routes` for ever. When there is no room, the oldest connection is closed. If the
 /// newest were refused instead, idle connections could keep health checks out.
-pub(crate) async fn serve(listener: TcpListener, routes: Router) {
+pub(crate) async fn serve(listener: TcpListener, routes: Routes) {
     let mut open = VecDeque::<JoinHandle<_>>::new();
     loop {
-        let Ok((tcp, _)) = listener.accept().await else {
+        let Ok((tcp, caller)) = listener.accept().await else {
             tokio::time::sleep(PAUSE_AFTER_AN_ERROR).await;
             continue;
         };
-        let service = TowerToHyperService::new(routes.clone());
+        let Ok(own) = tcp.local_addr() else { continue };
+        let service = TowerToHyperService::new(routes.between(caller.ip(), own.ip()));
         open.retain(|task| !task.is_finished());
         open.push_back(tokio::spawn(
             http1::Builder::new().serve_connection(TokioIo::new(tcp), service),

@@ -22,7 +22,7 @@ use meridian_world::{Moment, ServerId};
 use serde_json::json;
 use tokio::sync::watch;
 
-use crate::{Vitals, connections, metrics};
+use crate::{Operators, Vitals, connections, metrics, operators::Routes};
 
 /// A server that hasn't been examined for this long is stuck.
 const FRESH_FOR: Duration = Duration::from_secs(5);
@@ -59,8 +59,13 @@ pub(crate) struct Snapshot {
 
 impl Admin {
     /// Starts to answer at `listener`, which it can before the server has joined a world.
-    /// It serves `more` routes beside its own.
-    pub fn start(listener: TcpListener, profile: Profile, more: Router) -> io::Result<Self> {
+    /// It serves `more` routes beside its own, to the `operators`.
+    pub fn start(
+        listener: TcpListener,
+        profile: Profile,
+        more: Router,
+        operators: Operators,
+    ) -> io::Result<Self> {
         let (sender, latest) = watch::channel(Condition::Starting);
         let routes = Router::new()
             .route("/health", get(health))
@@ -70,8 +75,8 @@ impl Admin {
             .route("/slow-steps", get(slow_steps))
             .route("/trace", get(trace))
             .route("/map", get(map))
-            .with_state(Context { profile: Arc::new(profile), latest })
-            .merge(more);
+            .with_state(Context { profile: Arc::new(profile), latest });
+        let routes = Routes::new(routes, more, operators);
 
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         listener.set_nonblocking(true)?;

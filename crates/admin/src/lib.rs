@@ -6,9 +6,11 @@ mod door;
 mod http;
 mod metrics;
 mod monitor;
+mod operators;
 mod recovery;
 
 pub use cluster::cluster_routes;
 pub use door::Door;
 pub use http::Admin;
 pub use monitor::{Monitor, Vitals};
+pub use operators::Operators;

@@ -66,11 +66,11 @@ impl Flags {
     fn server(&self, address: &str) -> Result<Console> {
         let token = self.token.as_ref().context("--admin needs an operator's --token")?;
         let config = Agent::config_builder().proxy(None).http_status_as_error(false);
-        Ok(Console::Server {
-            agent: config.timeout_global(Some(PATIENCE)).build().into(),
-            url: format!("http://{}", address.trim_start_matches("http://").trim_end_matches('/')),
-            credentials: format!("Bearer {token}"),
-        })
+        let agent: Agent = config.timeout_global(Some(PATIENCE)).build().into();
+        let url = format!("http://{}", address.trim_start_matches("http://").trim_end_matches('/'));
+        // The token travels in the clear, so first ask whether the server takes one from here.
+        accepted(&url, agent.options(format!("{url}/cluster/status")).call())?;
+        Ok(Console::Server { agent, url, credentials: format!("Bearer {token}") })
     }
 }
 
@@ -96,11 +96,16 @@ impl Console {
     }
 }
 
-fn read<T: DeserializeOwned>(url: &str, sent: Result<Response<Body>, ureq::Error>) -> Result<T> {
+fn accepted(url: &str, sent: Result<Response<Body>, ureq::Error>) -> Result<Response<Body>> {
     let mut response = sent.with_context(|| format!("can't reach {url}; try another server"))?;
     if !response.status().is_success() {
         bail!("{url} says: {}", response.body_mut().read_to_string()?);
     }
+    Ok(response)
+}
+
+fn read<T: DeserializeOwned>(url: &str, sent: Result<Response<Body>, ureq::Error>) -> Result<T> {
+    let mut response = accepted(url, sent)?;
     let answer = response.body_mut().with_config().limit(meridian_directory::MAX_ANSWER_BYTES);
     answer.read_json().with_context(|| format!("can't read the answer of {url}"))
 }

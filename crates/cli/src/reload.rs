@@ -31,6 +31,7 @@ impl Reloader {
 
     /// Nothing changes unless every file is good.
     fn reload(&self, server: &Server) -> Result<()> {
+        self.security.check_files_can_change()?;
         let (token_keys, operator_keys) =
             (self.security.token_keys()?, self.security.operator_keys()?);
         if let Some(clock) = server.agreed_clock() {

@@ -1,14 +1,16 @@
 //! The flags of `meridian serve` that say who gets in, and what players may do.
 
 use std::{
-    net::TcpListener,
+    env,
+    net::{SocketAddr, TcpListener, ToSocketAddrs},
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use meridian_access::{Caps, Role, TokenKey};
-use meridian_launcher::{client_authority, read_token_keys};
-use meridian_server::ServerTls;
+use meridian_admin::Operators;
+use meridian_launcher::{client_authority, key_file, read_token_keys};
+use meridian_server::{Origins, ServerTls, is_local_host};
 use meridian_world::TimeOfDay;
 
 use crate::caps::CapFlags;
@@ -32,7 +34,7 @@ pub struct Security {
     /// Serve clients over TLS with a certificate for HOST and --client-url, from the cluster's own authority.
     #[arg(long, conflicts_with = "tls_cert")]
     tls: bool,
-    /// Listen beyond this machine without tokens. Whoever reaches the port can change anything.
+    /// Serve clients beyond this machine without tokens. Whoever reaches the port can change anything.
     #[arg(long, env = "MERIDIAN_INSECURE")]
     insecure: bool,
     /// Without --token-key, only this machine's own web pages may connect. Let this site's in too,
@@ -44,26 +46,66 @@ pub struct Security {
         value_delimiter = ',',
         conflicts_with = "token_key"
     )]
-    pub allow_origin: Vec<String>,
+    allow_origin: Vec<String>,
+    /// Take operators' tokens from other machines too. The admin port has no TLS, so whoever can
+    /// overhear that network can use them.
+    #[arg(long, env = "MERIDIAN_TRUST_ADMIN_NETWORK")]
+    trust_admin_network: bool,
     #[command(flatten)]
     caps: CapFlags,
 }
 
 impl Security {
-    /// Clients may come in without tokens only at a `listener` that is private.
-    pub fn check_exposure(&self, listener: &TcpListener) -> Result<()> {
+    /// Clients may come in without tokens only if all is private: the `listener`, and the `names`
+    /// by which the server is known. A public name means that a proxy leads to the listener.
+    pub fn check_exposure(&self, listener: &TcpListener, names: &[String]) -> Result<()> {
         let address = listener.local_addr()?;
-        if !address.ip().is_loopback() {
-            ensure!(
-                self.insecure || !self.token_key.is_empty(),
-                "anyone who reaches {address} could read and change the whole world; \
-                 ask for logins with --token-key, or say --insecure"
-            );
-            if !self.tls && self.tls_cert.is_none() {
-                tracing::warn!(%address, "clients' tokens and data travel unencrypted; see --tls-cert");
-            }
+        let is_listener_public = !address.ip().is_loopback();
+        if is_listener_public && !self.tls && self.tls_cert.is_none() && !self.token_key.is_empty()
+        {
+            tracing::warn!(%address, "clients' tokens and data travel unencrypted; see --tls-cert");
         }
-        Ok(())
+        if self.insecure || !self.token_key.is_empty() {
+            return Ok(());
+        }
+        let public_name = || names.iter().find(|name| !is_this_machine_only(name)).cloned();
+        match is_listener_public.then(|| address.to_string()).or_else(public_name) {
+            None => Ok(()),
+            Some(public) => bail!(
+                "anyone who reaches {public} could read and change the whole world; \
+                 ask for logins with --token-key, or say --insecure"
+            ),
+        }
+    }
+
+    /// Who may open a WebSocket to a server with these `names`.
+    pub fn origins(&self, names: &[String]) -> Origins {
+        if !self.token_key.is_empty() {
+            return Origins::Any;
+        }
+        let private_names = (!self.insecure).then(|| names.into());
+        Origins::Local { other_pages: self.allow_origin[..].into(), private_names }
+    }
+
+    /// From where the admin port takes operators' tokens.
+    pub fn operators(&self) -> Operators {
+        if self.trust_admin_network { Operators::Anywhere } else { Operators::OnThisMachine }
+    }
+
+    /// Fails if a key or a certificate is one of systemd's credentials, which are copies that it
+    /// makes only as the server starts.
+    pub fn check_files_can_change(&self) -> Result<()> {
+        let Some(copies) = env::var_os("CREDENTIALS_DIRECTORY") else { return Ok(()) };
+        let keys = self.token_key.iter().chain(&self.operator_key).map(|name| key_file(name));
+        let mut files = keys.chain(self.tls_cert.as_deref()).chain(self.tls_key.as_deref());
+        match files.find(|file| file.starts_with(&copies)) {
+            None => Ok(()),
+            Some(copy) => bail!(
+                "{} is a copy that systemd's LoadCredential made at the start, and doesn't follow \
+                 its original; restart this server, and name the original if you mean to reload it",
+                copy.display()
+            ),
+        }
     }
 
     /// The keys that let clients in.
@@ -107,6 +149,12 @@ impl Security {
     pub fn caps(&self) -> Caps {
         self.caps.caps()
     }
+}
+
+/// Whether `name` leads only to loopback. One that can't be looked up may lead anywhere.
+fn is_this_machine_only(name: &str) -> bool {
+    let is_loopback = |address: SocketAddr| address.ip().is_loopback();
+    is_local_host(name) || (name, 0).to_socket_addrs().is_ok_and(|mut all| all.all(is_loopback))
 }
 
 fn keys_in(files: &[PathBuf]) -> Result<Vec<TokenKey>> {

@@ -119,7 +119,8 @@ pub fn run(args: Args) -> Result<()> {
     let peers = args.listen("--peers", &args.peers)?;
     let clients = args.listen("--clients", &args.clients)?;
     let admin = args.listen("--admin", &args.admin)?;
-    args.security.check_exposure(&clients)?;
+    args.security.check_exposure(&clients, &args.names()?)?;
+    let origins = args.security.origins(&args.names()?);
     let token_keys = args.security.token_keys()?;
     let client_tls = args.security.client_tls(&secret, args.names()?)?;
     let scheme = if client_tls.is_some() { "wss" } else { "ws" };
@@ -128,7 +129,7 @@ pub fn run(args: Args) -> Result<()> {
     let door = Door::new(args.security.operator_keys()?, directory.clone());
     let inspector = Inspector::new(!token_keys.is_empty());
     let for_operators = inspector.routes(&door).merge(cluster_routes(directory.clone(), &door));
-    let admin = Admin::start(admin, profile.clone(), for_operators)?;
+    let admin = Admin::start(admin, profile.clone(), for_operators, args.security.operators())?;
 
     meridian_directory::await_upgrade(&directory, &args.data, &profile.name, args.force_upgrade)?;
     meridian_server::save_marks(&args.data, marks)?;
@@ -150,7 +151,7 @@ pub fn run(args: Args) -> Result<()> {
     config.settings.view.spends_budgets = args.spend_budgets;
     config.settings.view.less_detail = args.less_detail;
     config.client_tls.clone_from(&client_tls);
-    config.allowed_origins.clone_from(&args.security.allow_origin);
+    config.origins = origins;
     config.settings.token_keys = token_keys;
     config.settings.caps = args.security.caps();
     config.peer_address = Some(peer_address);

@@ -80,6 +80,7 @@ pub fn run(args: Args) -> Result<()> {
 pub fn mint(key_file: &Path, world: &str, grant: Grant, hours: u32) -> Result<String> {
     grant.check_account()?;
     let expires_s = SystemTime::UNIX_EPOCH.elapsed()?.as_secs() + u64::from(hours) * 3600;
+    let expires_s = expires_s.min(Claims::LATEST_S);
     Ok(read_signing_key(key_file)?.mint(world, &Claims { grant, expires_s, starts_s: 0 })?)
 }
 

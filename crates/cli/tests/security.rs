@@ -2,6 +2,9 @@
 
 use std::{
     fs,
+    io::{BufRead, BufReader, Write},
+    os::unix::fs::MetadataExt,
+    path::Path,
     process::Command,
     thread,
     time::{Duration, SystemTime},
@@ -169,6 +172,21 @@ fn an_operators_token_is_enough_to_see_the_status_to_drain_and_to_recover() {
 }
 
 #[test]
+fn a_command_sends_no_token_to_a_port_that_takes_none_from_its_machine() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let status = format!("status --admin {} --token olgas", listener.local_addr().unwrap());
+    let port = thread::spawn(move || {
+        let (mut stream, _) = listener.accept().unwrap();
+        let lines = BufReader::new(&stream).lines().map(Result::unwrap);
+        let request = String::from_iter(lines.take_while(|line| !line.is_empty()));
+        stream.write_all(b"HTTP/1.1 403 Forbidden\r\nContent-Length: 6\r\n\r\ntunnel").unwrap();
+        request
+    });
+    check_refused(&TempDir::new().unwrap(), &status, "tunnel");
+    assert!(!port.join().unwrap().contains("olgas"));
+}
+
+#[test]
 fn no_other_token_sees_the_status_drains_or_recovers() {
     let folder = TempDir::new().unwrap();
     let mut cluster = secure_town(&folder, &[]);
@@ -234,6 +252,82 @@ fn nothing_listens_publicly_without_authentication_unless_told_to() {
     let serve = "serve --data data --secret-file secret --peers 0 --admin 0 --clients 0.0.0.0:0";
     check_refused(&folder, serve, "--token-key, or say --insecure");
     check_refused(&folder, "directory --data data --listen 0.0.0.0:0", "--secret-file, or say");
+}
+
+#[test]
+fn a_public_address_for_clients_needs_a_key_though_the_server_listens_on_loopback() {
+    let folder = TempDir::new().unwrap();
+    meridian(&folder, "keys .").unwrap();
+    // The key of the certificate is read after this check, so a server that passes it ends too.
+    let serve = "serve --data data --secret-file secret --admin 0 --peers 127.0.0.1:0 \
+                 --clients 127.0.0.1:0 --tls-cert absent --tls-key absent";
+    for public in ["--client-url wss://play.example.com", "--host 192.0.2.1"] {
+        check_refused(&folder, &format!("{serve} {public}"), "--token-key, or say --insecure");
+        for remedy in ["--insecure", "--token-key token.key"] {
+            check_refused(&folder, &format!("{serve} {public} {remedy}"), "can't read absent");
+        }
+    }
+    check_refused(&folder, &format!("{serve} --client-url ws://[::1]:80"), "can't read absent");
+}
+
+#[test]
+fn a_server_without_tokens_lets_nobody_in_through_a_proxy_unless_told_to() {
+    let folder = TempDir::new().unwrap();
+    let world = "name = 'town'\nregions = [1, 1]\nregion_side_m = 100\nthreshold = 0.02";
+    let world = World::from_toml(world).unwrap();
+    let mut cluster =
+        LocalCluster::start(ClusterPlan::new(MERIDIAN, folder.path(), world, 1)).unwrap();
+    let address = cluster.urls()[0].replace("ws://", "");
+    let admits = |(host, header): (&str, &str)| {
+        let request = ClientRequestBuilder::new(format!("ws://{host}").parse().unwrap());
+        let stream = std::net::TcpStream::connect(&address).unwrap();
+        match tungstenite::client(request.with_header(header, "192.0.2.1"), stream) {
+            Err(tungstenite::HandshakeError::Failure(tungstenite::Error::Http(refusal))) => {
+                assert_eq!(refusal.status(), 403);
+                false
+            }
+            admitted => admitted.map(|_| true).unwrap(),
+        }
+    };
+    let requests = [
+        ("localhost:7400", "X-Other"),
+        ("play.example.com", "X-Other"),
+        ("localhost:7400", "X-Forwarded-For"),
+    ];
+    assert_eq!(requests.map(admits), [true, false, false]);
+
+    cluster.plan_mut(0).args = vec!["--insecure".to_owned()];
+    cluster.restart(0).unwrap();
+    cluster.wait_until_ready().unwrap();
+    assert_eq!(requests.map(admits), [true; 3]);
+}
+
+#[test]
+fn a_worlds_data_and_its_servers_logs_are_closed_to_other_users() {
+    let folder = TempDir::new().unwrap();
+    let cluster = secure_town(&folder, &[]);
+    let is_open = |path: &Path| fs::metadata(path).unwrap().mode() & 0o077 != 0;
+    let logs = fs::read_dir(folder.path()).unwrap().map(|it| it.unwrap().path().join("log"));
+    let logs = Vec::from_iter(logs.filter(|it| it.is_dir()));
+    assert!(logs.len() >= 3);
+    assert!(!logs.iter().any(|log| is_open(log)) && !is_open(cluster.log_file(0)));
+}
+
+#[test]
+fn a_hangup_does_not_pretend_to_reload_a_key_that_systemd_has_copied() {
+    let folder = TempDir::new().unwrap();
+    let mut plan = secure_plan(&folder);
+    plan.servers[0].env.push(("CREDENTIALS_DIRECTORY".into(), folder.path().display().to_string()));
+    let cluster = LocalCluster::start(plan).unwrap();
+    kill_process(Pid::from_raw(cluster.pids()[0].unwrap() as i32).unwrap(), Signal::HUP).unwrap();
+    let log = || fs::read_to_string(cluster.log_file(0)).unwrap();
+    let began = std::time::Instant::now();
+    while !log().contains("certificate and") && began.elapsed() < Duration::from_secs(60) {
+        thread::sleep(Duration::from_millis(50));
+    }
+    assert!(log().contains("LoadCredential") && !log().contains("reloaded the"), "{}", log());
+    let unit = include_str!("../../../deploy/meridian.service");
+    assert!(unit.contains("--token-key /etc/meridian/token.key") && unit.contains("ExecReload="));
 }
 
 #[test]

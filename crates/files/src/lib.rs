@@ -6,17 +6,18 @@
 mod text;
 
 use std::{
-    fs::{self, File, Metadata, Permissions, TryLockError},
+    fs::{self, DirBuilder, File, Metadata, Permissions, TryLockError},
     io::{self, BufWriter, ErrorKind, Write},
-    os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
     path::{Path, PathBuf},
 };
 
 pub use text::{read_as_utf8, text_of};
 
-/// Makes a folder and those above it, if they are missing.
+/// Makes a folder and those above it, if they are missing. Only its owner may enter a new one.
 pub fn create_folder(path: &Path) -> io::Result<()> {
-    fs::create_dir_all(path)?;
+    fs::create_dir_all(folder_of(path))?;
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
     // Those that were there count too: their maker may have been killed before it synced them.
     for folder in path.canonicalize()?.ancestors() {
         match sync_folder(folder) {
@@ -27,12 +28,22 @@ pub fn create_folder(path: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Takes a folder's permissions from all but its owner and its group, if this user may.
+pub fn close_to_others(folder: &Path) -> io::Result<()> {
+    let mode = fs::metadata(folder)?.mode();
+    match fs::set_permissions(folder, Permissions::from_mode(mode & !0o007)) {
+        Err(error) if is_out_of_our_hands(&error) => Ok(()),
+        closed => closed,
+    }
+}
+
 /// Makes the names in a folder durable, as they are now.
 pub fn sync_folder(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
 }
 
 /// Creates or replaces a file, all at once. It keeps the permissions of the file that it replaces.
+/// Only its owner may read a new one.
 pub fn replace(
     path: &Path,
     write: impl FnOnce(&mut dyn Write) -> io::Result<()>,
@@ -41,24 +52,27 @@ pub fn replace(
         // A pipe or a terminal, such as /dev/stdout, can only be written to.
         Ok(old) if !old.is_file() => fill(&File::create(path)?, write),
         Ok(old) => {
-            let draft = Draft::beside(&path.canonicalize()?, OWNER_ONLY)?;
+            let draft = Draft::beside(&path.canonicalize()?)?;
             // Only root may give a file away. For anyone else, the new file is their own.
             _ = fchown(&draft.file, Some(old.uid()), Some(old.gid()));
             draft.file.set_permissions(old.permissions())?;
             draft.finish(write)
         }
-        Err(error) if error.kind() == ErrorKind::NotFound => {
-            Draft::beside(path, AS_THE_UMASK_ALLOWS)?.finish(write)
-        }
+        Err(error) if error.kind() == ErrorKind::NotFound => Draft::beside(path)?.finish(write),
         Err(error) => Err(error),
     }
 }
 
 /// Creates or replaces a file that only its owner may read.
 pub fn write_secret(path: &Path, secret: &[u8]) -> io::Result<()> {
-    let draft = Draft::beside(path, OWNER_ONLY)?;
-    draft.file.set_permissions(Permissions::from_mode(OWNER_ONLY))?;
-    draft.finish(|file| file.write_all(secret))
+    Draft::beside(path)?.finish(|file| file.write_all(secret))
+}
+
+/// Creates or replaces a file that anyone may read.
+pub fn write_public(path: &Path, contents: &[u8]) -> io::Result<()> {
+    let draft = Draft::beside(path)?;
+    draft.file.set_permissions(Permissions::from_mode(0o644))?;
+    draft.finish(|file| file.write_all(contents))
 }
 
 /// Renames `log` to `log.damaged`, for example, and returns the new name. What was set aside
@@ -76,7 +90,6 @@ pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
 }
 
 const OWNER_ONLY: u32 = 0o600;
-const AS_THE_UMASK_ALLOWS: u32 = 0o666;
 
 /// A file that takes its real name once it is whole. It is locked, so that no two writers share
 /// one, and a draft that a crash has left behind is used again.
@@ -87,10 +100,11 @@ struct Draft {
 }
 
 impl Draft {
-    fn beside(target: &Path, mode: u32) -> io::Result<Self> {
+    fn beside(target: &Path) -> io::Result<Self> {
         for path in numbered(target.with_added_extension("partial")) {
+            let mut options = File::options();
             let file =
-                File::options().write(true).create(true).truncate(false).mode(mode).open(&path)?;
+                options.write(true).create(true).truncate(false).mode(OWNER_ONLY).open(&path)?;
             match file.try_lock() {
                 Err(TryLockError::WouldBlock) => continue,
                 locked => locked?,
@@ -99,6 +113,10 @@ impl Draft {
             let (opened, named) = (file.metadata()?, fs::symlink_metadata(&path));
             if named.is_ok_and(|named| is_same_file(&named, &opened)) {
                 file.set_len(0)?;
+                // A draft that was left behind may be open to others.
+                if opened.mode() & 0o077 != 0 {
+                    _ = file.set_permissions(Permissions::from_mode(OWNER_ONLY));
+                }
                 return Ok(Self { file, path, target: target.to_owned() });
             }
         }

@@ -67,3 +67,19 @@ fn nothing_that_was_set_aside_is_replaced() {
     }
     assert_eq!(names_in(&folder), ["log.damaged", "log.damaged.2", "log.damaged.3"]);
 }
+
+#[test]
+fn new_files_and_folders_are_their_owners_alone_even_after_a_crash_left_an_open_draft() {
+    let folder = TempDir::new().unwrap();
+    let [inner, file, draft] = ["a/b", "file", "file.partial"].map(|name| folder.path().join(name));
+    let mode = |path| fs::metadata(path).unwrap().mode() & 0o777;
+    fs::write(&draft, "what a crash left").unwrap();
+    fs::set_permissions(&draft, Permissions::from_mode(0o644)).unwrap();
+    write(&file, "new");
+    create_folder(&inner).unwrap();
+    assert_eq!([mode(&file), mode(&inner)], [0o600, 0o700]);
+
+    fs::set_permissions(&inner, Permissions::from_mode(0o755)).unwrap();
+    close_to_others(&inner).unwrap();
+    assert_eq!(mode(&inner), 0o750);
+}

@@ -29,11 +29,13 @@ impl Keys {
         let [secret, token_key, authority] =
             ["secret", "token.key", "authority.pem"].map(|name| folder.join(name));
         let write = || {
+            // Made open, since the authority is public. Each secret is closed by itself.
+            fs::create_dir_all(folder)?;
             meridian_files::create_folder(folder)?;
             make_secret(&secret, "")?;
             make_secret(&token_key, SECRET_MARK)?;
             let pem = client_authority(&read_secret(&secret)?)?.to_pem();
-            anyhow::Ok(meridian_files::replace(&authority, |file| file.write_all(pem.as_bytes()))?)
+            anyhow::Ok(meridian_files::write_public(&authority, pem.as_bytes())?)
         };
         write().with_context(|| format!("can't make keys in {}", folder.display()))?;
         Ok(Self { secret, token_key, authority })
@@ -66,7 +68,12 @@ pub fn read_token_keys(name: &Path) -> Result<Vec<TokenKey>> {
 
 /// Reads the key to sign tokens with, which only a shared secret can be.
 pub fn read_signing_key(name: &Path) -> Result<TokenKey> {
-    read_with(named_secret(name).unwrap_or(name), TokenKey::secret)
+    read_with(key_file(name), TokenKey::secret)
+}
+
+/// The file that a key's flag names, with or without `secret:`.
+pub fn key_file(name: &Path) -> &Path {
+    named_secret(name).unwrap_or(name)
 }
 
 fn named_secret(name: &Path) -> Option<&Path> {

@@ -13,6 +13,6 @@ mod server;
 
 pub use cluster::LocalCluster;
 pub use directory::LocalDirectory;
-pub use keys::{Keys, client_authority, read_secret, read_signing_key, read_token_keys};
+pub use keys::{Keys, client_authority, key_file, read_secret, read_signing_key, read_token_keys};
 pub use plan::{ClusterPlan, DirectoryPlan, ServerPlan};
 pub use port::Port;

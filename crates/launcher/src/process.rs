@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    os::unix::process::CommandExt,
+    os::unix::{fs::OpenOptionsExt, process::CommandExt},
     path::Path,
     process::{Child, Command, ExitStatus, Stdio},
 };
@@ -23,7 +23,7 @@ pub(crate) struct Process {
 
 impl Process {
     pub fn spawn(command: &mut Command, log: &Path) -> anyhow::Result<Self> {
-        let log = File::options().create(true).append(true).open(log);
+        let log = File::options().create(true).append(true).mode(0o600).open(log);
         let log = log.context("can't open a log file")?;
         command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log).process_group(0);
         let child = command.spawn().with_context(|| format!("can't run {command:?}"))?;

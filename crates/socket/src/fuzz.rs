@@ -41,11 +41,10 @@ fn websocket_upgrades() {
          Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n",
         "HTTP/1.1 101 Switching\r\nUpgrade: websocket\r\nSec-WebSocket-Accept: key\r\n\r\nrest",
     ];
+    let private_names = Some(["a".to_owned()].into());
+    let origins = crate::Origins::Local { other_pages: [].into(), private_names };
     fuzz_decoder("WebSocket upgrades", Grammar::Text, &valid, |input| {
-        let request = answer_request(input, &crate::Origins::LocalAnd([].into()))
-            .ok()
-            .flatten()
-            .map(|(length, _)| length);
+        let request = answer_request(input, &origins).ok().flatten().map(|(length, _)| length);
         let head_bytes = request.or(check_response(input, "key").ok().flatten());
         head_bytes.inspect(|length| assert!(*length <= input.len())).is_some()
     });

@@ -18,7 +18,7 @@ mod upgrade;
 
 pub use channel::TlsChannel;
 pub use framing::Inbox;
-pub use origins::Origins;
+pub use origins::{Origins, is_local_host};
 pub use socket::Socket;
 pub use stream::{Buffer, Stream};
 pub use tls::{Authority, ClientTls, ServerTls, TlsError};

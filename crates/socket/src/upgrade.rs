@@ -5,10 +5,7 @@ use std::io::{self, IoSlice};
 use tungstenite::{
     client::IntoClientRequest,
     handshake::{client, derive_accept_key, machine::TryParse, server},
-    http::{
-        StatusCode, Uri,
-        header::{ORIGIN, SEC_WEBSOCKET_ACCEPT},
-    },
+    http::{StatusCode, Uri, header::SEC_WEBSOCKET_ACCEPT},
 };
 
 use crate::{Ended, Origins, Stream};
@@ -20,7 +17,7 @@ const MAX_HEAD_BYTES: usize = 16 << 10;
 pub(crate) struct Upgrade {
     /// On a client, what the server must answer.
     accept_key: Option<String>,
-    /// On a server, the web pages that it lets in.
+    /// On a server, the requests that it lets in.
     pub origins: Origins,
     received: Vec<u8>,
     /// Fragments that must wait until it is over.
@@ -83,14 +80,7 @@ pub(crate) fn answer_request(
         return Err(Refusal(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, why));
     }
     let Some((length, request)) = parsed else { return Ok(None) };
-    let mut named = request.headers().get_all(ORIGIN).iter();
-    if let Some(origin) = named.find(|origin| !origins.admits(origin.as_bytes())) {
-        let why = format!(
-            "This server asks for no tokens, so it lets in only this machine's own web pages. \
-             To let this one in, start it with --allow-origin {origin:?}."
-        );
-        return Err(Refusal(StatusCode::FORBIDDEN, why));
-    }
+    origins.check(request.headers()).map_err(|why| Refusal(StatusCode::FORBIDDEN, why))?;
     let mut response = Vec::new();
     server::write_response(&mut response, &server::create_response(&request)?)?;
     Ok(Some((length, response)))

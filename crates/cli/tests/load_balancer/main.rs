@@ -53,7 +53,8 @@ impl Scene {
 
         let key = TokenKey::secret(&fs::read(&cluster.keys().token_key).unwrap()).unwrap();
         let grant = Grant::new("game", Role::Service);
-        let token = key.mint("town", &Claims { grant, expires_s: u64::MAX, starts_s: 0 }).unwrap();
+        let token =
+            key.mint("town", &Claims { grant, expires_s: Claims::LATEST_S, starts_s: 0 }).unwrap();
         let trusted_pem = fs::read_to_string(&cluster.keys().authority).ok();
         let config = Config { token, trusted_pem, ..Config::new([url]) };
         tokio::runtime::Runtime::new().unwrap().block_on(build_town(config.clone()));

@@ -94,7 +94,7 @@ fn check_turned_away(cluster: &Cluster, hello: wire::Hello, reason: Reason, word
 #[test]
 fn nobody_gets_in_without_a_good_token() {
     let (cluster, _ada) = town(Caps::default());
-    let claims = Claims { grant: player_grant(BOB), expires_s: u64::MAX, starts_s: 0 };
+    let claims = Claims { grant: player_grant(BOB), expires_s: Claims::LATEST_S, starts_s: 0 };
     let forged = TokenKey::secret(&[b'x'; 32]).unwrap().mint("town", &claims).unwrap();
     for (token, reason, words) in [
         (String::new(), Reason::Unauthenticated, "asks for a login token"),

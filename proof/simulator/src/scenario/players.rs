@@ -25,7 +25,7 @@ pub(crate) fn token_key() -> TokenKey {
 /// A player's token, or else a service's. No clock's jump makes it expire.
 pub(crate) fn token(world: &World, player: Option<&Grant>) -> String {
     let grant = player.cloned().unwrap_or_else(|| Grant::new("service", TokenRole::Service));
-    let claims = Claims { grant, expires_s: u64::MAX, starts_s: 0 };
+    let claims = Claims { grant, expires_s: Claims::LATEST_S, starts_s: 0 };
     token_key().mint(&world.name, &claims).expect("a secret can sign")
 }
 
