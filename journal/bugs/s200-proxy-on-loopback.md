@@ -6,7 +6,7 @@
 
 **Cause.** `check_exposure` judged only the listening socket, which is one of three things that make a server public.
 
-**Fix.** It also judges the names by which the server is known: `--host` and `--client-url`. A name that can't be looked up counts as public.
+**Fix.** It also judges the names by which the server is known: `--host` and `--client-url`.
 A proxy of which the server was never told shows only in its requests. So a server with neither a key nor `--insecure` refuses a request that names another host, or has a proxy's header (`socket/src/origins.rs`).
 
 **Left.** A proxy that rewrites `Host` and adds no header looks just like a local client. The guide says so.

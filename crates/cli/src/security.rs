@@ -2,7 +2,7 @@
 
 use std::{
     env,
-    net::{SocketAddr, TcpListener, ToSocketAddrs},
+    net::{TcpListener, ToSocketAddrs},
     path::{Path, PathBuf},
 };
 
@@ -57,8 +57,13 @@ pub struct Security {
 
 impl Security {
     /// Clients may come in without tokens only if all is private: the `listener`, and the `names`
-    /// by which the server is known. A public name means that a proxy leads to the listener.
-    pub fn check_exposure(&self, listener: &TcpListener, names: &[String]) -> Result<()> {
+    /// by which this `host` is known. A public name means that a proxy leads to the listener.
+    pub fn check_exposure(
+        &self,
+        listener: &TcpListener,
+        host: &str,
+        names: &[String],
+    ) -> Result<()> {
         let address = listener.local_addr()?;
         let is_listener_public = !address.ip().is_loopback();
         if is_listener_public && !self.tls && self.tls_cert.is_none() && !self.token_key.is_empty()
@@ -68,7 +73,8 @@ impl Security {
         if self.insecure || !self.token_key.is_empty() {
             return Ok(());
         }
-        let public_name = || names.iter().find(|name| !is_this_machine_only(name)).cloned();
+        let is_private = |name: &str| is_local_host(name) || name == host && is_loopback(host);
+        let public_name = || names.iter().find(|name| !is_private(name)).cloned();
         match is_listener_public.then(|| address.to_string()).or_else(public_name) {
             None => Ok(()),
             Some(public) => bail!(
@@ -151,10 +157,9 @@ impl Security {
     }
 }
 
-/// Whether `name` leads only to loopback. One that can't be looked up may lead anywhere.
-fn is_this_machine_only(name: &str) -> bool {
-    let is_loopback = |address: SocketAddr| address.ip().is_loopback();
-    is_local_host(name) || (name, 0).to_socket_addrs().is_ok_and(|mut all| all.all(is_loopback))
+/// Many a machine's own name stands for an address of loopback.
+fn is_loopback(host: &str) -> bool {
+    (host, 0).to_socket_addrs().is_ok_and(|mut all| all.all(|it| it.ip().is_loopback()))
 }
 
 fn keys_in(files: &[PathBuf]) -> Result<Vec<TokenKey>> {

@@ -119,7 +119,7 @@ pub fn run(args: Args) -> Result<()> {
     let peers = args.listen("--peers", &args.peers)?;
     let clients = args.listen("--clients", &args.clients)?;
     let admin = args.listen("--admin", &args.admin)?;
-    args.security.check_exposure(&clients, &args.names()?)?;
+    args.security.check_exposure(&clients, &args.host, &args.names()?)?;
     let origins = args.security.origins(&args.names()?);
     let token_keys = args.security.token_keys()?;
     let client_tls = args.security.client_tls(&secret, args.names()?)?;

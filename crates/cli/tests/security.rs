@@ -259,7 +259,7 @@ fn a_public_address_for_clients_needs_a_key_though_the_server_listens_on_loopbac
     let folder = TempDir::new().unwrap();
     meridian(&folder, "keys .").unwrap();
     // The key of the certificate is read after this check, so a server that passes it ends too.
-    let serve = "serve --data data --secret-file secret --admin 0 --peers 127.0.0.1:0 \
+    let serve = "serve --data data --secret-file secret --admin 127.0.0.1:0 --peers 127.0.0.1:0 \
                  --clients 127.0.0.1:0 --tls-cert absent --tls-key absent";
     for public in ["--client-url wss://play.example.com", "--host 192.0.2.1"] {
         check_refused(&folder, &format!("{serve} {public}"), "--token-key, or say --insecure");
