@@ -6,10 +6,11 @@ use std::{
     path::{Path, PathBuf},
     process::Command,
     sync::Arc,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
+use boot_time::Instant;
 use meridian_admin::{Admin, Door, Monitor, cluster_routes};
 use meridian_directory::{
     Error, Health, KeptCopy, Membership, ORDERS_LAPSE_AFTER, Permit, Profile,
@@ -26,6 +27,7 @@ use ureq::http::Uri;
 use crate::{
     create,
     directory::Location,
+    farewell::Farewell,
     reload::Reloader,
     security::Security,
     signals::{self, StopRequest},
@@ -47,7 +49,8 @@ pub struct Args {
     /// This machine's address, as other servers and clients reach it.
     #[arg(long, env = "MERIDIAN_HOST", default_value = "127.0.0.1")]
     host: String,
-    /// Servers that may fail together share a domain, and hold no two copies [default: HOST]
+    /// Servers that may fail together share a domain, and hold no two copies [default: one for
+    /// each machine, which its containers share]
     #[arg(long, env = "MERIDIAN_DOMAIN")]
     domain: Option<String>,
     /// Unique in the cluster, and the same after a restart [default: HOST:PORT for peers]
@@ -248,23 +251,26 @@ impl Running {
         match (outcome, self.server.stop()) {
             (Err(Error::Halted(_)), _) => {}
             (Err(refusal), _) => return Err(refusal.into()),
-            (Ok(()), Err(failure)) => self.membership.halt(failure.downcast::<Halt>()?),
-            (Ok(()), Ok(())) => return Ok(()),
+            (Ok(_), Err(failure)) => self.membership.halt(failure.downcast::<Halt>()?),
+            (Ok(farewell), Ok(())) => return farewell.say(),
         }
         stand_by(&self.membership, &self.admin, &stop)
     }
 
-    fn work_until(&mut self, stop: &StopRequest) -> Result<(), Error> {
+    fn work_until(&mut self, stop: &StopRequest) -> Result<Farewell, Error> {
         while self.server.is_running() && !stop.is_made() {
             self.pulse()?;
         }
+        let mut farewell = None;
         if self.server.is_running() {
             self.hand_over()?;
             self.wait_for_silent_voters_to_be_dropped();
+            farewell = self.farewell();
             self.leave_seats();
         }
         // That may be what has stopped it.
-        self.membership.next_map(Duration::ZERO).map(drop)
+        self.membership.next_map(Duration::ZERO)?;
+        Ok(farewell.unwrap_or(Farewell::Copies))
     }
 
     /// Carries the directory's word to the server, and the server's health to those who ask.
@@ -274,7 +280,8 @@ impl Running {
             self.map = map;
         }
         self.reloader.poll(&self.server);
-        let Some(vitals) = self.monitor.examine(&self.server, &self.map) else { return Ok(None) };
+        let vitals = self.monitor.examine(&self.server, &self.map, self.membership.is_new());
+        let Some(vitals) = vitals else { return Ok(None) };
         if let Some(clock) = self.server.agreed_clock() {
             self.reloader.door.set_clock(clock);
         }
@@ -325,7 +332,7 @@ impl Running {
             let left = health.as_ref().map(|health| (health.owned.len(), health.clients));
             let is_serving = |id: &ServerId| self.map.members[id].standing == Standing::Serving;
             let obstacle = if left == Some((0, 0)) && !is_serving(&self.id) {
-                tracing::info!("all is handed over");
+                tracing::info!("other servers have taken over its regions and clients");
                 return Ok(());
             } else if !self.do_others_serve() {
                 "no other server takes work"
@@ -344,6 +351,11 @@ impl Running {
             tracing::warn!(regions, clients, "stopping without a full hand-over, since {obstacle}");
             return Ok(());
         }
+    }
+
+    fn farewell(&self) -> Option<Farewell> {
+        let (me, map, is_drained) = (self.id, self.map.clone(), self.membership.is_drained());
+        self.server.probe().with_host(move |host| Farewell::of(me, &map, host, is_drained))
     }
 
     /// A seat may name entries that were committed without this disk, and only a log that has them can fill it.
@@ -437,8 +449,18 @@ impl Args {
                 _ => format!("http://{}", address(admin)?),
             },
             domain: self.domain.as_ref().unwrap_or(&self.host).clone(),
+            kernel: self.domain.is_none().then(kernel_id).transpose()?,
         })
     }
+}
+
+/// It is the same in all of a machine's containers, until the machine boots again.
+fn kernel_id() -> Result<String> {
+    const FILE: &str = "/proc/sys/kernel/random/boot_id";
+    let id = std::fs::read_to_string(FILE).with_context(|| {
+        format!("can't tell from {FILE} which machine this is; name it or its rack with --domain")
+    })?;
+    Ok(id.trim().to_owned())
 }
 
 fn parse_route(text: &str) -> Result<(ServerId, String)> {
