@@ -21,6 +21,10 @@ pub struct Profile {
     pub admin_url: String,
     /// Servers that may fail together share a domain.
     pub domain: String,
+    /// The id of its running kernel, if it was given no domain. `domain` is then its host, and the
+    /// ledger lists it in the domain of its machine. A listing has no kernel.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kernel: Option<String>,
 }
 
 /// One process's sign of life. It is also how a new server asks to join.
@@ -112,6 +116,10 @@ pub struct Health {
     pub revision: u64,
     /// Whether it hears from every region, and has caught up on those that it holds.
     pub is_ready: bool,
+    /// Whether it takes no clients from a load balancer yet, since its data folder is new, and the
+    /// regions have not had all their copies since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_new: bool,
     /// The other servers in that map that it doesn't hear, not even through a third.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unreached: BTreeSet<ServerId>,
