@@ -63,6 +63,9 @@ pub struct Ledger {
     /// The servers that no region needs: they are new and have had no work, or their drains have ended.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub(crate) empty: BTreeSet<ServerId>,
+    /// The servers with new data folders that may not yet say that they are ready (`coordinator/newcomers.rs`).
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(crate) newcomers: BTreeSet<ServerId>,
     /// The servers that were drained and then forgotten.
     #[serde(default)]
     forgotten: BTreeSet<ServerId>,
@@ -144,6 +147,7 @@ impl Ledger {
             given_up: BTreeSet::new(),
             tenures: BTreeMap::new(),
             empty: BTreeSet::new(),
+            newcomers: BTreeSet::new(),
             forgotten: BTreeSet::new(),
             dropped_copies: Vec::new(),
             plan: Vec::new(),
@@ -154,7 +158,9 @@ impl Ledger {
         };
         let listing =
             |founder: &Report| (ledger.admit(founder, Phase::Serving), founder.incarnation);
+        let profiles = founders.iter().map(|founder| &founder.profile);
         let founders = founders.iter().map(listing).collect();
+        ledger.group_by_machine(profiles);
         ledger.history.note_all_lineages();
         ledger.replan(&vec![1; ledger.world.land.region_count()]);
         Self { revision: 1, founders, ..ledger }
@@ -277,7 +283,7 @@ impl Ledger {
             let is_listed = |id: &ServerId| next.folder_of(*id) == Some(report.folder);
             let Some(id) = next.id_of(report.name()).filter(is_listed) else { continue };
             let profile = Profile { name: report.name().to_owned(), ..report.profile.clone() };
-            next.listings.entry(id).and_modify(|listing| listing.profile = profile);
+            next.listings.entry(id).and_modify(|listing| listing.take_profile(&profile));
             next.unheard.remove(&id);
         }
         let has_stayed = |id: &ServerId| next.address_of(*id) == self.address_of(*id);
@@ -364,6 +370,7 @@ impl Ledger {
             }
         }
         self.tenures.insert(id, tenure);
+        self.newcomers.insert(id);
         Ok(())
     }
 
@@ -479,7 +486,8 @@ impl Ledger {
         if !self.listings.contains_key(&id) {
             let phase = if self.forgotten.remove(&id) { Phase::Draining } else { phase };
             let folder = DataFolder { id: report.folder, since: self.revision + 1 };
-            self.listings.insert(id, Listing { profile: report.profile.clone(), phase });
+            let profile = Profile { kernel: None, ..report.profile.clone() };
+            self.listings.insert(id, Listing { profile, phase });
             self.tenures.insert(id, Tenure::first(folder));
         }
         id
@@ -508,6 +516,7 @@ impl Ledger {
         self.given_up.remove(&id);
         self.unheard.remove(&id);
         self.empty.remove(&id);
+        self.newcomers.remove(&id);
         self.forgotten.insert(id);
     }
 

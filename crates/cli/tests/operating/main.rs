@@ -2,6 +2,7 @@
 
 mod area_groups;
 mod backup;
+mod containers;
 mod damage;
 mod drill;
 mod durability;
@@ -13,9 +14,11 @@ mod monitoring;
 mod one_area;
 mod one_instant;
 mod recovery;
+mod replacement;
 mod slow_imports;
 mod stage;
 mod stored_rules;
+mod suspend;
 mod up;
 mod upgrade;
 mod waits;
