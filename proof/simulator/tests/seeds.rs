@@ -242,10 +242,11 @@ fn the_first_seeds_with_large_feeds_keep_every_promise() {
 fn every_seed_that_was_fixed_passes() {
     let lines = include_str!("failed-once.txt").lines().filter(|line| !line.starts_with('#'));
     let runs = lines.flat_map(|line| {
-        let (links, seeds) = line.split_once(':').unwrap_or(("local", line));
-        seeds.split_whitespace().map(|seed| (seed.parse().unwrap(), links.parse().unwrap()))
+        let (start, seeds) = line.split_once(':').unwrap_or(("local", line));
+        let flag = if start.starts_with("--") { "" } else { "--links" };
+        seeds.split_whitespace().map(move |seed| format!("{seed} {flag} {start}").parse().unwrap())
     });
-    check_recipes(runs.map(|(seed, links)| Recipe { links, ..Recipe::plain(seed) }).collect());
+    check_recipes(runs.collect());
 }
 
 #[test]

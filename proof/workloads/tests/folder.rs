@@ -23,7 +23,11 @@ const MOVES: &str = "id,kind,step,t_ms,x,y,z,size,hz
 8,object,glide,2500,5400,6000,40,260,2
 ";
 
-fn read(world: impl AsRef<[u8]>, moves: impl AsRef<[u8]>) -> Result<Script, ScriptError> {
+fn read(world: &str, moves: &str) -> Result<Script, ScriptError> {
+    read_bytes(world.as_bytes(), moves.as_bytes())
+}
+
+fn read_bytes(world: &[u8], moves: &[u8]) -> Result<Script, ScriptError> {
     let folder = tempdir().unwrap();
     fs::write(folder.path().join("world.toml"), world).unwrap();
     fs::write(folder.path().join("moves.csv"), moves).unwrap();
@@ -59,16 +63,16 @@ fn files_are_read_alike_however_an_editor_or_a_shell_has_saved_them() {
     ];
     let plain = read(WORLD, MOVES).unwrap();
     for save in ways {
-        assert_eq!(read(save(WORLD), save(MOVES)).unwrap(), plain);
+        assert_eq!(read_bytes(&save(WORLD), &save(MOVES)).unwrap(), plain);
     }
     let quoted = MOVES.lines().map(|line| format!("\"{}\"\n", line.replace(',', "\",\"")));
-    assert_eq!(read(WORLD, String::from_iter(quoted)).unwrap(), plain);
+    assert_eq!(read(WORLD, &String::from_iter(quoted)).unwrap(), plain);
 }
 
 #[test]
 fn a_header_with_other_separators_is_shown_as_it_was_read() {
     for (usual, other, shown) in [(",", ";", "not `id;kind;"), ("\n", "\r", "hz\\r3,avatar")] {
-        let error = read(WORLD, MOVES.replace(usual, other)).unwrap_err().to_string();
+        let error = read(WORLD, &MOVES.replace(usual, other)).unwrap_err().to_string();
         assert!(error.contains(shown), "{error}");
     }
 }

@@ -5,7 +5,7 @@ use meridian_checker::{
     Promise::{self, *},
 };
 use meridian_world::{
-    Area, Edit, ExtrasPatch, Movement, ObjectId, Parcel, Patch, Refusal, RulesPatch, Ruling,
+    Area, Edit, ExtrasPatch, Movement, ObjectId, Offset, Parcel, Patch, Refusal, RulesPatch, Ruling,
 };
 
 use crate::{
@@ -92,6 +92,48 @@ fn a_part_comes_off_a_pack_that_goes_back_only_if_it_was_slowed_or_sold_on_the_p
         story.write(2000, FLAG, child_of(PACK, 0));
         story.write(at_ms, FLAG, edit);
         story.write(3000, ADA, move_to(PARCEL_MM));
+        story.write(5000, ADA, move_to(245_000));
+        story.write(6000, ADA, Edit::Delete);
+        story.drop_at(6000, PACK, 201_000, 0);
+        story.drop_at(6000, FLAG, x_mm, 0);
+        story.check_with_commits(broken);
+    }
+}
+
+fn shift_flag(x: i32) -> Edit {
+    let offset = Offset { x, ..Offset::default() };
+    Edit::Update(Patch::attach_at(ObjectId(PACK), offset, Default::default()))
+}
+
+#[test]
+fn a_service_that_moves_a_part_gives_its_pack_a_new_place_to_go_back_to_only_if_the_part_is_slow() {
+    for (edit, broken) in [(slow(), &[][..]), (Edit::Update(Patch::default()), &[WrongState])] {
+        let mut story = with_a_pack();
+        story.write(2000, FLAG, child_of(PACK, 0));
+        story.write(2100, FLAG, edit);
+        story.write(3000, ADA, move_to(220_000));
+        story.write(4000, FLAG, shift_flag(2000));
+        story.write(5000, ADA, move_to(PARCEL_MM));
+        story.write(6000, ADA, Edit::Delete);
+        story.drop_at(6000, PACK, 221_000, 0);
+        story.check_with_commits(broken);
+    }
+}
+
+#[test]
+fn a_slow_part_that_a_service_moves_on_the_parcel_comes_off_there_or_where_it_was_picked_up() {
+    for (edit, x_mm, broken) in [
+        (slow(), 243_000, &[][..]),
+        (slow(), 201_000, &[]),
+        (slow(), 241_000, &[WrongState]),
+        (slow(), 248_000, &[WrongState]),
+        (Edit::Update(Patch::default()), 201_000, &[WrongState]),
+    ] {
+        let mut story = with_a_pack();
+        story.write(2000, FLAG, child_of(PACK, 0));
+        story.write(2100, FLAG, edit);
+        story.write(3000, ADA, move_to(PARCEL_MM));
+        story.write(4000, FLAG, shift_flag(2000));
         story.write(5000, ADA, move_to(245_000));
         story.write(6000, ADA, Edit::Delete);
         story.drop_at(6000, PACK, 201_000, 0);

@@ -126,11 +126,12 @@ fn own_origins<'a>(truth: &'a Truth, part: &'a Track, last: u64) -> impl Iterato
     })
 }
 
-/// Whether `version` may have given a `part` another parent or movement rule, while it or its load had such a rule.
+/// Whether `version` may have given a `part` another parent, offset or movement rule, while it or its load had such a rule.
 fn may_slow(truth: &Truth, part: &Track, version: u64) -> bool {
     let rules = |version| part.possible(version).iter().map(|it| part.ties(it.ties).rules.movement);
     version > 0
         && (is_rehung(part, version)
+            || is_shifted(part, version)
             || rules(version).any(|new| rules(version - 1).any(|old| old != new)))
         && may_hold(truth, part, [version, version], |at| {
             at.below(part.id)
@@ -144,6 +145,21 @@ fn is_rehung(part: &Track, version: u64) -> bool {
     let parents = |version| part.possible(version).iter().map(|it| it.parent);
     part.may_be_absent(version - 1)
         || parents(version).any(|new| parents(version - 1).any(|old| old != new))
+}
+
+/// Whether `version` may have given a `part` another offset from its parent.
+fn is_shifted(part: &Track, version: u64) -> bool {
+    part.possible(version).iter().filter(|new| new.parent != 0).any(|new| {
+        part.possible(version - 1)
+            .iter()
+            .any(|old| old.parent == new.parent && old.place != new.place)
+    })
+}
+
+/// Whether it surely kept its parent and its rules too.
+fn is_only_shifted(part: &Track, version: u64) -> bool {
+    let ([old], [new]) = (part.possible(version - 1), part.possible(version)) else { return false };
+    is_shifted(part, version) && part.ties(old.ties).rules == part.ties(new.ties).rules
 }
 
 /// Whether `test` may have held at the commit of one version, with the object at that one or at another.
@@ -337,16 +353,16 @@ impl Search<'_> {
         own_origins(truth, part, last).any(|version| {
             may_hold(truth, part, [version, version], stands_so)
                 || may_hold(truth, part, [version, version - 1], |at| {
-                    stands_so(at)
+                    !is_only_shifted(part, version) && stands_so(at)
                         || may_slow(truth, part, version)
-                            && is_rehung(part, version)
+                            && (is_rehung(part, version) || is_shifted(part, version))
                             && self.of_part(at, id, is_it)
                 })
         })
     }
 
     /// Whether `whole` stood so at this version of one of its parts or of itself, unless the player who made that was
-    /// surely trespassing.
+    /// surely trespassing. A service's change to a part goes by the player who holds the thing.
     fn was_clear(
         self,
         whole: ObjectId,
@@ -354,10 +370,13 @@ impl Search<'_> {
         is_it: &dyn Fn(&Stance) -> bool,
     ) -> bool {
         let commit = part.commit(version, self.truth.clock_error);
-        let closed = author(part, version)
-            .map(|it| Closed::surely(self.truth, it, commit.start..self.until));
         self.truth.at_some_instant(&commit, |at| {
             at.limit(part.id, version..version + 1);
+            let player = author(part, version).or_else(|| {
+                let hand = (part.id != whole).then(|| at.parent(whole))?;
+                hand.filter(|&it| at.ties(it).is_players_avatar)
+            });
+            let closed = player.map(|it| Closed::surely(self.truth, it, commit.start..self.until));
             at.upward(part.id).contains(&whole)
                 && at.stance(whole).is_some_and(|stance| {
                     is_it(&stance) && closed.as_ref().is_none_or(|it| !it.has(at, whole, stance))

@@ -1,0 +1,16 @@
+# The checker overlooks that a service has moved a part with a movement rule
+
+**State:** fixed. The checker was wrong.
+
+**Found by** `77130067 --rules` and `77130179 --rules`, as `wrong_state`.
+
+**The promise.** A part comes off a thing that goes back from a parcel if a service "has hung it on *or moved it* there" with a movement rule. Outside a parcel, such a change gives the whole thing a new place to go back to.
+
+**The traces.** In both, a service gave a slow part another offset, and kept its parent. In the first that was on a parcel, and the part later came off at its share of where the thing was picked up. In the second it was clear of parcels, and the thing later went back to there.
+
+**Cause.** `may_slow` in `truth/groups/leaving.rs` knew a new parent and a new rule, but no new offset.
+
+**Fix, and why it is as strict.** A new offset now counts as a new parent does, and only if the part or its load has a movement rule. The part may come off where the service put it, or at its share of the thing's origin, but not where it was just before.
+A first test showed an older gap: any place at which a service had slowed a part passed for the thing's origin, even on a parcel. Now it doesn't, if that parcel is surely closed to the player who holds the thing.
+
+**Tests.** Two in `proof/checker/tests/promises/rules.rs`, with four histories that must still raise the alarm, and the seeds.
