@@ -3,19 +3,23 @@
 //! At any instant an object is owned by one region, or is in one handoff that its target has yet to admit.
 //! A handoff is a whole group, unless it has a child that has left its parent to look for another. Until it
 //! finds that one it still hangs from the first, which may be in any region.
+//!
+//! A backup is needed when it is too late to take another. So this checks that no object is missing or repeated.
 
 use meridian_world::{
     CutPage, HashMap, HashSet, Holdings, Land, Object, ObjectId, RegionId, Stamp,
     UnconfirmedHandoff,
 };
 
-use crate::{Export, Item, Revoked, Rules, TempFileError, sorter::Sorter};
+use crate::{Export, ExportError, Item, Revoked, Rules, TempFileError, sorter::Sorter};
 
 pub(crate) struct Assembly {
     /// Both are by [`channel`]. In a large land, there may be a channel for each object.
     handoffs: Sorter<(RegionId, UnconfirmedHandoff)>,
     admitted: Sorter<u64>,
     groups: Groups,
+    /// How many objects have come from each region that has more pages.
+    objects_sent: HashMap<RegionId, u64>,
     ruled_until: HashMap<RegionId, Stamp>,
 }
 
@@ -42,11 +46,17 @@ impl Assembly {
             handoffs: Sorter::new(),
             admitted: Sorter::new(),
             groups,
+            objects_sent: HashMap::default(),
             ruled_until: HashMap::default(),
         }
     }
 
-    pub fn add_page(&mut self, region: RegionId, page: CutPage) -> Result<(), TempFileError> {
+    pub fn add_page(&mut self, region: RegionId, page: CutPage) -> Result<(), ExportError> {
+        let sent = self.objects_sent.remove(&region).unwrap_or(0) + page.owned.objects.len() as u64;
+        self.objects_sent.extend(page.next.map(|_| (region, sent)));
+        if let Some(owned) = page.owned_objects.filter(|&owned| owned != sent) {
+            return Err(ExportError::Miscounted { region, owned, sent });
+        }
         self.ruled_until.extend(page.ruled_until.map(|stamp| (region, stamp)));
         for (source, next) in page.admitted {
             self.admitted.push(channel(source, region), &next)?;
@@ -54,12 +64,12 @@ impl Assembly {
         for handoff in page.handoffs {
             self.handoffs.push(channel(region, handoff.target), &(region, handoff))?;
         }
-        self.groups.add(page.owned)
+        Ok(self.groups.add(page.owned)?)
     }
 
     /// `None` if a stopped region has kept a child from its parent for so long that the two disagree.
     /// They meet again a moment after all regions run.
-    pub fn finish(mut self) -> Result<Option<Export>, TempFileError> {
+    pub fn finish(mut self) -> Result<Option<Export>, ExportError> {
         let (handoffs, admitted) = (self.handoffs.finish(), self.admitted.finish());
         let (mut handoffs, mut admitted) = (handoffs.reader()?, admitted.reader()?);
         let (mut last_channel, mut next_to_admit) = (None, None);
@@ -72,7 +82,11 @@ impl Assembly {
                 self.groups.add(handoff.holdings)?;
             }
         }
-        Ok(self.groups.finish()?.map(|it| Export { ruled_until: self.ruled_until, ..it }))
+        let Some(export) = self.groups.finish()? else { return Ok(None) };
+        match export.items.repeated_key()? {
+            Some(id) => Err(ExportError::Repeated(ObjectId(id))),
+            None => Ok(Some(Export { ruled_until: self.ruled_until, ..export })),
+        }
     }
 }
 
@@ -156,6 +170,23 @@ mod tests {
         let mut items = export.items.reader().unwrap();
         let items = std::iter::from_fn(|| items.next().unwrap());
         Some(items.map(|it| (it.object.id.0, it.world.place.x, it.layer.0)).collect())
+    }
+
+    #[test]
+    fn pages_that_lack_an_object_or_repeat_one_make_no_export() {
+        let outcome = |last_ids: &[u64]| {
+            let page = |ids: &[u64]| {
+                let objects = Vec::from_iter(ids.iter().map(|&id| object(id, None, 0, 0)));
+                CutPage { owned: holdings(&objects, &[]), ..CutPage::default() }
+            };
+            let mut assembly = Assembly::new(LAND);
+            assembly.add_page(RegionId(1), CutPage { next: Some(2), ..page(&[7]) })?;
+            assembly.add_page(RegionId(1), CutPage { owned_objects: Some(3), ..page(last_ids) })?;
+            assembly.finish().map(|export| export.unwrap().objects())
+        };
+        assert!(matches!(outcome(&[8, 9]), Ok(3)));
+        assert!(matches!(outcome(&[9]), Err(ExportError::Miscounted { owned: 3, sent: 2, .. })));
+        assert!(matches!(outcome(&[7, 9]), Err(ExportError::Repeated(ObjectId(7)))));
     }
 
     #[test]

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use meridian_client::{Client, Error};
+use meridian_world::{ObjectId, RegionId};
 use tokio::time::Instant;
 
 use crate::{
@@ -34,6 +35,12 @@ pub enum ExportError {
         "regions changed owner during each of {0} attempts; try again once `meridian status` is settled"
     )]
     Unsettled(u32),
+    #[error(
+        "region {region} had {owned} objects, but its servers sent {sent}; try again, and report this as a bug"
+    )]
+    Miscounted { region: RegionId, owned: u64, sent: u64 },
+    #[error("the servers sent object {0} twice; try again, and report this as a bug")]
+    Repeated(ObjectId),
     #[error("the servers are of an earlier release; use that release's `meridian`")]
     OldServers,
 }
@@ -85,8 +92,8 @@ async fn read(
     cut.read(land.regions(), |region, page| {
         regions_read += u64::from(page.next.is_none());
         on_progress(regions_read);
-        Ok(assembly.add_page(region, page)?)
+        assembly.add_page(region, page)
     })
     .await?;
-    assembly.finish().map_err(|error| CutError::Failed(error.into()))?.ok_or(CutError::Lost)
+    assembly.finish().map_err(CutError::Failed)?.ok_or(CutError::Lost)
 }

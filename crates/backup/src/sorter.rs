@@ -98,6 +98,18 @@ impl<T: DeserializeOwned> Sorted<T> {
         self.len
     }
 
+    /// The lowest key that two values have.
+    pub fn repeated_key(&self) -> Result<Option<u64>, TempFileError> {
+        let (mut reader, mut last) = (self.reader()?, None);
+        while let Some(Reverse((key, run))) = reader.heads.pop() {
+            if last.replace(key) == Some(key) {
+                return Ok(last);
+            }
+            reader.read_encoded(run).map_err(TempFileError)?;
+        }
+        Ok(None)
+    }
+
     pub fn reader(&self) -> Result<Reader<'_, T>, TempFileError> {
         let mut runs: Vec<Box<dyn BufRead>> = Vec::new();
         if let Some(file) = &self.file {
@@ -149,12 +161,16 @@ impl<T: DeserializeOwned> Reader<'_, T> {
     }
 
     fn read_value(&mut self, run: usize) -> io::Result<T> {
+        self.read_encoded(run)?;
+        postcard::from_bytes(&self.encoded).map_err(io::Error::other)
+    }
+
+    fn read_encoded(&mut self, run: usize) -> io::Result<()> {
         let mut length = [0; 4];
         self.runs[run].read_exact(&mut length)?;
         self.encoded.resize(u32::from_le_bytes(length) as usize, 0);
         self.runs[run].read_exact(&mut self.encoded)?;
-        self.read_key(run)?;
-        postcard::from_bytes(&self.encoded).map_err(io::Error::other)
+        self.read_key(run)
     }
 }
 
@@ -185,6 +201,7 @@ mod tests {
             values.iter().for_each(|value| sorter.push(value.0, value).unwrap());
             values.sort();
             let sorted = sorter.finish();
+            assert_eq!(sorted.repeated_key().unwrap(), (count > 613).then_some(0));
             let mut reader = sorted.reader().unwrap();
             assert_eq!(Vec::from_iter(std::iter::from_fn(|| reader.next().unwrap())), values);
             let mut reader = sorted.reader().unwrap();

@@ -1,8 +1,11 @@
 //! One region's part of a [cut](meridian_world::CutId), which is read while entries go on being applied.
 //!
 //! Marking a region copies no record. What a reader needs of a record is saved just before the record first
-//! changes or moves. So each position of the table still stands for the record that it held at the mark,
-//! and a page is a range of positions: it can be read twice, and costs the same in a region of any size.
+//! changes or moves. So each position of the table still stands for the record that it held at the mark.
+//!
+//! Copies of a region hold their records at different positions, and any of them may be asked for the next page. So
+//! pages go by id: the records in the order of their ids, then the handoffs, and then the rulings. A page can be
+//! read twice, and costs the same in a region of any size. It ends early, or is empty, where its copy has yet to sort.
 //!
 //! Marks are in no snapshot, so a copy that has been restored since lacks them.
 
@@ -16,12 +19,16 @@ use meridian_world::{
 use crate::{
     Effects,
     commit::Commit,
+    id_order::IdOrder,
     pages::{ID_BYTES, object_bytes, revocation_bytes},
     permit::Site,
     put_back,
     record::Record,
     record_table::{RecordTable, Records},
 };
+
+/// A step of sorting takes about as long as putting so much on a page.
+const BYTES_A_SORTING_STEP: usize = 32;
 
 /// A region as it was at one cut.
 #[derive(Clone, Debug)]
@@ -32,6 +39,10 @@ pub(crate) struct Mark {
     /// For each position that held a record: its index in `saved` plus one, once it has been saved.
     slots: Vec<Option<NonZeroU32>>,
     saved: Vec<Saved>,
+    /// Only a copy that is read works this out.
+    order: IdOrder,
+    /// How many of the records that `order` has seen had an object.
+    objects: u64,
     /// The same for those saved records that had a parent, by id.
     saved_children: HashMap<ObjectId, NonZeroU32>,
     handoffs: Vec<UnconfirmedHandoff>,
@@ -72,6 +83,8 @@ impl Mark {
             kept_for: None,
             slots: vec![None; forest.records().len()],
             saved: Vec::new(),
+            order: IdOrder::default(),
+            objects: 0,
             saved_children: HashMap::default(),
             handoffs,
             admitted: exchange.inbox().all_admitted().collect(),
@@ -98,21 +111,39 @@ impl Mark {
         }
     }
 
+    /// Does as much of the sorting as goes with a page of `max_bytes`.
+    pub fn sort_on(&mut self, records: &Records, max_bytes: usize) {
+        let steps = max_bytes.div_ceil(BYTES_A_SORTING_STEP).max(1);
+        self.order.advance(self.slots.len(), steps, |position| {
+            let (id, has_object) = match self.slots[position] {
+                Some(slot) => {
+                    let saved = &self.saved[slot.get() as usize - 1];
+                    (saved.id, saved.object.is_some())
+                }
+                None => (records[position].0, records[position].1.body.is_some()),
+            };
+            self.objects += u64::from(has_object);
+            id
+        });
+    }
+
     /// The page that begins at `from`, and ends with the group or handoff that reaches `max_bytes`.
+    ///
+    /// Only the first page is `from` 0. Any other is from one more than the number of items before it, which may be none.
     pub fn page(&self, table: &RecordTable, from: u64, max_bytes: usize) -> CutPage {
         let mut page = CutPage::default();
         if from == 0 {
             page.admitted.clone_from(&self.admitted);
             page.ruled_until = Some(self.ruled_until);
         }
-        let mut bytes = 0;
-        for position in from as usize..self.slots.len() + self.handoffs.len() + self.rulings.len() {
-            if bytes > max_bytes {
-                page.next = Some(position as u64);
-                break;
+        let (records, sorted, mut bytes) = (self.slots.len(), self.order.sorted(), 0);
+        let items = records + self.handoffs.len() + self.rulings.len();
+        for item in from.saturating_sub(1) as usize..items {
+            if bytes > max_bytes || sorted.len() < records.min(item + 1) {
+                return CutPage { next: Some(item as u64 + 1), ..page };
             }
-            bytes += match position.checked_sub(self.slots.len()) {
-                None => self.add_group_at(position, table, &mut page.owned),
+            bytes += match item.checked_sub(records) {
+                None => self.add_group_at(sorted[item] as usize, table, &mut page.owned),
                 Some(nth) if nth >= self.handoffs.len() => {
                     let ruling = &self.rulings[nth - self.handoffs.len()];
                     page.owned.rules.push(ruling.clone());
@@ -125,7 +156,7 @@ impl Mark {
                 }
             };
         }
-        page
+        CutPage { owned_objects: Some(self.objects), ..page }
     }
 
     /// Adds the group whose root was at `position`, if one was, and returns its size.

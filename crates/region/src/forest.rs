@@ -7,8 +7,8 @@
 use std::ops::{Index, IndexMut};
 
 use meridian_world::{
-    Area, Land, Layer, Layers, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, Movement, ObjectId, Place, Pose,
-    RegionId, Stamp, Transform, Version,
+    Area, CutId, CutPage, Land, Layer, Layers, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, Movement,
+    ObjectId, Place, Pose, RegionId, Stamp, Transform, Version,
 };
 use serde::Deserialize;
 use smallvec::SmallVec;
@@ -372,6 +372,10 @@ impl Forest {
 
     pub fn marks_mut(&mut self) -> &mut Vec<crate::cut::Mark> {
         self.0.marks_mut()
+    }
+
+    pub fn read_cut(&mut self, cut: CutId, from: u64, max_bytes: usize) -> Option<CutPage> {
+        self.0.read_cut(cut, from, max_bytes)
     }
 
     pub fn begin_snapshot(&mut self, head: Vec<u8>, tail: crate::snapshot::Tail) {

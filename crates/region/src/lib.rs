@@ -61,6 +61,7 @@ mod handoff;
 mod hold;
 mod holder_check;
 mod horizon;
+mod id_order;
 mod id_table;
 mod inheritance;
 mod line;

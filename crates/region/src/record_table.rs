@@ -130,8 +130,10 @@ impl RecordTable {
         self.marks.iter().any(|mark| mark.cut() == cut)
     }
 
-    pub fn read_cut(&self, cut: CutId, from: u64, max_bytes: usize) -> Option<CutPage> {
-        Some(self.marks.iter().find(|mark| mark.cut() == cut)?.page(self, from, max_bytes))
+    pub fn read_cut(&mut self, cut: CutId, from: u64, max_bytes: usize) -> Option<CutPage> {
+        let at = self.marks.iter().position(|mark| mark.cut() == cut)?;
+        self.marks[at].sort_on(&self.records, max_bytes);
+        Some(self.marks[at].page(self, from, max_bytes))
     }
 
     /// A hint that [`Self::prefetch_record`] will soon be called.

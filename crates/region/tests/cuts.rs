@@ -61,6 +61,44 @@ fn pages_have_whole_groups_as_they_were_at_the_mark_though_all_changes_between_t
     assert_eq!(stage.regions[B.index()].read_cut(CutId(0), 0, 100), None);
 }
 
+/// Two copies of region B with the same records, of which the second has come from a snapshot that was
+/// taken while they changed.
+fn copies_in_two_orders(objects: u64) -> [Region; 2] {
+    let mut stage = Stage::new();
+    for id in 1..=objects {
+        stage.edit(id, create_in(B)).unwrap();
+        if id % 5 == 0 {
+            stage.edit(id, Edit::Update(Patch::attach(ObjectId(id - 3)))).unwrap();
+        }
+    }
+    let first = stage.regions[B.index()].clone();
+    assert_eq!(stage.regions[B.index()].begin_snapshot(), None);
+    (1..=objects).rev().step_by(3).for_each(|id| _ = stage.edit(id, move_to(B)));
+    let snapshot = (0..9).find_map(|_| stage.regions[B.index()].continue_snapshot());
+    [first, Region::restore(&snapshot.unwrap())]
+}
+
+#[test]
+fn any_copy_goes_on_from_anothers_page_though_it_came_from_a_snapshot() {
+    let (originals, cut) = (copies_in_two_orders(600), CutId(1));
+    let mut expected = scan(&originals[0]).owned;
+    expected.sort_by_key(|object| object.id);
+    for pages_of_an_owner in [1, 7, 40] {
+        let mut copies = originals.clone();
+        copies.iter_mut().for_each(|copy| take(copy, cut, &TAKEN));
+        let (mut read, mut next, mut pages) = (Vec::new(), Some(0), 0);
+        while let Some(from) = next {
+            let page = copies[pages / pages_of_an_owner % 2].read_cut(cut, from, 1000).unwrap();
+            assert!(page.owned.objects.len() < 20);
+            assert_eq!(page.owned_objects, page.next.is_none().then_some(600));
+            read.extend(page.owned.objects);
+            (next, pages) = (page.next, pages + 1);
+        }
+        read.sort_by_key(|object| object.id);
+        assert!(pages > pages_of_an_owner && read == expected);
+    }
+}
+
 #[test]
 fn marks_are_kept_while_they_are_renewed_and_only_a_few_at_once() {
     let region = &mut Stage::new().regions.remove(0);

@@ -54,8 +54,10 @@ pub struct CutPage {
     pub admitted: Vec<(RegionId, u64)>,
     /// On the first page: it tells the rulings that the region had made from later ones.
     pub ruled_until: Option<Stamp>,
-    /// Where the next page begins, unless this is the last.
+    /// Where the next page begins, unless this is the last. Any copy of the region can go on from there.
     pub next: Option<u64>,
+    /// On the last page: how many objects the region owned, so that a reader can tell that it has them all.
+    pub owned_objects: Option<u64>,
 }
 
 /// A handoff in a region's outbox. It belongs to the cut only if its target had not admitted it.

@@ -34,7 +34,7 @@ impl Host {
             CutRequest::Read(cut, from) => {
                 let bytes =
                     if from == 0 { limits::FIRST_CUT_PAGE_BYTES } else { limits::CUT_PAGE_BYTES };
-                let page = self.regions[&region].read_cut(cut, from, bytes / shared_by)?;
+                let page = self.regions.get_mut(&region)?.read_cut(cut, from, bytes / shared_by)?;
                 return Some(CutAnswer::Page(Box::new(page)));
             }
             CutRequest::Take => return Some(CutAnswer::Pending(self.cut_coordinator.take())),

@@ -60,7 +60,9 @@ impl From<wire::CutAnswer> for CutAnswer {
 }
 
 impl From<CutPage> for wire::CutPage {
-    fn from(CutPage { owned, handoffs, admitted, ruled_until, next }: CutPage) -> Self {
+    fn from(
+        CutPage { owned, handoffs, admitted, ruled_until, next, owned_objects }: CutPage,
+    ) -> Self {
         let handoff = |UnconfirmedHandoff { target, number, holdings }| wire::UnconfirmedHandoff {
             target: target.0,
             number,
@@ -73,12 +75,15 @@ impl From<CutPage> for wire::CutPage {
             admitted: admitted.into_iter().map(admission).collect(),
             ruled_until: ruled_until.map(|it| it.0),
             next,
+            owned_objects,
         }
     }
 }
 
 impl From<wire::CutPage> for CutPage {
-    fn from(wire::CutPage { owned, handoffs, admitted, ruled_until, next }: wire::CutPage) -> Self {
+    fn from(
+        wire::CutPage { owned, handoffs, admitted, ruled_until, next, owned_objects }: wire::CutPage,
+    ) -> Self {
         let handoff = |wire::UnconfirmedHandoff { target, number, holdings }| UnconfirmedHandoff {
             target: RegionId(target),
             number,
@@ -90,6 +95,7 @@ impl From<wire::CutPage> for CutPage {
             admitted: admitted.into_iter().map(|it| (RegionId(it.source), it.next)).collect(),
             ruled_until: ruled_until.map(Stamp),
             next,
+            owned_objects,
         }
     }
 }
