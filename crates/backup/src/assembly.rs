@@ -11,7 +11,9 @@ use meridian_world::{
     UnconfirmedHandoff,
 };
 
-use crate::{Export, ExportError, Item, Revoked, Rules, TempFileError, sorter::Sorter};
+use crate::{
+    Export, ExportError, Item, Revoked, Rules, TempFileError, item::FIRST_LIFE, sorter::Sorter,
+};
 
 pub(crate) struct Assembly {
     /// Both are by [`channel`]. In a large land, there may be a channel for each object.
@@ -96,7 +98,8 @@ fn channel(source: RegionId, target: RegionId) -> u64 {
 
 impl Groups {
     fn add(&mut self, mut holdings: Holdings) -> Result<(), TempFileError> {
-        let Holdings { objects, revoked, absent_children, rules, .. } = &mut holdings;
+        let Holdings { objects, lives, revoked, absent_children, rules, .. } = &mut holdings;
+        lives.iter_mut().filter(|life| life.0 == 0).for_each(|life| *life = FIRST_LIFE);
         let mut wanted = HashSet::from_iter(absent_children.iter().map(|&(parent, _)| parent));
         for object in objects.iter().rev() {
             if wanted.remove(&object.id) {
@@ -187,6 +190,19 @@ mod tests {
         assert!(matches!(outcome(&[8, 9]), Ok(3)));
         assert!(matches!(outcome(&[9]), Err(ExportError::Miscounted { owned: 3, sent: 2, .. })));
         assert!(matches!(outcome(&[7, 9]), Err(ExportError::Repeated(ObjectId(7)))));
+    }
+
+    #[test]
+    fn an_object_from_before_creations_were_noted_is_known_again_by_a_new_export() {
+        let [then, now] = [0, 50_000].map(|x| {
+            let owned =
+                Holdings { lives: vec![Version(0)], ..holdings(&[object(7, None, x, 0)], &[]) };
+            let mut assembly = Assembly::new(LAND);
+            assembly.add_page(RegionId(0), CutPage { owned, ..CutPage::default() }).unwrap();
+            assembly.finish().unwrap().unwrap().load().unwrap().items.pop_first().unwrap().1
+        });
+        assert!(then.lives_on_as(&now));
+        assert!(!Item { life: Version(0), ..then }.lives_on_as(&now));
     }
 
     #[test]

@@ -11,6 +11,7 @@ use meridian_world::{
 use crate::{
     Baseline, Export, ExportError, Item, Revoked, TempFileError,
     depths::Depths,
+    item::in_regions,
     missing_rules::{Exceptions, MissingRules},
     pipeline::{Outcome, Pipeline, Write},
     sorter::{Sorted, Sorter},
@@ -173,7 +174,7 @@ pub(crate) async fn load(
             let item = item?;
             let fallen =
                 Provenance { fell_from: item.falls_from.clone(), is_hung_by_player: false };
-            let life = item.imported_life();
+            let life = in_regions(item.imported_life());
             let put_down = creation(item.detached(), life, fallen);
             let is_orphan = item.object.data.parent().is_some_and(|it| taken.contains(&it));
             if depth == 0 || is_orphan || item.put_back.is_some() {

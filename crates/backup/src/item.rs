@@ -10,6 +10,14 @@ use serde::{Deserialize, Serialize};
 
 /// Above every stamp, and still exact in floating point.
 const MADE_UP_LIVES: u64 = 1 << 52;
+/// The name in a backup for the life that a region calls 0: that of an object from before regions noted creations.
+/// Every later object has another, so it proves as much as any. In a backup, 0 means that nothing is known.
+pub(crate) const FIRST_LIFE: Version = Version(MADE_UP_LIVES | 1 << 32);
+
+/// What a region calls a backup's `life`.
+pub(crate) fn in_regions(life: Version) -> Version {
+    if life == FIRST_LIFE { Version(0) } else { life }
+}
 
 /// One object in a backup.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,14 +132,9 @@ impl Item {
         Version(MADE_UP_LIVES | u64::from(digest.finalize()))
     }
 
-    /// Whether the world's item `now` is still this one of a backup's, wherever it has been taken.
+    /// Whether the world's item `now` is proved to be still this one of a backup's, wherever it has been taken.
     pub(crate) fn lives_on_as(&self, now: &Self) -> bool {
-        let (then, since) = (&self.object, &now.object);
-        // In a world that was upgraded, an old life is the version of its creation. Any other is far above all versions.
-        let was_alive_then = self.life == Version(0)
-            && now.life <= then.version.max(Version(1))
-            && (since.version > then.version.max(now.life) || since.pose == then.pose);
-        (now.life == self.imported_life() || was_alive_then) && self.looks_like(now)
+        now.life == self.imported_life() && self.looks_like(now)
     }
 
     /// Whether only their lives could tell it from the world's item `now`.
@@ -175,11 +178,11 @@ mod tests {
 
     use super::*;
 
-    /// Whether a chest that a file of format 2 has at version 2 is taken for one that stands elsewhere in an upgraded
+    /// Whether a chest that a file has at version 2 and in `life` is taken for one that stands elsewhere in an upgraded
     /// world, was created there at version 1, and is now at this `version`.
-    fn is_fetched(version: u64) -> bool {
+    fn is_fetched(life: u64, version: u64) -> bool {
         let land = Land { columns: 1, rows: 1, region_side_mm: 100_000 };
-        let [then, now] = [(2, 0, 20), (version, 1, 70)].map(|(version, life, x)| {
+        let [then, now] = [(2, life, 20), (version, 1, 70)].map(|(version, life, x)| {
             let pose = Pose { place: Place::new(x, 0, 0), ..Pose::default() };
             let chest =
                 Object { id: ObjectId(7), version: Version(version), pose, data: Data::default() };
@@ -194,14 +197,13 @@ mod tests {
     }
 
     #[test]
-    fn what_has_had_no_version_since_the_file_has_not_been_carried_off() {
-        assert_eq!([1, 2, 3].map(is_fetched), [false, false, true]);
+    fn a_lookalike_that_an_earlier_release_imported_is_left_alone_however_often_it_has_changed() {
+        assert_eq!([1, 2, 3].map(|version| is_fetched(0, version)), [false; 3]);
     }
 
     #[test]
-    #[should_panic(expected = "known issue L60")]
-    fn a_lookalike_that_an_earlier_release_imported_is_left_alone_however_often_it_has_changed() {
-        assert!(!is_fetched(3), "known issue L60");
+    fn a_file_that_was_exported_after_the_upgrade_fetches_what_is_older() {
+        assert!(is_fetched(1, 3));
     }
 
     #[test]

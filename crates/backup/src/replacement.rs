@@ -10,6 +10,7 @@ use crate::{
     area::{Groups, ancestors, with_descendants},
     demolition::{Demolished, Demolition, Doomed, Method},
     import::load,
+    item::in_regions,
 };
 
 /// What a [`Replacement`] did.
@@ -95,7 +96,7 @@ impl Replacement {
         let doom = |id| {
             let method = match found.get(&id) {
                 Some(it) if is_fetched(&id) => {
-                    Method::Alone(Box::new(Likeness::of(&it.object, it.life)))
+                    Method::Alone(Box::new(Likeness::of(&it.object, in_regions(it.life))))
                 }
                 own => Method::WithParts { is_foreign: own.is_none() },
             };
