@@ -22,6 +22,7 @@ pub(crate) struct Assembly {
     groups: Groups,
     /// How many objects have come from each region that has more pages.
     objects_sent: HashMap<RegionId, u64>,
+    is_counted: bool,
     ruled_until: HashMap<RegionId, Stamp>,
 }
 
@@ -49,6 +50,7 @@ impl Assembly {
             admitted: Sorter::new(),
             groups,
             objects_sent: HashMap::default(),
+            is_counted: false,
             ruled_until: HashMap::default(),
         }
     }
@@ -59,6 +61,7 @@ impl Assembly {
         if let Some(owned) = page.owned_objects.filter(|&owned| owned != sent) {
             return Err(ExportError::Miscounted { region, owned, sent });
         }
+        self.is_counted |= page.owned_objects.is_some();
         self.ruled_until.extend(page.ruled_until.map(|stamp| (region, stamp)));
         for (source, next) in page.admitted {
             self.admitted.push(channel(source, region), &next)?;
@@ -87,7 +90,11 @@ impl Assembly {
         let Some(export) = self.groups.finish()? else { return Ok(None) };
         match export.items.repeated_key()? {
             Some(id) => Err(ExportError::Repeated(ObjectId(id))),
-            None => Ok(Some(Export { ruled_until: self.ruled_until, ..export })),
+            None => Ok(Some(Export {
+                ruled_until: self.ruled_until,
+                is_counted: self.is_counted,
+                ..export
+            })),
         }
     }
 }

@@ -13,8 +13,8 @@ impl Baseline {
     /// Reads the world, and changes nothing.
     pub async fn read(client: &Client) -> Result<Self, ImportError> {
         let world = Export::take(client, |_| ()).await.map_err(ImportError::Unreadable)?;
-        // Such servers would make each change whatever its proviso says.
-        if world.ruled_until.is_empty() {
+        // Such servers would pass over some of what a change's proviso says.
+        if !world.is_counted {
             return Err(ImportError::Unreadable(ExportError::OldServers));
         }
         Ok(Self(world))

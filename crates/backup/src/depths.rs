@@ -41,6 +41,11 @@ impl Depths {
         Ok(Self { parents, above })
     }
 
+    /// Whether any object of the export names this one as its parent.
+    pub fn is_parent(&self, id: ObjectId) -> bool {
+        self.parents.binary_search(&id).is_ok()
+    }
+
     /// How many ancestors an import gives an object of the export. One that hangs too deep, or in a cycle, gets none.
     pub fn of_object(&self, object: &Object) -> usize {
         let Some(parent) = object.data.parent() else { return 0 };

@@ -159,7 +159,7 @@ pub(crate) async fn load(
 ) -> Result<Loaded, ImportError> {
     let logged_in = check_avatars(export, &world).await?;
     let rules = MissingRules::new(&export.rules, &world.rules, &logged_in);
-    let Plan { creations, per_depth, mut imported } =
+    let Plan { creations, per_depth, parents, mut imported } =
         Plan::new(export, &world, &client.world().land).await?;
     // These come first, so that no old token shows anything of a hidden object.
     revoke(client, &export.revoked, &world).await?;
@@ -175,22 +175,24 @@ pub(crate) async fn load(
             let fallen =
                 Provenance { fell_from: item.falls_from.clone(), is_hung_by_player: false };
             let life = in_regions(item.imported_life());
-            let put_down = creation(item.detached(), life, fallen);
-            let is_orphan = item.object.data.parent().is_some_and(|it| taken.contains(&it));
-            if depth == 0 || is_orphan || item.put_back.is_some() {
+            let put_down = creation(item.detached(), Proviso::Missing(life, fallen));
+            let may_hang = |it: &_| depth > 0 && item.put_back.is_none() && !taken.contains(it);
+            if let Some(parent) = item.object.data.parent().filter(may_hang) {
+                let (_, parent_life) = parents[parents.partition_point(|it| it.0 < parent)];
+                let proviso = Proviso::MissingChild(life, item.provenance, in_regions(parent_life));
+                pipeline.push(creation(item.object, proviso), Some(put_down)).await?;
+            } else {
                 imported.detached += usize::from(item.object.data.parent().is_some());
                 pipeline.push(put_down, None).await?;
-            } else {
-                pipeline.push(creation(item.object, life, item.provenance), Some(put_down)).await?;
             }
             imported.created += 1;
             on_progress((imported.created + imported.present + imported.avatars) as u64);
         }
-        let Outcome { fallbacks, present, overtaken, .. } = pipeline.finish().await?;
+        let Outcome { fallbacks, present, overtaken, lost_parents, .. } = pipeline.finish().await?;
         imported.detached += fallbacks;
         imported.present += present;
         imported.created -= present + overtaken.len();
-        taken.extend(overtaken);
+        taken.extend(overtaken.into_iter().chain(lost_parents));
     }
     Ok(Loaded { imported, taken, crowded })
 }
@@ -206,6 +208,8 @@ struct Plan {
     creations: Sorted<Item>,
     /// How many there are of each of those.
     per_depth: Vec<usize>,
+    /// In order of id: the life that each parent has in the world, or is to be given.
+    parents: Vec<(ObjectId, Version)>,
     imported: Imported,
 }
 
@@ -214,11 +218,16 @@ impl Plan {
         let depths = Depths::of(&export.items).await?;
         let (mut creations, mut per_depth) = (Sorter::new(), Vec::new());
         let (mut items, mut held) = (export.items.reader()?, world.items.reader()?);
-        let mut imported = Imported::default();
+        let (mut imported, mut parents) = (Imported::default(), Vec::new());
         while let Some(item) = items.next()? {
             // Or the client would fall silent meanwhile.
             tokio::task::coop::consume_budget().await;
-            match held.seek(item.object.id.0)?.map(|there| there.object) {
+            let there = held.seek(item.object.id.0)?;
+            if depths.is_parent(item.object.id) {
+                let life = there.as_ref().map_or_else(|| item.imported_life(), |it| it.life);
+                parents.push((item.object.id, life));
+            }
+            match there.map(|there| there.object) {
                 _ if item.is_avatar => imported.avatars += 1,
                 _ if [export, world].iter().any(|it| it.rules.has_avatar(item.object.id)) => {
                     return Err(ImportError::KindConflict(item.object.id));
@@ -235,7 +244,7 @@ impl Plan {
                 Some(there) => return Err(ImportError::Conflict(there.id)),
             }
         }
-        Ok(Self { creations: creations.finish(), per_depth, imported })
+        Ok(Self { creations: creations.finish(), per_depth, parents, imported })
     }
 }
 
@@ -263,8 +272,8 @@ async fn check_avatars(export: &Export, world: &Export) -> Result<BTreeSet<Objec
     Ok(logged_in)
 }
 
-fn creation(Object { id, pose, data, .. }: Object, life: Version, provenance: Provenance) -> Write {
-    Write { id, edit: Edit::Create(pose, data), proviso: Some(Proviso::Missing(life, provenance)) }
+fn creation(Object { id, pose, data, .. }: Object, proviso: Proviso) -> Write {
+    Write { id, edit: Edit::Create(pose, data), proviso: Some(proviso) }
 }
 
 async fn revoke(client: &Client, wanted: &Revoked, world: &Export) -> Result<(), ImportError> {

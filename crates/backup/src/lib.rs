@@ -50,12 +50,14 @@ pub struct Export {
     lacks_regions: BTreeSet<RegionId>,
     /// If it was taken from a live world: what tells each region's rulings in it from later ones.
     ruled_until: HashMap<RegionId, Stamp>,
+    /// It was taken from servers that count a region's objects, as earlier releases don't.
+    is_counted: bool,
 }
 
 impl Export {
     fn of(items: sorter::Sorter<Item>) -> Self {
-        let (revoked, rules, area, lacks_regions, ruled_until) = Default::default();
-        Self { items: items.finish(), revoked, rules, area, lacks_regions, ruled_until }
+        let (revoked, rules, area, lacks_regions, ruled_until, is_counted) = Default::default();
+        Self { items: items.finish(), revoked, rules, area, lacks_regions, ruled_until, is_counted }
     }
 
     /// How many objects it has.

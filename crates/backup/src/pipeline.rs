@@ -37,6 +37,8 @@ pub(crate) struct Outcome {
     pub overtaken: Vec<ObjectId>,
     /// Those of them that were not deleted for the sake of a rider.
     pub ridden: Vec<ObjectId>,
+    /// The parents whose ids somebody else has used again. Their children were made by their fallbacks.
+    pub lost_parents: Vec<ObjectId>,
     /// The avatars whose own properties or garments left no room.
     pub crowded: Vec<ObjectId>,
 }
@@ -70,8 +72,8 @@ impl<'a> Pipeline<'a> {
         Self { client, unanswered: VecDeque::new(), carried_bytes: 0, outcome: Outcome::default() }
     }
 
-    /// Sends a change, once there is room. If it would make a group too large, names a parent that has gone, or gives
-    /// a rider a place in the world, `fallback` is made instead.
+    /// Sends a change, once there is room. If it would make a group too large, or names a parent that has gone
+    /// or become another, `fallback` is made instead.
     pub async fn push(
         &mut self,
         change: Write,
@@ -114,7 +116,7 @@ impl<'a> Pipeline<'a> {
             (Ok(_), _) => {}
             (Err(Error::Refused(Refusal::UnknownId)), _) if change.edit.is_deletion() => {}
             (Err(Error::Refused(Refusal::WrongVersion)), _)
-                if matches!(proviso, Some(Proviso::Missing(..))) =>
+                if matches!(proviso, Some(Proviso::Missing(..) | Proviso::MissingChild(..))) =>
             {
                 self.outcome.present += 1
             }
@@ -133,10 +135,12 @@ impl<'a> Pipeline<'a> {
             }
             (
                 Err(Error::Refused(
-                    Refusal::GroupTooLarge | Refusal::UnknownParent | Refusal::WrongParent,
+                    why @ (Refusal::GroupTooLarge | Refusal::UnknownParent | Refusal::WrongParent),
                 )),
                 Some(fallback),
             ) => {
+                let parent = change.edit.parent().filter(|_| why == Refusal::WrongParent);
+                self.outcome.lost_parents.extend(parent);
                 self.outcome.fallbacks += 1;
                 self.send(Step { change: *fallback, fallback: None }, None);
             }

@@ -121,17 +121,37 @@ impl Replacement {
     ) -> Result<Replaced, ImportError> {
         self.part.check_has_all_regions(&client.world().land)?;
         let Self { part, kept, demolition, wanted, mut taken, doubtful, mut ridden } = self;
+        let changed = &changed_since(client, &kept).await? - &taken;
         let Demolished { deleted, spared, boarded } = demolition.carry_out(client).await?;
         taken.extend(spared.intersection(&wanted));
         ridden.extend(boarded.difference(&wanted));
 
         let free = part.select(|it| !taken.contains(&it.object.id)).await?;
         let free = Export { rules: part.rules, ..free };
-        let loaded = load(client, &free, kept, on_progress).await?;
-        taken.extend(loaded.taken);
+        let mut loaded = load(client, &free, kept, on_progress).await?;
+        loaded.imported.present -= changed.len();
+        taken.extend(changed.into_iter().chain(loaded.taken));
         let [taken, ridden] = [taken, ridden].map(Vec::from_iter);
         Ok(Replaced { imported: loaded.imported, deleted, taken, doubtful, ridden })
     }
+}
+
+/// Those of the objects that were `read` from the world which it no longer has like that. A file may take hours to come.
+async fn changed_since(client: &Client, read: &Export) -> Result<BTreeSet<ObjectId>, ImportError> {
+    let mut changed = BTreeSet::new();
+    if read.objects() == 0 {
+        return Ok(changed);
+    }
+    let Baseline(world) = Baseline::read(client).await?;
+    let (mut read, mut world) = (read.items.reader()?, world.items.reader()?);
+    while let Some(then) = read.next()? {
+        tokio::task::coop::consume_budget().await;
+        let is_same = |now: Item| now.life == then.life && then.is_in_place_as(&now.object);
+        changed.extend(
+            (!world.seek(then.object.id.0)?.is_some_and(is_same)).then_some(then.object.id),
+        );
+    }
+    Ok(changed)
 }
 
 impl Groups {

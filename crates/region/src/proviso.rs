@@ -24,7 +24,17 @@ pub(crate) fn check(
 ) -> Result<(), Refusal> {
     let (id, record) = (attempt.id(), &forest[attempt.id()]);
     let holds = match (proviso, attempt.edit()) {
-        (&Proviso::Missing(life, _), &Edit::Create(pose, ref data)) => {
+        (&Proviso::MissingChild(.., life), edit) if record.body.is_none() => {
+            let parent = edit.parent().and_then(|it| forest.get(it)).filter(|it| it.body.is_some());
+            if parent.is_some_and(|it| it.is_avatar() || it.life() != life) {
+                return Err(Refusal::WrongParent);
+            }
+            true
+        }
+        (
+            &(Proviso::Missing(life, _) | Proviso::MissingChild(life, ..)),
+            &Edit::Create(pose, ref data),
+        ) => {
             let new = Object { id, version: Version(0), pose, data: data.clone() };
             !is_like(id, record, &Likeness::of(&new, life))
         }
@@ -141,7 +151,7 @@ pub(crate) fn carry_out(
             }
             return version;
         }
-        (Some(Proviso::Missing(life, past)), _) => {
+        (Some(Proviso::Missing(life, past) | Proviso::MissingChild(life, past, _)), _) => {
             let version = permit.carry_out(forest, site, now);
             forest[id].set_life(*life);
             if *past != Provenance::default() {

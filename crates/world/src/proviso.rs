@@ -29,6 +29,8 @@ pub enum Proviso {
     },
     /// A deletion is made only if the object is still like this.
     Alike(Likeness),
+    /// The same as `Missing` for a child, which is refused as `WrongParent` unless its parent is in the last of these lives.
+    MissingChild(Version, Provenance, Version),
 }
 
 /// What makes an object the same thing, wherever it has been taken.
@@ -54,7 +56,8 @@ impl Proviso {
     /// Whether it is within the limits, and can go with `edit`.
     pub fn suits(&self, edit: &Edit) -> bool {
         match (self, edit) {
-            (Self::Missing(_, it), Edit::Create(..)) => {
+            (Self::MissingChild(..), _) if edit.parent().is_none() => false,
+            (Self::Missing(_, it) | Self::MissingChild(_, it, _), Edit::Create(..)) => {
                 it.fell_from.iter().all(|it| it.validate().is_ok())
             }
             (Self::Ungranted(_), _) => edit.lone_access().is_some(),
@@ -72,7 +75,9 @@ impl Proviso {
     /// About what it adds to a change on the wire.
     pub fn size_bytes(&self) -> usize {
         match self {
-            Self::Missing(_, it) => it.fell_from.as_ref().map_or(0, |it| it.as_str().len()),
+            Self::Missing(_, it) | Self::MissingChild(_, it, _) => {
+                it.fell_from.as_ref().map_or(0, |it| it.as_str().len())
+            }
             Self::Unruled(it, _) => it.carried_bytes(),
             Self::Ungranted(_) => 0,
             Self::Unridden { parts, vehicles } => {

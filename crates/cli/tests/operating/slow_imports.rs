@@ -3,11 +3,11 @@
 use std::{fs, io::Write, process::Command, thread};
 
 use meridian_backup::{Backup, Baseline, Export, Import};
-use meridian_world::{Access, Layer, ObjectId, Reserved};
+use meridian_world::{Access, Layer, ObjectId, Offset, Pose, Reserved};
 
 use crate::{
-    one_area::at,
-    stage::{MERIDIAN, Stage, output_of},
+    one_area::{at, states},
+    stage::{MERIDIAN, Stage, assert_says, output_of},
     stored_rules::{ADA, PLOT, decree, export, for_avatar},
 };
 
@@ -22,6 +22,15 @@ async fn lift_all(client: &meridian_client::Client) {
 
 /// Imports `file` through a named pipe, and does something once the command has opened that.
 fn import_slowly(stage: &Stage, file: &Backup, options: &[&str], meanwhile: impl FnOnce()) {
+    try_slowly(stage, file, options, meanwhile).unwrap();
+}
+
+fn try_slowly(
+    stage: &Stage,
+    file: &Backup,
+    options: &[&str],
+    meanwhile: impl FnOnce(),
+) -> Result<String, String> {
     let path = stage.folder.path().join("pipe");
     output_of(Command::new("mkfifo").arg(&path)).unwrap();
     let mut command = Command::new(MERIDIAN);
@@ -31,8 +40,9 @@ fn import_slowly(stage: &Stage, file: &Backup, options: &[&str], meanwhile: impl
     meanwhile();
     file.write(&stage.connect().world(), pipe.by_ref()).unwrap();
     drop(pipe);
-    import.join().unwrap().unwrap();
+    let said = import.join().unwrap();
     fs::remove_file(path).unwrap();
+    said
 }
 
 #[test]
@@ -81,4 +91,49 @@ fn what_is_lifted_before_the_world_can_be_read_stays_lifted_too() {
         Import::new(&file, baseline).carry_out(&importer, |_| ()).await.unwrap();
     });
     assert_eq!(export(&stage), lifted);
+}
+
+#[test]
+fn a_child_is_not_hung_on_another_object_that_takes_its_parents_id_meanwhile() {
+    let (stage, [table, cup, shelf, book]) = (Stage::new(1), [1, 2, 3, 4].map(ObjectId));
+    let client = stage.connect();
+    let on_top = Pose { place: Offset::new(0, 0, 900).into(), ..at(0) };
+    let file = stage.runtime.block_on(async {
+        for (parent, child) in [(table, cup), (shelf, book)] {
+            client.create(parent, at(5), b"").await.unwrap();
+            client.create_child(child, parent, on_top, b"").await.unwrap();
+        }
+        meridian_backup::export(&client, |_| ()).await.unwrap()
+    });
+    [cup, book].into_iter().for_each(|id| _ = stage.runtime.block_on(client.delete(id)).unwrap());
+    let said = try_slowly(&stage, &file, &[], || {
+        stage.runtime.block_on(async {
+            client.delete(table).await.unwrap();
+            client.create(table, at(250), b"").await.unwrap();
+            client.move_to(shelf, at(250).place).await.unwrap();
+        })
+    });
+    let [cup_now, book_now] =
+        [cup, book].map(|id| stage.runtime.block_on(client.read(id)).unwrap());
+    assert_eq!((cup_now.data.parent(), cup_now.pose), (None, file.items[&cup].world));
+    assert_eq!(book_now.data.parent(), Some(shelf));
+    assert_says(&said.unwrap_err(), "other objects took these ids meanwhile: 1;");
+}
+
+#[test]
+fn a_replacement_names_what_is_deleted_or_changed_meanwhile_and_a_second_run_puts_that_back() {
+    let (stage, ids) = (Stage::new(1), [1, 2, 3].map(ObjectId));
+    let (client, options) = (stage.connect(), ["--area", "0,0,90000,90000", "--replace"]);
+    for id in ids {
+        stage.runtime.block_on(client.create(id, at(5), b"")).unwrap();
+    }
+    let (file, before) = (export(&stage), stage.runtime.block_on(states(&client)));
+    let said = try_slowly(&stage, &file, &options, || {
+        stage.runtime.block_on(client.delete(ids[0])).unwrap();
+        stage.runtime.block_on(client.move_to(ids[1], at(6).place)).unwrap();
+    });
+    assert_says(said.as_ref().unwrap(), "are left alone: 1, 2\n");
+    assert_says(&said.unwrap(), "Created 0 objects. 1 were there already");
+    import_slowly(&stage, &file, &options, || ());
+    assert_eq!(stage.runtime.block_on(states(&client)), before);
 }

@@ -9,10 +9,16 @@ use crate::{
 
 impl From<&Proviso> for wire::Proviso {
     fn from(proviso: &Proviso) -> Self {
+        let missing = |life: &Version, past: &Provenance, parent_life| {
+            Kind::Missing(proviso::Missing {
+                life: life.0,
+                provenance: Some(past.into()),
+                parent_life,
+            })
+        };
         let kind = match proviso {
-            Proviso::Missing(life, past) => {
-                Kind::Missing(proviso::Missing { life: life.0, provenance: Some(past.into()) })
-            }
+            Proviso::Missing(life, past) => missing(life, past, None),
+            Proviso::MissingChild(life, past, parent) => missing(life, past, Some(parent.0)),
             &Proviso::Unruled(ref lasting, Stamp(read_at)) => {
                 Kind::Unruled(proviso::Unruled { lasting: Some(lasting.clone().into()), read_at })
             }
@@ -38,7 +44,11 @@ impl wire::Proviso {
     pub(crate) fn of(self, edit: &Edit) -> Result<Proviso, Malformed> {
         let proviso = match self.kind.ok_or("a proviso is empty, or of an unknown kind")? {
             Kind::Missing(it) => {
-                Proviso::Missing(Version(it.life), it.provenance.unwrap_or_default().into())
+                let (life, past) = (Version(it.life), it.provenance.unwrap_or_default().into());
+                match it.parent_life {
+                    Some(parent_life) => Proviso::MissingChild(life, past, Version(parent_life)),
+                    None => Proviso::Missing(life, past),
+                }
             }
             Kind::Unruled(it) => {
                 Proviso::Unruled(it.lasting.unwrap_or_default().into(), Stamp(it.read_at))
