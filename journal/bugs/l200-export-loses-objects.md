@@ -28,9 +28,9 @@ An export also checks what it has read, before it writes anything. A region's la
 | a cut's handoffs and rulings | They are listed from ordered maps |
 | a scan | Its cursor names a scan that one process keeps, under a random number. Any other says so, and the session starts again without its old pages |
 | bans | The cursor is a position in the keeper's log, and each keeper has a cursor of its own |
-| handoffs and a census's claims | They are numbered in the log |
+| handoffs and a census's claims | They are numbered in the log, and whatever is gathered from a table is sorted by id first |
 | a Raft snapshot's parts | They carry a number that is random for each process |
-| a feed's slices | The owner keeps what is left to send, and a mirror names no position |
+| a feed's slices | The owner keeps what is left to send, and a mirror that was still filling asks a new owner for a new snapshot |
 | salvage | It reads whole copies, and joins them by id |
 
 **Test.** `any_copy_goes_on_from_anothers_page_though_it_came_from_a_snapshot`, in `crates/region/tests/cuts.rs`, and `pages_that_lack_an_object_or_repeat_one_make_no_export`, in `backup/src/assembly.rs`.

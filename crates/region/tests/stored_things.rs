@@ -5,10 +5,12 @@ mod kit;
 use std::ops::RangeInclusive;
 
 use kit::{stage::Stage, town::*, *};
-use meridian_region::{Answer, Command, CutStep, Entry, Lead, Operation, Region, Unheard};
+use meridian_region::{
+    Answer, Command, CutStep, Entry, Lead, Operation, Region, Submission, Unheard,
+};
 use meridian_world::{
-    Access, Area, Ban, CutId, Edit, Holdings, Layer, Likeness, Movement, ObjectId, Patch, Proviso,
-    Refusal, Reserved, RulesPatch, Ruling, Stamp, Version,
+    Access, Area, Ban, CutId, Data, Edit, Holdings, Layer, Likeness, Movement, ObjectId, Offset,
+    Patch, Pose, Proviso, Refusal, Reserved, RulesPatch, Ruling, Stamp, Version,
 };
 
 const RELIC: u64 = 7;
@@ -113,6 +115,28 @@ fn a_retry_of_an_imports_change_gets_its_first_answer() {
     stage.edit(RELIC, create_in(A)).unwrap();
     assert_eq!(outcome(stage, &deletion), Ok(Version(2)));
     assert!(stage.find(RELIC).is_some());
+}
+
+#[test]
+fn an_imports_child_hangs_only_on_the_life_that_it_names_in_whichever_region_that_is() {
+    for (region, expected) in [HOME, A, B].into_iter().flat_map(|it| [(it, LIFE), (it, Version(5))])
+    {
+        let (stage, cup) = (&mut Stage::new(), RELIC + 1);
+        let parent = Proviso::Missing(LIFE, Default::default());
+        let parent = as_import(stage, RELIC, create_in(region), parent);
+        serve(&mut stage.regions, 2, parent);
+        let data = Data::default().with_parent(Some(ObjectId(RELIC)));
+        let edit = Edit::Create(Pose { place: Offset::new(0, 0, 9).into(), ..pose_in(A) }, data);
+        let proviso = Proviso::MissingChild(Version(9), Default::default(), expected);
+        let Operation::Change(child) = as_import(stage, cup, edit, proviso) else { panic!() };
+        let child = Operation::Change(Submission { lead: Lead::In(region), ..child });
+        let outcome = (0..3).find_map(|_| match serve(&mut stage.regions, 2, child.clone()) {
+            Answer::Changed(outcome, _) => Some(outcome.err()),
+            _ => None,
+        });
+        assert_eq!(outcome, Some((expected != LIFE).then_some(Refusal::WrongParent)));
+        assert_eq!(stage.find(cup).is_some(), expected == LIFE);
+    }
 }
 
 #[test]
