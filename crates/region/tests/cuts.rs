@@ -90,7 +90,7 @@ fn any_copy_goes_on_from_anothers_page_though_it_came_from_a_snapshot() {
         while let Some(from) = next {
             let page = copies[pages / pages_of_an_owner % 2].read_cut(cut, from, 1000).unwrap();
             assert!(page.owned.objects.len() < 20);
-            assert_eq!(page.owned_objects, page.next.is_none().then_some(600));
+            assert_eq!(page.owned_objects, page.next.is_none().then_some(expected.len() as u64));
             read.extend(page.owned.objects);
             (next, pages) = (page.next, pages + 1);
         }
