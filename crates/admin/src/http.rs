@@ -148,8 +148,11 @@ async fn ready(State(context): State<Context>) -> Response {
 
 /// This one server's part of `meridian status`, which works with the directory down.
 async fn status(State(context): State<Context>) -> Response {
-    context.show(|Snapshot { id, vitals, .. }| {
-        Json(json!({"id": id, "profile": context.profile, "health": vitals.health}))
+    context.show(|Snapshot { id, map, vitals, .. }| {
+        // Only the map knows a default domain, which may be named after another server's host.
+        let domain = map.members[id].domain.clone();
+        let profile = Profile { domain, kernel: None, ..Profile::clone(&context.profile) };
+        Json(json!({"id": id, "profile": profile, "health": vitals.health}))
     })
 }
 
