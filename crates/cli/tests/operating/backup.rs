@@ -1,6 +1,6 @@
 //! Export and import.
 
-use std::{fs, path::Path, process::Command};
+use std::{fs, os::unix::fs::PermissionsExt, path::Path, process::Command};
 
 use meridian_backup::Backup;
 use meridian_client::Client;
@@ -139,6 +139,19 @@ fn shell(stage: &mut Stage, line: &str) -> Result<String, String> {
     let mut shell = Command::new("sh");
     shell.env("MERIDIAN_DIRECTORY", stage.cluster.directory().address());
     output_of(shell.args(["-c", line, MERIDIAN]).current_dir(stage.folder.path()))
+}
+
+#[test]
+fn only_their_owner_can_read_the_files_that_export_and_salvage_write() {
+    let mut stage = Stage::new(1);
+    shell(&mut stage, "umask 022; $0 export world.jsonl").unwrap();
+    stage.stop(0);
+    let data = stage.cluster.data_dir(0).display().to_string();
+    shell(&mut stage, &format!("umask 022; $0 salvage --all {data} saved.jsonl")).unwrap();
+    for name in ["world.jsonl", "saved.jsonl"] {
+        let mode = fs::metadata(stage.folder.path().join(name)).unwrap().permissions().mode();
+        assert_eq!(format!("{name} {:o}", mode & 0o777), format!("{name} 600"));
+    }
 }
 
 #[test]
