@@ -6,10 +6,11 @@ use std::{
     path::{Path, PathBuf},
     process::Command,
     sync::Arc,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
+use boot_time::Instant;
 use meridian_admin::{Admin, Door, Monitor, cluster_routes};
 use meridian_directory::{
     Error, Health, KeptCopy, Membership, ORDERS_LAPSE_AFTER, Permit, Profile,
@@ -26,6 +27,7 @@ use ureq::http::Uri;
 use crate::{
     create,
     directory::Location,
+    farewell::Farewell,
     reload::Reloader,
     security::Security,
     signals::{self, StopRequest},
@@ -47,7 +49,8 @@ pub struct Args {
     /// This machine's address, as other servers and clients reach it.
     #[arg(long, env = "MERIDIAN_HOST", default_value = "127.0.0.1")]
     host: String,
-    /// Servers that may fail together share a domain, and hold no two copies [default: HOST]
+    /// Servers that may fail together share a domain, and hold no two copies [default: one for
+    /// each machine, which its containers share]
     #[arg(long, env = "MERIDIAN_DOMAIN")]
     domain: Option<String>,
     /// Unique in the cluster, and the same after a restart [default: HOST:PORT for peers]
@@ -119,7 +122,8 @@ pub fn run(args: Args) -> Result<()> {
     let peers = args.listen("--peers", &args.peers)?;
     let clients = args.listen("--clients", &args.clients)?;
     let admin = args.listen("--admin", &args.admin)?;
-    args.security.check_exposure(&clients)?;
+    args.security.check_exposure(&clients, &args.host, &args.names()?)?;
+    let origins = args.security.origins(&args.names()?);
     let token_keys = args.security.token_keys()?;
     let client_tls = args.security.client_tls(&secret, args.names()?)?;
     let scheme = if client_tls.is_some() { "wss" } else { "ws" };
@@ -128,7 +132,7 @@ pub fn run(args: Args) -> Result<()> {
     let door = Door::new(args.security.operator_keys()?, directory.clone());
     let inspector = Inspector::new(!token_keys.is_empty());
     let for_operators = inspector.routes(&door).merge(cluster_routes(directory.clone(), &door));
-    let admin = Admin::start(admin, profile.clone(), for_operators)?;
+    let admin = Admin::start(admin, profile.clone(), for_operators, args.security.operators())?;
 
     meridian_directory::await_upgrade(&directory, &args.data, &profile.name, args.force_upgrade)?;
     meridian_server::save_marks(&args.data, marks)?;
@@ -150,7 +154,7 @@ pub fn run(args: Args) -> Result<()> {
     config.settings.view.spends_budgets = args.spend_budgets;
     config.settings.view.less_detail = args.less_detail;
     config.client_tls.clone_from(&client_tls);
-    config.allowed_origins.clone_from(&args.security.allow_origin);
+    config.origins = origins;
     config.settings.token_keys = token_keys;
     config.settings.caps = args.security.caps();
     config.peer_address = Some(peer_address);
@@ -247,23 +251,26 @@ impl Running {
         match (outcome, self.server.stop()) {
             (Err(Error::Halted(_)), _) => {}
             (Err(refusal), _) => return Err(refusal.into()),
-            (Ok(()), Err(failure)) => self.membership.halt(failure.downcast::<Halt>()?),
-            (Ok(()), Ok(())) => return Ok(()),
+            (Ok(_), Err(failure)) => self.membership.halt(failure.downcast::<Halt>()?),
+            (Ok(farewell), Ok(())) => return farewell.say(),
         }
         stand_by(&self.membership, &self.admin, &stop)
     }
 
-    fn work_until(&mut self, stop: &StopRequest) -> Result<(), Error> {
+    fn work_until(&mut self, stop: &StopRequest) -> Result<Farewell, Error> {
         while self.server.is_running() && !stop.is_made() {
             self.pulse()?;
         }
+        let mut farewell = None;
         if self.server.is_running() {
             self.hand_over()?;
             self.wait_for_silent_voters_to_be_dropped();
+            farewell = self.farewell();
             self.leave_seats();
         }
         // That may be what has stopped it.
-        self.membership.next_map(Duration::ZERO).map(drop)
+        self.membership.next_map(Duration::ZERO)?;
+        Ok(farewell.unwrap_or(Farewell::Copies))
     }
 
     /// Carries the directory's word to the server, and the server's health to those who ask.
@@ -273,7 +280,8 @@ impl Running {
             self.map = map;
         }
         self.reloader.poll(&self.server);
-        let Some(vitals) = self.monitor.examine(&self.server, &self.map) else { return Ok(None) };
+        let vitals = self.monitor.examine(&self.server, &self.map, self.membership.is_new());
+        let Some(vitals) = vitals else { return Ok(None) };
         if let Some(clock) = self.server.agreed_clock() {
             self.reloader.door.set_clock(clock);
         }
@@ -324,7 +332,7 @@ impl Running {
             let left = health.as_ref().map(|health| (health.owned.len(), health.clients));
             let is_serving = |id: &ServerId| self.map.members[id].standing == Standing::Serving;
             let obstacle = if left == Some((0, 0)) && !is_serving(&self.id) {
-                tracing::info!("all is handed over");
+                tracing::info!("other servers have taken over its regions and clients");
                 return Ok(());
             } else if !self.do_others_serve() {
                 "no other server takes work"
@@ -343,6 +351,11 @@ impl Running {
             tracing::warn!(regions, clients, "stopping without a full hand-over, since {obstacle}");
             return Ok(());
         }
+    }
+
+    fn farewell(&self) -> Option<Farewell> {
+        let (me, map, is_drained) = (self.id, self.map.clone(), self.membership.is_drained());
+        self.server.probe().with_host(move |host| Farewell::of(me, &map, host, is_drained))
     }
 
     /// A seat may name entries that were committed without this disk, and only a log that has them can fill it.
@@ -436,8 +449,18 @@ impl Args {
                 _ => format!("http://{}", address(admin)?),
             },
             domain: self.domain.as_ref().unwrap_or(&self.host).clone(),
+            kernel: self.domain.is_none().then(kernel_id).transpose()?,
         })
     }
+}
+
+/// It is the same in all of a machine's containers, until the machine boots again.
+fn kernel_id() -> Result<String> {
+    const FILE: &str = "/proc/sys/kernel/random/boot_id";
+    let id = std::fs::read_to_string(FILE).with_context(|| {
+        format!("can't tell from {FILE} which machine this is; name it or its rack with --domain")
+    })?;
+    Ok(id.trim().to_owned())
 }
 
 fn parse_route(text: &str) -> Result<(ServerId, String)> {

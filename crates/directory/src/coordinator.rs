@@ -1,6 +1,7 @@
 //! Turns the servers' reports into edits of the ledger. It has no clock and does no I/O.
 
 mod balance;
+mod newcomers;
 mod restarts;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -108,6 +109,7 @@ impl Coordinator {
             next.replan(&self.balance.loads());
         }
         next.count_copies(&survey.voters);
+        self.release_newcomers(now, &mut next, &survey);
         Self::note_empty(&mut next, &survey);
         if survey.all_regions_run() {
             let is_draining =
@@ -203,7 +205,7 @@ impl Coordinator {
                 unlisted.push(report);
                 continue;
             };
-            ledger.listings.entry(id).and_modify(|it| it.profile.clone_from(&report.profile));
+            ledger.listings.entry(id).and_modify(|it| it.take_profile(&report.profile));
             ledger.tenures.entry(id).and_modify(|it| it.handle_health(&report.health));
             for owned in &report.health.owned {
                 ledger.history.add_lineage(owned.region, owned.last_recovery);
@@ -226,10 +228,12 @@ impl Coordinator {
                 None if is_current => {
                     let id = ledger.admit(report, Phase::Joining);
                     ledger.empty.insert(id);
+                    ledger.newcomers.insert(id);
                 }
                 None => {}
             }
         }
+        ledger.group_by_machine(survey.alive.values().map(|report| &report.profile));
     }
 
     /// When most are absent, the likelier fault is the way to the directory, or a power cut. So each
