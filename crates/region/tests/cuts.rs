@@ -95,7 +95,8 @@ fn any_copy_goes_on_from_anothers_page_though_it_came_from_a_snapshot() {
             (next, pages) = (page.next, pages + 1);
         }
         read.sort_by_key(|object| object.id);
-        assert!(pages > pages_of_an_owner && read == expected);
+        assert!(read == expected, "objects are missing or repeated");
+        assert!(pages > pages_of_an_owner);
     }
 }
 
