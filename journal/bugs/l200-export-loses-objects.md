@@ -35,4 +35,4 @@ An export also checks what it has read, before it writes anything. A region's la
 
 **Test.** `any_copy_goes_on_from_anothers_page_though_it_came_from_a_snapshot`, in `crates/region/tests/cuts.rs`, and `pages_that_lack_an_object_or_repeat_one_make_no_export`, in `backup/src/assembly.rs`.
 
-**Cost.** A copy that is read takes 16 bytes a record while it sorts, and 4 afterwards. A region of a million records sends about 60 empty pages first, and a new owner up to 120.
+**Cost.** A copy that is read takes 16 bytes a record while it sorts, and 4 afterwards. By arithmetic, not measured: a region of a million records sends about 60 empty pages first, and a new owner up to 120.
