@@ -14,3 +14,10 @@
 A first test showed an older gap: any place at which a service had slowed a part passed for the thing's origin, even on a parcel. Now it doesn't, if that parcel is surely closed to the player who holds the thing.
 
 **Tests.** Two in `proof/checker/tests/promises/rules.rs`, with four histories that must still raise the alarm, and the seeds.
+
+## A second gap: going back within an acknowledged version
+
+In `77130561 --rules`, a player drove a vehicle onto a closed parcel, and a service sold it. The buyer put it on a private layer, which left the driver behind. So the vehicle went back, as promised, in the version that acknowledged the buyer's change.
+The checker knew of going back only in a version of its own.
+
+It now tries that too, but only after the plain reading has failed, and for a player's update that names a layer and no pose. A rider must be left behind by that very change, and the vehicle must have been on a parcel and be at its origin. Only the seed tests this.

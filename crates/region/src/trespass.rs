@@ -295,7 +295,12 @@ fn follow_slow_part(
     let rule = state.data.as_ref().map_or(old, |it| it.extras().rules.movement);
     let is_moved = forest[id].parent() != state.parent
         || forest[id].pose().is_some_and(|it| it.place != state.pose.place);
-    if rule == old && !is_moved || rule == Movement::NONE && !forest.has_movement_rule_under(id) {
+    // The forest still has the object's old rule, which this change may lift.
+    let has_slow_load = || match site.rules.are_since_13() {
+        true => forest[id].children().iter().any(|&it| forest.has_movement_rule_under(it)),
+        false => forest.has_movement_rule_under(id),
+    };
+    if rule == old && !is_moved || rule == Movement::NONE && !has_slow_load() {
         return None;
     }
     let at = forest.transform(whole)?;

@@ -295,6 +295,19 @@ fn a_slow_part_goes_back_no_farther_than_where_a_service_hung_it_or_slowed_it() 
 }
 
 #[test]
+fn lifting_a_parts_rule_gives_its_thing_no_new_place_to_go_back_to() {
+    let town = &mut Town { has_caps: false, ..town_with_riders(&[]) };
+    town.give_bob(401);
+    [hang(POLE, 0), limit(WALKING)].into_iter().for_each(|it| town.service(GEM, it));
+    town.by(ADA, POLE, hang(ADA, 0)).unwrap();
+    town.service(ADA, go(400));
+    town.service(GEM, limit(Movement::NONE));
+    town.service(ADA, go(402));
+    town.service(ADA, Edit::Delete);
+    assert_eq!(town.x_m(POLE), 100);
+}
+
+#[test]
 fn a_thing_that_is_put_at_the_edge_takes_no_slow_part_along() {
     let town = &mut Town { has_caps: false, ..town_with_riders(&[]) };
     town.by(ADA, POLE, hang(ADA, -110)).unwrap();

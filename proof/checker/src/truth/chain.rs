@@ -305,7 +305,10 @@ impl Chain<'_> {
         } else {
             self.guesses.iter_mut().for_each(|guess| guess.apply(change, version + 1, settings));
         }
-        if !keep_reported(&mut self.guesses, &self.reports, version + 1) && self.is_traced() {
+        if !keep_reported(&mut self.guesses, &self.reports, version + 1)
+            && !self.goes_back_with(change)
+            && self.is_traced()
+        {
             let what =
                 format!("version {} was found to be other than {change} made it", version + 1);
             self.broke(Promise::WrongState, change.answered, what);
@@ -323,6 +326,23 @@ impl Chain<'_> {
             Verb::Delete => _ = self.track.deletions.insert(version + 1),
             Verb::Create | Verb::Update | Verb::Emit => {}
         }
+    }
+
+    /// A player's change of a vehicle's layer may leave its driver behind. If that is on a parcel, the vehicle
+    /// goes back in the same version. Returns whether that fits what was reported.
+    fn goes_back_with(&mut self, change: &Submission) -> bool {
+        let may_do_so = self.others.rulings.has_parcels()
+            && (change.verb, change.place, change.rotation) == (Verb::Update, None, None)
+            && change.player.is_some()
+            && change.asked().layer().is_some();
+        let guesses = self.guesses.iter().filter(|it| may_do_so && it.step.is_none());
+        let mut back = Vec::from_iter(guesses.filter_map(Guess::put_back));
+        back.iter_mut().for_each(|it| it.is_unasked = false);
+        let is_found = keep_reported(&mut back, &self.reports, self.version() + 1);
+        if is_found {
+            self.guesses = back;
+        }
+        is_found
     }
 
     /// Accounts for versions that no writer was told of, though a later one was known `at`.

@@ -209,7 +209,7 @@ fn may_be_merged(truth: &Truth, track: &Track, version: u64) -> bool {
 }
 
 /// The avatar of the player whose change made `version`.
-fn author(track: &Track, version: u64) -> Option<ObjectId> {
+pub(super) fn author(track: &Track, version: u64) -> Option<ObjectId> {
     track.authors.range((version, ObjectId(0))..(version + 1, ObjectId(0))).next().map(|it| it.1)
 }
 

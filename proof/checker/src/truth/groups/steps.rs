@@ -11,7 +11,7 @@ use meridian_world::{ObjectId, Place, Rotation};
 
 use super::{
     MAX_DEPTH, MAX_RADIUS_MM, Stance,
-    leaving::{Rest, may_be_astray, may_have_own_origin},
+    leaving::{Rest, author, may_be_astray, may_have_own_origin},
 };
 use crate::{
     Promise,
@@ -202,7 +202,12 @@ impl Version<'_> {
             (Step::Deleted, None) => {
                 losses_above(before, id).iter().any(|loss| takes_along(before, loss, id))
             }
-            (Step::PutBack, Some(after)) => self.rest(after).may_go_back(before),
+            (Step::PutBack, Some(after)) => {
+                // A player's own change does that only by leaving a rider behind.
+                (author(self.track, self.number).is_none()
+                    || before.below(id).into_iter().any(|it| is_left_behind(before, it)))
+                    && self.rest(after).may_go_back(before)
+            }
             (Step::StayedOn, Some(after)) => !self.must_come_off(before, after),
             (Step::LoggedInAgain(player), Some(after)) => {
                 let below = before.below(id);
