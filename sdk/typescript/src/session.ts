@@ -442,8 +442,9 @@ export class Session {
     const current = this.#current;
     if (!current || this.#checkStale(current)) return;
     current.sender.flush();
-    // A call waits while the connection moves, since its answer would come on the old one.
-    if (!this.#transfer && !this.#dialer.isSearching) this.talk.flush();
+    // A call can't be sent twice, so it waits for the Welcome, which may never come. It also waits
+    // while the connection moves, since its answer would come on the old one.
+    if (current.isWelcomed && !this.#transfer && !this.#dialer.isSearching) this.talk.flush();
   }
 
   #checkStale(current: Current): boolean {

@@ -115,3 +115,24 @@ for (const when of ["before", "after"]) {
     await Promise.all([stopped, loggedOut]);
   });
 }
+
+test("calls and messages of an outage wait for a welcome, so being turned away fails none", async (t) => {
+  const { client, end, wait } = stage(t);
+  end("a").admit();
+  end("a").hangUp();
+  const outcomes = Promise.all([client.call(NOTHING), client.send({ avatar: 7 }, NOTHING)]);
+  const talk = (url: string) =>
+    end(url)
+      .heard()
+      .filter((it) => /^(call|send)/.test(it));
+  wait(100);
+  end("b").greet();
+  assert.deepEqual(talk("b"), []);
+  end("b").say(close(22));
+  wait(1000);
+  end("a").greet();
+  end("a").welcome();
+  assert.deepEqual(talk("a"), ["call 1", "send 2"]);
+  for (const request of [1, 2]) end("a").say(outcome(request));
+  await outcomes;
+});

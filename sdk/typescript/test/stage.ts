@@ -96,6 +96,7 @@ function describe(request: Uint8Array): string {
     70: (say) =>
       say.fields({
         1: kind("call", { 1: (it) => it.varint() }),
+        2: kind("send", { 1: (it) => it.varint() }),
         3: kind("offer", { 1: (it) => it.varint() && "calls", 2: (it) => `after ${it.varint()}` }),
         4: kind("reply", { 1: (it) => it.varint() }),
       }),

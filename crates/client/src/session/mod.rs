@@ -67,6 +67,7 @@ struct Current {
     spare: Option<Spare>,
     pieces: Pieces,
     reports: Reports,
+    is_welcomed: bool,
     /// Whether the token has been replaced since its Hello.
     is_renewed: bool,
     /// Whether it has ever been [stale](Pulse::is_stale), as after a sleep. All that it says may then be

@@ -87,6 +87,7 @@ impl<S: Holder> Session<S> {
             spare: None,
             pieces: Pieces::default(),
             reports: Reports::default(),
+            is_welcomed: false,
             is_renewed: false,
             is_stale: false,
         });
@@ -173,10 +174,11 @@ impl<S: Holder> Session<S> {
         let (features, rules) =
             (Features::known(welcome.features), Rules { land, stride_mm: welcome.stride_mm });
         self.outbox.set_rules(features.has(Features::MERGES).then_some(rules))?;
-        if let Some(Current { reports, .. }) = &mut self.current {
-            reports.set_wanted(features.has(Features::REPORTS));
+        if let Some(current) = &mut self.current {
+            current.is_welcomed = true;
+            current.reports.set_wanted(features.has(Features::REPORTS));
+            current.spare = welcome.server.map(Spare::new);
         }
-        self.current.iter_mut().for_each(|it| it.spare = welcome.server.map(Spare::new));
         self.refuse_scans_off(land);
         self.tell_connected();
         Ok(())

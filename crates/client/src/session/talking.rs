@@ -39,8 +39,10 @@ impl<S: Holder> Session<S> {
         payload.map(drop)
     }
 
-    /// A call waits while the connection moves, since its answer would come on the old one.
+    /// A call can't be sent twice, so it waits for the Welcome, which may never come. It also waits
+    /// while the connection moves, since its answer would come on the old one.
     pub(super) fn poll_talk(&mut self) -> Option<request::Kind> {
+        self.current.as_ref().filter(|it| it.is_welcomed)?;
         let talk = self.talk.as_mut().filter(|_| !self.dialer.is_searching())?;
         self.transfer.is_none().then(|| talk.poll_request()).flatten().map(say)
     }

@@ -1,6 +1,6 @@
 //! What is still open on a connection when the session leaves it. The TypeScript SDK has the same stories.
 
-use meridian_client::{Event, Failure};
+use meridian_client::{CloseReason, Event, Failure};
 use meridian_protocol::wire::{self, Notice, request::Kind, say, talk};
 
 use crate::stage::*;
@@ -97,4 +97,20 @@ fn a_service_that_stops_names_the_last_call_that_it_has_read() {
     stage.say("a", talk(talk::Kind::Called(wire::Called { call: 5, ..<_>::default() })));
     stage.session.stop();
     assert_eq!(said(&mut stage, "a"), "offer true, last call 5");
+}
+
+#[test]
+fn calls_and_messages_of_an_outage_wait_for_a_welcome_so_being_turned_away_fails_none() {
+    let mut stage = Stage::connected();
+    stage.hang_up("a");
+    stage.session.call(b"").unwrap();
+    stage.session.send_message(AVATAR.into(), b"").unwrap();
+    stage.wait(100);
+    stage.greet("b");
+    assert_eq!(said(&mut stage, "b"), "");
+    stage.say("b", close(CloseReason::Unavailable, 0));
+    stage.wait(1000);
+    stage.welcome("c");
+    assert_eq!(said(&mut stage, "c"), "call 1, send 2");
+    assert!(!stage.events().iter().any(|it| matches!(it, Event::Talked { .. })));
 }
