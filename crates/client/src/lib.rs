@@ -13,6 +13,7 @@ mod error;
 mod event;
 mod holder;
 mod merges;
+mod names;
 mod outbox;
 mod pieces;
 mod pulse;

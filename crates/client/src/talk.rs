@@ -11,6 +11,7 @@ use meridian_world::ObjectId;
 use crate::{
     ConnectionId, Error,
     dealings::{Dealings, Former},
+    names::check_name,
 };
 
 /// A player's call, as a service gets it.
@@ -65,6 +66,9 @@ impl Talk {
 
     /// Queues a message for somebody, or else a call, and returns its number.
     pub fn push(&mut self, to: Option<Addressee>, payload: &[u8]) -> Result<u64, Error> {
+        if let Some(Addressee(To::Account(name))) = &to {
+            check_name(name)?;
+        }
         let (payload, request) = (checked(payload)?, self.last_request + 1);
         let kind = match to {
             Some(Addressee(to)) => Kind::Send(wire::Send { request, payload, to: Some(to) }),

@@ -602,8 +602,11 @@ extern "C" {
 MeridianStatus meridian_open(const struct MeridianOptions *options, struct MeridianClient **client);
 
 // Disconnects, and frees the client and all that it has lent you. Null is ignored. The avatar
-// stays for the world's grace period: to log out, first delete it and poll until the end.
+// stays for the world's grace period: to log out, first call `meridian_log_out`.
 void meridian_close(struct MeridianClient *client);
+
+// Deletes the avatar, if there is one, and ends the session. Go on polling until `ENDED`.
+MeridianStatus meridian_log_out(struct MeridianClient *client, uint64_t *request);
 
 // Waits for the threads of closed clients to end. This is the only function that waits for the
 // network. Call it before you unload the library, or end a process that has replied to calls.

@@ -47,13 +47,19 @@ pub unsafe extern "C" fn meridian_open(
 }
 
 /// Disconnects, and frees the client and all that it has lent you. Null is ignored. The avatar
-/// stays for the world's grace period: to log out, first delete it and poll until the end.
+/// stays for the world's grace period: to log out, first call `meridian_log_out`.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn meridian_close(client: *mut Client) {
     guard(|| {
         drop((!client.is_null()).then(|| unsafe { Box::from_raw(client) }));
         Ok(())
     });
+}
+
+/// Deletes the avatar, if there is one, and ends the session. Go on polling until `ENDED`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_log_out(client: *mut Client, request: *mut u64) -> Status {
+    unsafe { with(client, |client| client.log_out().map(|number| _ = put(request, number))) }
 }
 
 /// Waits for the threads of closed clients to end. This is the only function that waits for the

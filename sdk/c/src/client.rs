@@ -100,16 +100,27 @@ impl Client {
 
     /// Queues a request, and returns its number.
     pub fn ask(&mut self, request: Request) -> Result<u64, Problem> {
+        let is_logout = request.deletes(self.avatar);
+        let number = self.numbered(|number| Command::Ask(number, request))?;
+        if is_logout {
+            self.logout = Some(number);
+        }
+        Ok(number)
+    }
+
+    /// Queues the deletion of the avatar, or with none the end of the session. Returns its number.
+    pub fn log_out(&mut self) -> Result<u64, Problem> {
+        let Some(id) = self.avatar else { return self.numbered(Command::Leave) };
+        self.ask(Request::Write(world::Change { id, edit: world::Edit::Delete, expected: None }))
+    }
+
+    fn numbered(&mut self, command: impl FnOnce(u64) -> Command) -> Result<u64, Problem> {
         if self.unanswered >= MAX_UNANSWERED && matches!(self.state, State::Running(_)) {
             return Err(FULL);
         }
-        let is_logout = request.deletes(self.avatar);
-        self.command(Command::Ask(self.last_request + 1, request))?;
+        self.command(command(self.last_request + 1))?;
         self.unanswered += 1;
         self.last_request += 1;
-        if is_logout {
-            self.logout = Some(self.last_request);
-        }
         Ok(self.last_request)
     }
 

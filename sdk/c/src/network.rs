@@ -32,6 +32,8 @@ static ENDING: Mutex<Vec<JoinHandle<()>>> = Mutex::new(Vec::new());
 
 pub enum Command {
     Ask(u64, Request),
+    /// The logout of a client that has no avatar, and its number.
+    Leave(u64),
     SetBudget(u32),
     SetLessDetail(bool),
     SetTakesCalls(bool),
@@ -130,7 +132,7 @@ async fn serve(
     let connected = tokio::select! {
         biased;
         // The login has not been sent, and could only take the avatar from a newer client.
-        () = gather_until_logout(&mut commands, avatar, &mut early) => Err(Error::Stopped),
+        () = gather_until_logout(&mut commands, avatar, &mut early, outlet) => Err(Error::Stopped),
         connected = Client::connect_renewing(config, gatherer, tokens) => connected,
     };
     let client = match connected {
@@ -151,6 +153,10 @@ async fn serve(
             Some(answer) = answers.next() => pass_on(answer),
             command = commands.next() => match command {
                 None => break Error::Stopped,
+                Some(Command::Leave(number)) => {
+                    outlet.send(left(number));
+                    break Error::Stopped;
+                }
                 Some(Command::Ask(number, request)) => {
                     answers.push(ask(client, request).map(move |answer| (number, answer)));
                 }
@@ -178,18 +184,24 @@ async fn serve(
     error
 }
 
-/// Keeps the commands that come, and returns only if one of them deletes the `avatar`, or no more can come.
+/// Keeps the commands that come, and returns only if one of them logs out, or no more can come.
 async fn gather_until_logout(
     commands: &mut mpsc::Receiver<Command>,
     avatar: Option<ObjectId>,
     gathered: &mut Vec<Command>,
+    outlet: &Outlet,
 ) {
     while let Some(command) = commands.recv().await {
-        if matches!(&command, Command::Ask(_, request) if request.deletes(avatar)) {
-            return;
+        match command {
+            Command::Ask(_, request) if request.deletes(avatar) => return,
+            Command::Leave(number) => return outlet.send(left(number)),
+            command => gathered.push(command),
         }
-        gathered.push(command);
     }
+}
+
+fn left(number: u64) -> Message {
+    Message::Answer(number, Ok(Answer::Written(Some(Version(0)))))
 }
 
 fn ask(client: &Client, request: Request) -> LocalBoxFuture<'static, Result<Answer, Error>> {

@@ -31,7 +31,6 @@ namespace Meridian
         readonly Handle handle;
         readonly Marshaller marshaller = new Marshaller();
         readonly Dictionary<ulong, Action<Answer>> callbacks = new Dictionary<ulong, Action<Answer>>();
-        readonly ulong avatar;
         NativeEvent* nextEvent;
         int eventsLeft;
         bool isPolling, isDisposed;
@@ -42,7 +41,6 @@ namespace Meridian
             if (options == null) throw new ArgumentNullException(nameof(options));
             try { handle = new Handle(marshaller.Copy(options)); }
             finally { marshaller.Free(); }
-            avatar = options.Login.GetValueOrDefault().Id;
             Objects = new ObjectSet(handle);
         }
 
@@ -81,7 +79,7 @@ namespace Meridian
         public event Action<uint[]> RegionsStopped;
         /// <summary>A service has moved the avatar, which is now so. Moves from before this poll are refused with Moved.</summary>
         public event Action<WorldObject> Moved;
-        /// <summary>The session is over, and requests now throw. A logout ends with ClosedAvatarGone.</summary>
+        /// <summary>The session is over, and requests now throw. A logout ends with ClosedAvatarGone, or with Ended if there was no avatar.</summary>
         public event Action<MeridianException> Ended;
 
         public ObjectSet Objects { get; }
@@ -131,8 +129,13 @@ namespace Meridian
         /// <summary>Sends the change's data to the object's viewers, as an event.</summary>
         public ulong Emit(Change change, Action<Answer> then = null) => Submit(Verb.Emit, change, then);
 
-        /// <summary>Deletes the avatar. Go on polling until the session has ended.</summary>
-        public ulong LogOut(Action<Answer> then = null) => Delete(new Change { Id = avatar }, then);
+        /// <summary>Deletes the avatar, if there is one, and ends the session. Go on polling until it has ended.</summary>
+        public ulong LogOut(Action<Answer> then = null)
+        {
+            ulong request;
+            handle.Check(Native.meridian_log_out(handle.Pointer, &request));
+            return Await(request, then);
+        }
 
         /// <summary>
         /// Moves something that moves all the time, such as an avatar. While 16 of its moves await

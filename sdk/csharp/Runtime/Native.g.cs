@@ -44,10 +44,16 @@ namespace Meridian
 
         /// <summary>
         ///  Disconnects, and frees the client and all that it has lent you. Null is ignored. The avatar
-        ///  stays for the world's grace period: to log out, first delete it and poll until the end.
+        ///  stays for the world's grace period: to log out, first call `meridian_log_out`.
         /// </summary>
         [DllImport(__DllName, EntryPoint = "meridian_close", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
         internal static extern void meridian_close(void* client);
+
+        /// <summary>
+        ///  Deletes the avatar, if there is one, and ends the session. Go on polling until `ENDED`.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "meridian_log_out", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status meridian_log_out(void* client, ulong* request);
 
         /// <summary>
         ///  Waits for the threads of closed clients to end. This is the only function that waits for the

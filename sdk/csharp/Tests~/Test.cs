@@ -15,6 +15,8 @@ static class Test
     {
         if (args[0] == "features") Features.Run();
         else if (args[0] == "garbage") Garbage.Run();
+        else if (args[0] == "oversized") Oversized.Run(args[1]);
+        else if (args[0] == "logout") Oversized.LogOutWithNoAvatar();
         else Failover.Run(args[1]);
         clients.ForEach(client => client.Dispose());
     }

@@ -1,6 +1,7 @@
 // A session's calls and sends. Unlike a change, none is ever put on a second connection.
 
 import * as check from "./arguments.js";
+import { account as accountName } from "./changes.js";
 import type { Connection } from "./connection.js";
 import { Dealings, type Outcome, type Request } from "./dealings.js";
 import { FullError, TalkError } from "./errors.js";
@@ -170,7 +171,9 @@ export class Talk<Redirect extends Move> {
 export function addressee(to: Addressee): Addressee {
   const fields: { account?: unknown; avatar?: unknown } = to;
   const { account, avatar } = check.record("the addressee", fields, ["account", "avatar"]);
-  if (avatar === undefined) return { account: check.string("account", account) };
+  // In a world without tokens, a player's account is empty.
+  if (avatar === undefined)
+    return { account: account === "" ? "" : accountName("account", account) };
   if (account !== undefined) check.reject("the addressee", "has an account or an avatar, not both");
   const id = check.number("avatar", avatar);
   return Number.isSafeInteger(id) && id > 0 ? { avatar: id } : check.reject("avatar", "is no id");

@@ -71,6 +71,24 @@ fn csharp_covers_the_protocol() {
 }
 
 #[test]
+fn c_refuses_an_oversized_request_by_name_and_goes_on() {
+    let mut stage = Stage::open(1);
+    stage.pass(stage.c("tests/oversized.c").arg(sdk("oversized.txt")));
+}
+
+#[test]
+fn csharp_refuses_an_oversized_request_by_name_and_goes_on() {
+    let mut stage = Stage::open(1);
+    stage.pass(stage.csharp("Tests~").arg("oversized").arg(sdk("oversized.txt")));
+}
+
+#[test]
+fn a_csharp_logout_with_no_avatar_succeeds_and_ends_the_session() {
+    let mut stage = Stage::open(1);
+    stage.pass(stage.csharp("Tests~").arg("logout"));
+}
+
+#[test]
 fn csharp_makes_no_garbage() {
     let mut stage = Stage::open(1);
     assert_eq!(stage.pass(stage.csharp("Tests~").arg("garbage")), "0 bytes were allocated\n");

@@ -9,6 +9,7 @@ mod imported_rules;
 mod layers;
 mod objects;
 mod observer;
+mod oversized;
 mod rules;
 #[path = "../../../client/examples/stroll.rs"]
 #[expect(dead_code, reason = "its main is not this one")]

@@ -18,7 +18,10 @@ use super::{
     Listener, Observer,
     driver::{self, Shared, State, Waiting},
 };
-use crate::{Config, Error, Scan};
+use crate::{
+    Config, Error, Scan,
+    names::{check_name, owner_in},
+};
 
 /// A connection to a cluster that outlives any one server. Share it in an [`Arc`].
 ///
@@ -62,6 +65,9 @@ impl Client {
     ) -> Result<Self, Error> {
         let (welcome, welcomed) = oneshot::channel();
         let avatar = config.avatar.map(|(avatar, _)| avatar);
+        if avatar.is_some_and(|id| !id.is_legal()) {
+            return Err(Refusal::BadId.into());
+        }
         let shared = Arc::new(Shared::new(config, observer, welcome));
         if let Some(tokens) = tokens {
             shared.spawn(driver::renew(Arc::clone(&shared), tokens));
@@ -522,6 +528,7 @@ fn check_size(edit: &Edit) -> Result<(), Refusal> {
     } else if let Edit::Create(_, data) | Edit::Login(_, data) = edit {
         data.extras().settings.layers.validate(MAX_LAYERS)?;
     }
+    owner_in(edit).map_or(Ok(()), check_name)?;
     edit.outfit().map_or(Ok(()), Outfit::validate)?;
     edit.properties().map_or(Ok(()), Properties::validate)
 }
