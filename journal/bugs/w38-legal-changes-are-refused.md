@@ -1,6 +1,6 @@
 # W38. Legal logins and changes are refused under a game's rules
 
-**State:** fixed, but for a player whose record was collected before the upgrade. It has no last place, so a halt doesn't pin it.
+**State:** fixed.
 
 **Found by** a model tester of a game's rules, on real processes.
 
@@ -13,7 +13,9 @@
 **What failed.** S13's fix held a cart that only forbids teleports to the cluster's cap, though its driver might go faster. It now has its driver's speed.
 
 **A player who is frozen long after its logout** logged in where it liked, since its record had been collected. The home now keeps each player's last place.
-No rule can do that for a player whose record 0.2.0 has collected, since no disk has the place, and the id looks like one that never logged in. Refusing the login would also shut out new players whose rules were saved ahead. The halt holds from that login on, and one that names a place pins it there.
+No rule can do that for a player whose record 0.2.0 has collected, since no disk has the place, and the id looks like one that never logged in. Refusing the login would also shut out new players whose rules were saved ahead.
+So from format 13 the service's halt is refused as `UNKNOWN_ID`, unless it names a place or one is saved. A new code would have changed every SDK. An import is not refused, since old files must open whole.
+Nor is `forbidsTeleports` with some speed, which games save ahead for new players. The guide says that such a player's first login names its own place.
 
 **A fallen part couldn't be moved from across a border.** The region there goes by the layers that the session knows of, which learned them only by asking its view. Each frame now tells it.
 Before the first frame it still knew none (7200811 and 7401843, with `--rules --links internet`). We tried holding such changes until the view has answered. Dozens of kept hostile seeds then had changes refused as `UNAVAILABLE` with no region stopped, so that was undone. Going by the token would ignore revocations.

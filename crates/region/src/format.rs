@@ -118,7 +118,6 @@ impl Rules {
         self >= Self::Format12
     }
 
-    #[allow(dead_code, reason = "no rule has changed yet")]
     pub fn are_since_13(self) -> bool {
         self > Self::Format12
     }

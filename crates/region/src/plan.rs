@@ -72,6 +72,16 @@ impl Plan {
             (Edit::Update(patch), None) if Inheritance::takes(patch, rules) => {
                 let inheritance =
                     Inheritance::after(record, patch, record.saved.next_date(stamp), rules)?;
+                // An import puts back what its file has, whatever that is.
+                let is_new_rule = rules.are_since_13() && attempt.submission.proviso.is_none();
+                let movement = patch.extras.as_ref().and_then(|it| it.rules.movement);
+                if is_new_rule
+                    && movement.is_some_and(|it| it.is_halted())
+                    && inheritance.place().is_none()
+                {
+                    // The next login could name any place.
+                    return Err(Refusal::UnknownId);
+                }
                 return Ok(Self::Save(record.saved.with_inheritance(inheritance)));
             }
             (Edit::Update(_), None) => {

@@ -150,6 +150,18 @@ fn a_player_who_is_frozen_while_away_logs_in_where_it_last_was() {
 }
 
 #[test]
+fn a_halt_that_names_no_place_is_refused_for_a_player_whose_last_place_is_unknown() {
+    let (town, eve) = (&mut Town::new(), 300);
+    assert_eq!(town.edit(eve, for_avatar(limit(HALTED))), Err(Refusal::UnknownId));
+    town.service(eve, for_avatar(limit(Movement { forbids_teleports: true, ..WALKING })));
+    assert_eq!(town.edit(eve, for_avatar(limit(HALTED))), Err(Refusal::UnknownId));
+    town.service(eve, for_avatar(go(900)));
+    town.service(eve, for_avatar(limit(HALTED)));
+    town.by(eve, eve, login(100)).unwrap();
+    assert_eq!(town.x_m(eve), 900);
+}
+
+#[test]
 fn a_services_login_erases_nothing_that_it_does_not_name() {
     for (reserved, is_away) in [(ALL, true), (ALL, false), (Reserved::NONE, true)] {
         let town = &mut if is_away { without_ada() } else { Town::new() };

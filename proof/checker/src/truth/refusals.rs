@@ -183,7 +183,10 @@ impl Request<'_> {
                 return may_be_superseded(self.truth, avatar, change.writer, change.answered);
             }
             // A player must not learn from a change under control whether an id is in use.
-            (Refusal::UnknownId, _) if change.needs_no_login() || change.asked().has_term() => {
+            (Refusal::UnknownId, _)
+                if change.needs_no_login() && !halts_in_place(change)
+                    || change.asked().has_term() =>
+            {
                 return false;
             }
             (Refusal::Forbidden, Some(player)) => {
@@ -248,6 +251,11 @@ impl Request<'_> {
             updated.filter(|_| added > 0).map_or(0, |it| usize::from(it.property_bytes) + added)
         };
         match refusal {
+            // Only an avatar that has never logged in has no last place to be halted at.
+            Refusal::UnknownId if change.needs_no_login() => {
+                let is_login = |writer| track.sessions.iter().any(|it| it.0 == writer);
+                state.is_none() && !track.births.iter().any(|it| it.2 <= version && is_login(it.0))
+            }
             Refusal::UnknownId => !is_new && state.is_none(),
             Refusal::DuplicateId => {
                 is_new && state.is_some_and(|it| change.verb == Verb::Create || !it.is_avatar)
@@ -338,4 +346,10 @@ pub(super) fn may_be_superseded(
             && track.era(versions.start, truth.clock_error).start <= by
     };
     track.sessions.iter().any(has_taken_over) || !is_traced && logins().any(is_later)
+}
+
+/// Whether `change` sets a speed of 0, and names no place.
+fn halts_in_place(change: &Submission) -> bool {
+    let movement = change.asked().rules.movement;
+    change.place.is_none() && movement.is_some_and(|it| it.is_halted())
 }
