@@ -88,7 +88,8 @@ impl<E: Effects> Arrivals<'_, '_, E> {
             }
             Handoff::Group { group, .. } => self.take_group(group),
             Handoff::Note(note) => steps::heeding_first_parcel(self.commit, |commit| {
-                commit.exchange.hear(source, note, commit.forest, commit.rulebook, stamp)
+                let Commit { exchange, forest, rulebook, rules, .. } = commit;
+                exchange.hear(source, note, forest, rulebook, stamp, *rules)
             }),
         }
     }

@@ -16,7 +16,7 @@
 //!    may have been lost, and drops the others.
 //!
 //! Before its claims, a region sends its [parcels and bans](crate::rulebook) to each of their keepers that has ever lost
-//! changes. One that has just been recovered takes them. It forgets no repeal until it has heard from all, so none is undone.
+//! changes. One that has just been recovered takes them. Repeals are among them, so none is undone.
 //!
 //! Records that are held by regions that lost nothing are served throughout. This module is a home's part.
 //!
@@ -30,7 +30,7 @@ use meridian_world::{LOSSES_IN_LINEAGE, Land, ObjectId, RegionId, Stamp, Version
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    format::{since_4, since_7},
+    format::{since_4, since_7, since_13},
     format2,
     horizon::Horizon,
 };
@@ -136,6 +136,9 @@ pub(crate) struct Census {
     /// This home has lost some of its past, and no census has ended since.
     is_incomplete: bool,
     affected: Affected,
+    /// Each of its recoveries since a census last ended has kept all that was committed.
+    #[serde(with = "since_13")]
+    has_lost_nothing: bool,
 }
 
 /// A census that is under way.
@@ -194,6 +197,16 @@ impl Census {
     /// Whether any recovery of `region` may have lost committed entries.
     pub fn has_had_losses(&self, region: RegionId) -> bool {
         self.lineage_of(region) & LOSSES_IN_LINEAGE != 0
+    }
+
+    /// This home has been recovered by force. Call it before [`Self::begin`].
+    pub fn note_recovery(&mut self, is_safe: bool) {
+        self.has_lost_nothing = is_safe && (self.has_lost_nothing || !self.is_incomplete);
+    }
+
+    /// Whether the recoveries that have left it [incomplete](Self::is_incomplete) have kept all that was committed.
+    pub fn has_lost_nothing(&self) -> bool {
+        self.has_lost_nothing
     }
 
     /// Notes `region`'s lineage, and returns whether that is news.
@@ -327,6 +340,7 @@ impl From<format2::Census> for Census {
         };
         let count = Some(Count { awaited: old.awaited, ..Count::default() });
         let (count, affected) = (count.filter(|it| !it.awaited.is_empty()), old.affected);
-        Self { lineages, newest_epoch, news, version_floor, count, is_incomplete, affected }
+        let rest = Self { lineages, newest_epoch, news, version_floor, ..Self::default() };
+        Self { count, is_incomplete, affected, ..rest }
     }
 }

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use meridian_world::{LOSSES_IN_LINEAGE, Land, Object, ObjectId, RegionId, Stamp, Version};
+use meridian_world::{Ban, LOSSES_IN_LINEAGE, Land, Object, ObjectId, RegionId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -142,6 +142,7 @@ impl Exchange {
         forest: &Forest,
         rulebook: &mut Rulebook,
         now: Stamp,
+        rules: Rules,
     ) {
         match note {
             Note::Hints(hints) => self.hear_hints(hints, forest),
@@ -157,7 +158,7 @@ impl Exchange {
             }
             Note::ParcelsInUse | Note::Ruling(..) if !self.may_lack_rulings() => {}
             Note::ParcelsInUse => rulebook.expect_parcels(),
-            Note::Ruling(stamp, ruling) => rulebook.regain(stamp, &ruling, now),
+            Note::Ruling(stamp, ruling) => rulebook.regain(stamp, &ruling, now, rules),
         }
     }
 
@@ -287,8 +288,15 @@ impl Exchange {
     }
 
     /// Whether this region was recovered, and has yet to hear of the others' parcels and bans.
-    pub fn may_lack_rulings(&self) -> bool {
+    fn may_lack_rulings(&self) -> bool {
         self.census.is_incomplete() && self.census.has_had_losses(self.here)
+    }
+
+    /// Whether it may have lost a ban that a keeper has which it has yet to hear from.
+    pub fn may_lack_bans(&self) -> bool {
+        self.may_lack_rulings()
+            && !self.census.has_lost_nothing()
+            && Ban::keepers(&self.land).iter().any(|it| self.census.awaited().contains(it))
     }
 
     /// False while a census has yet to say which of its records are its own.
@@ -306,6 +314,7 @@ impl Exchange {
     ) {
         let is_lossy = (lineage ^ self.census.lineage_of(self.here)) & LOSSES_IN_LINEAGE != 0;
         if self.census.learn(self.here, lineage) {
+            self.census.note_recovery(!is_lossy && rules.are_since_13());
             self.enter_newest_epoch(Some(Recovered { is_lossy }), forest, rulebook, rules);
         }
     }

@@ -5,7 +5,7 @@
 //!
 //! - Formats 1 and 2 have frozen copies of their types and rules, in [`format1`] and [`format2`].
 //! - Formats 3 to 12 are replayed by today's code. Fields that they lack are marked [`since_4`] to
-//!   [`since_12`], and each rule that has changed asks which [`Rules`] hold. An old entry must leave all
+//!   [`since_13`], and each rule that has changed asks which [`Rules`] hold. An old entry must leave all
 //!   those fields at their defaults, since another replica may start from a snapshot that lacks them.
 //!   The test in [`format3`](crate::format3) holds the code to entries that were recorded at the time.
 //!
@@ -180,6 +180,7 @@ fields_since!(since_8, Rules::are_since_8);
 fields_since!(since_10, Rules::are_since_10);
 fields_since!(since_11, Rules::are_since_11);
 fields_since!(since_12, Rules::are_since_12);
+fields_since!(since_13, Rules::are_since_13);
 
 /// The rules of the bytes that are being read or written.
 pub(crate) fn converting() -> Rules {

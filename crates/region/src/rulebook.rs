@@ -5,7 +5,7 @@
 //! arbiter sends a copy round them at each collection, until it hears that the ruling is settled.
 //!
 //! Copies may come late, twice or in any order, and of two for one area or account the higher stamp stands. One that
-//! frees a parcel or lifts a ban is kept too, until the retry limit has passed.
+//! frees a parcel or lifts a ban is kept for good, since a forced recovery may bring back a copy of any age.
 //!
 //! A keeper that has lost some of its past is sent the others' copies in [the census](crate::census).
 
@@ -94,7 +94,7 @@ pub(crate) struct Rulebook {
     parcels: Parcels,
     bans: Bans,
     old_receipts: BTreeMap<(WriterId, RulingSubject), format11::Receipt>,
-    /// Rulings from before this may have been forgotten.
+    /// Rulings from before this may have been forgotten, in a format before 13.
     horizon: Stamp,
     #[serde(with = "since_12")]
     docket: Docket,
@@ -189,9 +189,13 @@ impl Rulebook {
     }
 
     /// Takes another keeper's copy after a forced recovery, unless what stands here is as new.
-    pub fn regain(&mut self, stamp: Stamp, ruling: &Ruling, now: Stamp) {
+    pub fn regain(&mut self, stamp: Stamp, ruling: &Ruling, now: Stamp, rules: Rules) {
         if self.rank_on(ruling).is_none_or(|(standing, _)| standing < stamp) {
             self.set(ruling, (stamp, ARBITER), now.max(stamp));
+            if rules.are_since_13() {
+                // Or the next round would give what it has replaced a newer stamp.
+                self.docket.replace_unsettled(ruling, stamp);
+            }
         }
     }
 
@@ -238,15 +242,23 @@ impl Rulebook {
         !self.bans.is_empty()
     }
 
-    pub fn age_bans(&mut self, now: TimeOfDay) {
-        self.horizon = self.horizon.max(self.bans.age(now));
+    pub fn age_bans(&mut self, now: TimeOfDay, rules: Rules) {
+        let Some((before, time)) = self.bans.age(now) else { return };
+        if rules.are_since_13() {
+            self.bans.lift_ended(before, time);
+        } else {
+            self.bans.forget(before, time);
+            self.horizon = self.horizon.max(before);
+        }
     }
 
-    /// Drops the rulings from before `horizon` that no longer forbid anything.
+    /// Drops the receipts from before `horizon`.
     pub fn collect(&mut self, horizon: Stamp, rules: Rules) {
         self.docket.collect(horizon);
         let receipts = self.collect_old_receipts(horizon);
-        if receipts + self.parcels.collect(horizon) + self.bans.collect(horizon, rules) > 0 {
+        if !rules.are_since_13()
+            && receipts + self.parcels.collect(horizon) + self.bans.collect(horizon, rules) > 0
+        {
             self.horizon = self.horizon.max(horizon);
         }
     }

@@ -2,9 +2,9 @@
 
 mod kit;
 
-use kit::{commit, deliver, serve_now, town::*, wait};
-use meridian_region::{Answer, Command, Operation, Region};
-use meridian_world::{Ban, ObjectId, Refusal, RegionId, Ruling, SavedRule, Stamp};
+use kit::{commit, confirm, deliver, serve_now, ship, town::*, wait};
+use meridian_region::{Answer, Command, Operation, Region, RulingStep};
+use meridian_world::{Ban, Land, ObjectId, Refusal, RegionId, Ruling, SavedRule, Stamp, TimeOfDay};
 
 fn ban(until_s: u64) -> Ruling {
     Ruling::Ban(Ban { account: "eve".into(), until_s, reason: String::new() })
@@ -31,7 +31,7 @@ fn empty(region: u32) -> Region {
 
 fn told_bans(town: &mut Town) -> Option<usize> {
     match serve_now(&mut town.stage.regions[0], 0, Operation::ReadBans(Stamp(0))) {
-        Answer::Bans(page) => Some(page.bans.len()),
+        Answer::Bans(page) => Some(page.bans.iter().filter(|it| it.1.until_s > 0).count()),
         _ => None,
     }
 }
@@ -86,4 +86,78 @@ fn an_old_copy_brings_no_forgotten_ban_back_to_a_region_that_lost_nothing() {
     assert_eq!(told_bans(town), Some(0));
     hold_census(town);
     assert_eq!(town.rules(), []);
+}
+
+#[test]
+fn an_old_copy_brings_back_no_parcel_or_ban_however_long_ago_it_was_repealed() {
+    let town = &mut Town::new();
+    town.give_bob(990);
+    town.rule(2, 1, ban(9));
+    let old = town.stage.regions[0].clone();
+    assert!(town.rule(2, 2, parcel(990, None)) && town.rule(2, 2, ban(0)));
+    town.stage.regions.iter_mut().for_each(|region| wait(region, 30));
+    recover(town, 1, old, true);
+    hold_census(town);
+    assert_eq!(town.rules(), []);
+}
+
+#[test]
+fn an_old_copy_brings_back_no_ban_that_a_shorter_one_has_replaced() {
+    let town = &mut Town::new();
+    town.rule(2, 1, ban(u64::MAX));
+    let old = town.stage.regions[0].clone();
+    town.rule(2, 2, ban(9));
+    for region in &mut town.stage.regions {
+        (0..21_000).for_each(|_| _ = commit(region, &Command::AgeBans(TimeOfDay(1 << 50))));
+    }
+    recover(town, 1, old, true);
+    hold_census(town);
+    assert_eq!(town.rules(), []);
+}
+
+#[test]
+fn an_old_copy_does_not_go_on_spreading_a_ban_that_has_since_been_lifted() {
+    let town = &mut Town::new();
+    let step = RulingStep::Decide(1, ban(9), None);
+    serve_now(&mut town.stage.regions[0], 4, Operation::StepRuling(step.into()));
+    let old = town.stage.regions[0].clone();
+    assert!(town.rule(2, 1000, ban(0)));
+    recover(town, 1, old, true);
+    hold_census(town);
+    wait(&mut town.stage.regions[0], 1);
+    assert_eq!(town.rules(), []);
+}
+
+#[test]
+fn a_recovered_keeper_tells_the_bans_once_the_other_keepers_are_heard_though_a_region_is_stopped() {
+    let land = Land { columns: 4, rows: 1, ..WIDE };
+    let mut regions = Vec::from_iter(land.regions().map(|it| Region::new(it, land)));
+    commit(&mut regions[0], &Command::Recover { lineage: 1 << 32 | 1 });
+    for at in [0, 2, 3].into_iter().cycle().take(30) {
+        commit(&mut regions[at], &Command::Report);
+        let targets = Vec::from_iter(regions[at].targets().map(|(target, _)| target));
+        for target in targets.into_iter().filter(|it| it.index() != 1) {
+            ship(&mut regions, RegionId(at as u32), target);
+            confirm(&mut regions, RegionId(at as u32), target);
+        }
+    }
+    assert!(!regions[0].can_be_marked());
+    assert!(matches!(
+        serve_now(&mut regions[0], 0, Operation::ReadBans(Stamp(0))),
+        Answer::Bans(_)
+    ));
+}
+
+#[test]
+fn a_keeper_that_loses_nothing_tells_the_bans_at_once_unless_it_has_yet_to_make_up_for_a_loss() {
+    for (has_made_up, told) in [(true, Some(1)), (false, None)] {
+        let town = &mut Town::new();
+        town.rule(2, 1, ban(9));
+        recover(town, 1, empty(0), true);
+        if has_made_up {
+            hold_census(town);
+        }
+        commit(&mut town.stage.regions[0], &Command::Recover { lineage: 2 << 32 | 1 });
+        assert_eq!(told_bans(town), told);
+    }
 }

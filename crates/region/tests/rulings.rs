@@ -71,7 +71,7 @@ fn a_resent_request_spreads_whatever_stands_until_that_is_settled() {
         let (keeper, late) = (&mut world[keeper.index()], Operation::Rule(stale.clone()));
         assert_eq!(serve_now(keeper, 2, late.clone()), Answer::Ruled(false));
         wait(keeper, 60);
-        assert_eq!(serve_now(keeper, 2, late), Answer::Unavailable);
+        assert_eq!(serve_now(keeper, 2, late), Answer::Ruled(false));
     }
 }
 

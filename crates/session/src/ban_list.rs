@@ -13,9 +13,9 @@ use meridian_world::{Account, Ban, HashMap, HashSet, Land, Moment, RegionId, Sta
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The first keeper gets this much of that second, and the others the rest.
 const PATIENCE: Duration = Duration::from_millis(250);
-/// A keeper forgets a lifted ban after the retry limit. So a copy that is older than this is fetched afresh.
+/// The keepers may have been recovered by force meanwhile, so a copy that is older than this is fetched afresh.
 const MAX_AGE: Duration = Duration::from_secs(meridian_region::RETRY_LIMIT.as_secs() / 2);
-/// It is fetched afresh this often in any case, which drops the bans that the keepers have forgotten.
+/// It is fetched afresh this often in any case, which drops whatever the keepers no longer have.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Default)]

@@ -52,6 +52,13 @@ fn and_each_of_format_11() {
     replay(include_bytes!("recorded_in_format_11.bin"));
 }
 
+/// These are from c9aa2778, in `tests/rulings.rs`, `recovered_rulings.rs` and `saved_avatars.rs`. It forgot repeals, and
+/// saved a halt that had no place.
+#[test]
+fn each_entry_of_format_12_does_what_it_did_in_its_day() {
+    replay(include_bytes!("recorded_in_format_12.bin"));
+}
+
 fn replay(recorded: &[u8]) {
     let recorded: Vec<[Vec<u8>; 3]> = postcard::from_bytes(recorded).unwrap();
     for (number, [before, entry, after]) in recorded.iter().enumerate() {

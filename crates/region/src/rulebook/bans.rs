@@ -13,7 +13,7 @@ use crate::{
 
 /// Under 1.5 MB, however long their names and reasons.
 const PAGE_BANS: usize = 1024;
-/// A ban is forgotten only once it has been over at every reading of a week, so clocks that are wrong
+/// A ban is lifted only once it has been over at every reading of a week, so clocks that are wrong
 /// for less than that lose none.
 const READINGS_A_PERIOD: u64 = 7 * 24 * 3600 / COLLECTION_INTERVAL.as_secs();
 
@@ -92,22 +92,28 @@ impl Bans {
         self.rulings.values().map(|(_, ban)| ban).filter(|ban| ban.until_s > 0).cloned()
     }
 
-    /// Forgets those that were lifted before `horizon`, and returns how many.
+    /// Only before format 13: forgets those that were lifted before `horizon`, and returns how many.
     pub fn collect(&mut self, horizon: Stamp, rules: Rules) -> usize {
         // Earlier formats took the stamp for the time of day.
         self.forget(horizon, TimeOfDay(if rules.are_since_12() { 0 } else { horizon.0 }))
     }
 
-    /// Counts one reading of the time of day. Returns a stamp above all that this has had it forget.
-    pub fn age(&mut self, now: TimeOfDay) -> Stamp {
+    /// Counts one reading of the time of day. If that ends a week, returns a stamp above the bans that it began with,
+    /// and its earliest reading.
+    pub fn age(&mut self, now: TimeOfDay) -> Option<(Stamp, TimeOfDay)> {
         let newest = self.newest();
         let period = self.period.get_or_insert(Period { newest, readings: 0, earliest: now });
         (period.readings, period.earliest) = (period.readings + 1, period.earliest.min(now));
-        let Some(ended) = self.period.take_if(|it| it.readings > READINGS_A_PERIOD) else {
-            return Stamp(0);
-        };
-        self.forget(ended.newest.next(), ended.earliest);
-        ended.newest.next()
+        let ended = self.period.take_if(|it| it.readings > READINGS_A_PERIOD)?;
+        Some((ended.newest.next(), ended.earliest))
+    }
+
+    /// Keeps only the account and the rank of those that were committed `before` that stamp and are over at that `time`.
+    pub fn lift_ended(&mut self, before: Stamp, time: TimeOfDay) {
+        let earlier = self.rulings.range_mut(..before).map(|(_, (_, ban))| ban);
+        for ban in earlier.filter(|it| !it.holds_at(time)) {
+            (ban.until_s, ban.reason) = (0, String::new());
+        }
     }
 
     /// The highest position.
@@ -115,8 +121,8 @@ impl Bans {
         self.rulings.last_key_value().map_or(Stamp(0), |(position, _)| *position)
     }
 
-    /// Forgets those that were committed `before` that stamp and are over at that `time`, and returns how many.
-    fn forget(&mut self, before: Stamp, time: TimeOfDay) -> usize {
+    /// Only before format 13: forgets those that [`Self::lift_ended`] would lift, and returns how many.
+    pub fn forget(&mut self, before: Stamp, time: TimeOfDay) -> usize {
         let is_over =
             |_: &Stamp, (rank, ban): &mut (Rank, Ban)| rank.0 < before && !ban.holds_at(time);
         let over = self.rulings.extract_if(..before, is_over);
@@ -153,12 +159,16 @@ mod tests {
     }
 
     #[test]
-    fn a_ban_is_forgotten_only_once_it_has_been_over_for_a_whole_week() {
+    fn a_ban_is_lifted_only_once_it_has_been_over_for_a_whole_week() {
         let (mut bans, second) = (Bans::default(), |s: u64| TimeOfDay(s * 1_000_000));
         let both = [set(&mut bans, 1, 100), set(&mut bans, 2, 300)];
         for (first_reading, kept) in [(50, &both[..]), (200, &both[1..])] {
             bans.age(second(first_reading));
-            (0..READINGS_A_PERIOD).for_each(|_| _ = bans.age(second(1 << 30)));
+            for _ in 0..READINGS_A_PERIOD {
+                if let Some((before, time)) = bans.age(second(1 << 30)) {
+                    bans.lift_ended(before, time);
+                }
+            }
             assert_eq!(Vec::from_iter(bans.unlifted()), kept);
         }
     }

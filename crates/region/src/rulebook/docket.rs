@@ -42,6 +42,11 @@ impl Docket {
         self.unsettled.insert(ruling.into(), (made_at, ruling.clone()));
     }
 
+    /// Has this later `ruling` spread in the place of any unsettled one on its subject.
+    pub fn replace_unsettled(&mut self, ruling: &Ruling, made_at: Stamp) {
+        self.unsettled.entry(ruling.into()).and_modify(|it| *it = (made_at, ruling.clone()));
+    }
+
     pub fn unsettled_on(&self, subject: &RulingSubject) -> Option<&Ruling> {
         self.unsettled.get(subject).map(|(_, ruling)| ruling)
     }

@@ -18,7 +18,7 @@ pub(crate) struct Parcels {
     /// Whether the world has ever had one. Until then, no change needs to look for any.
     are_in_use: bool,
     rulings: Rulings,
-    /// The areas of all those rulings.
+    /// The areas that are reserved. Those that were freed would only slow each search.
     #[serde(skip)]
     index: RTree<Rectangle<[f64; 2]>>,
 }
@@ -55,8 +55,11 @@ impl Parcels {
     }
 
     pub(super) fn set(&mut self, parcel: &Parcel, rank: Rank) {
-        if self.rulings.insert(parcel.area, (rank, parcel.accounts.clone())).is_none() {
-            self.index.insert(envelope(parcel.area).into());
+        let earlier = self.rulings.insert(parcel.area, (rank, parcel.accounts.clone()));
+        match (earlier.and_then(|(_, accounts)| accounts), &parcel.accounts) {
+            (None, Some(_)) => self.index.insert(envelope(parcel.area).into()),
+            (Some(_), None) => _ = self.index.remove(&envelope(parcel.area).into()),
+            _ => {}
         }
     }
 
@@ -73,10 +76,9 @@ impl Parcels {
         rulings.map(|(&area, (_, accounts))| Parcel { area, accounts: accounts.clone() })
     }
 
-    /// Forgets the areas that were freed before `horizon`, and returns how many.
+    /// Only before format 13: forgets the areas that were freed before `horizon`, and returns how many.
     pub(super) fn collect(&mut self, horizon: Stamp) -> usize {
-        let freed = self.rulings.extract_if(.., |_, (rank, all)| all.is_none() && rank.0 < horizon);
-        freed.filter_map(|(area, _)| self.index.remove(&envelope(area).into())).count()
+        self.rulings.extract_if(.., |_, (rank, all)| all.is_none() && rank.0 < horizon).count()
     }
 }
 
@@ -86,7 +88,8 @@ fn envelope(Area { min, max }: Area) -> AABB<[f64; 2]> {
 
 impl From<(bool, Rulings)> for Parcels {
     fn from((are_in_use, rulings): (bool, Rulings)) -> Self {
-        let index = RTree::bulk_load(rulings.keys().map(|&area| envelope(area).into()).collect());
+        let reserved = rulings.iter().filter(|(_, (_, accounts))| accounts.is_some());
+        let index = RTree::bulk_load(reserved.map(|(&area, _)| envelope(area).into()).collect());
         Self { are_in_use, rulings, index }
     }
 }
