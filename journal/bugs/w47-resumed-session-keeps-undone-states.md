@@ -1,6 +1,6 @@
 # W47. A session that resumes in a restored site keeps states that were undone
 
-**State:** fixed, but for the cases at the end.
+**State:** fixed, unless the site's clocks are put back too.
 
 **Found by** a model tester of restores, on real processes.
 
@@ -20,12 +20,17 @@ The present fix first read that fact from the set's bookmark, which a session dr
 And in `477100075 --hostile --links internet` it closed viewers after a forced recovery, whose entries had been stamped before the clock was set. No pause now counts until a recovered region's next collection.
 
 **A stopped or recovered region.** The entry may be that region's, so the set was still trusted. Viewers must outlast a power cut that leaves a region stopped, and a forced recovery, and the logs look the same then.
-But a site is put back with an empty directory. A server that has started so asks for proof of any floor from before its start: some region that wasn't recovered must have run at that stamp. It waits 10 s for more regions, and then closes the session.
-Neither sign would do alone. An empty directory may only be lost, and then the entry's region speaks for it.
+But no site is put back under a running process. So a server asks for proof of any floor from before its own start: some region must have run at that stamp. It waits 10 s for more regions, and then closes the session.
+At first only a server that had found its directory empty did so. That was a guess, and wrong wherever the directory was kept or put back too.
 
-**Tests.** The two that begin `a_viewer_of_what_is_undone`, and `a_viewer_outlasts_a_restart_of_the_site_unless_that_has_undone_what_it_saw`, in `crates/cli/tests/operating/histories.rs`.
+At first a region that was just recovered gave no proof at all. That closed sessions in 13 of the simulator's first 26 seeds with a forced recovery. Its log now says where the recovery began, and speaks for all before that.
+
+A floor may be a reading of the clock, after a read by id. The id's home is now asked to commit past it, or an orderly restart just then would leave no proof.
+
+**Tests.** The four that begin `a_viewer_of_what_is_undone`, and `a_viewer_outlasts_a_restart_of_the_site_unless_that_has_undone_what_it_saw`, in `crates/cli/tests/operating/histories.rs`.
 
 **Cost.** A snapshot has up to 300 bytes more, and a page of a feed one. After a restart of the whole site, a viewer that resumes waits for the region of its last entry, unless that has stopped.
-If the directory was lost too, and that region stays stopped or is recovered by force, the viewer must log in again though nothing was put back.
+If that region stays stopped or is recovered by force, and no other has a later entry, the viewer must log in again though nothing was put back.
 
-**What is left.** With a stopped or recovered region, the set is still trusted if the servers didn't find an empty directory as they started, as the guide has them do. So it is if the site's clocks were put back too.
+**What is left.** If the site's clocks were put back too, the floor seems to be from after the servers' start, and the logs may run through its stamp again.
+Only a floor that names its entry's owner and tenure could tell, and that adds bytes to each page and each frame.

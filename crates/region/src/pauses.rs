@@ -8,6 +8,8 @@ use std::collections::VecDeque;
 use meridian_world::Stamp;
 use serde::{Deserialize, Serialize};
 
+use crate::format::{Rules, since_13};
+
 /// Far more changes of owner than follow a restart, in the time for which a client can wait.
 const MAX_KEPT: usize = 16;
 
@@ -18,7 +20,10 @@ pub struct Pauses {
     ends: VecDeque<[Stamp; 2]>,
     /// Viewers outlast a forced recovery, since versions leap. But its entries may be stamped by a clock that has
     /// yet to be set, and the next pause would then cover what was lost. So none counts until the next collection.
-    pub(crate) is_just_recovered: bool,
+    is_just_recovered: bool,
+    /// The stamps of the entry before its last forced recovery, and of the next collection. Those between may be lost entries'.
+    #[serde(with = "since_13")]
+    recovery: [Stamp; 2],
 }
 
 impl Pauses {
@@ -31,9 +36,23 @@ impl Pauses {
         self.ends.push_back(ends);
     }
 
-    /// Whether the region has been recovered by force since its last collection.
-    pub fn is_just_recovered(&self) -> bool {
-        self.is_just_recovered
+    /// The region is recovered by force, after an entry with the stamp `before`.
+    pub(crate) fn note_recovery(&mut self, before: Stamp, rules: Rules) {
+        if rules.are_since_13() && !self.is_just_recovered {
+            self.recovery = [before, Stamp(u64::MAX)];
+        }
+        self.is_just_recovered = rules.are_since_12();
+    }
+
+    pub(crate) fn note_collection(&mut self, now: Stamp) {
+        if std::mem::take(&mut self.is_just_recovered) {
+            self.recovery[1] = self.recovery[1].min(now);
+        }
+    }
+
+    /// Whether a forced recovery has left the region unable to say if it ran at `stamp`.
+    pub fn are_unsure_of(&self, stamp: Stamp) -> bool {
+        self.recovery[0] < stamp && stamp < self.recovery[1]
     }
 
     /// Whether `stamp` lies in one, so that the region has no entry with it.
@@ -59,5 +78,7 @@ mod tests {
         }
         let covered = (5..=50).step_by(5).filter(|&it| region.pauses().cover(Stamp(it)));
         assert_eq!(Vec::from_iter(covered), [5, 45]);
+        let unsure = (5..=50).step_by(5).filter(|&it| region.pauses().are_unsure_of(Stamp(it)));
+        assert_eq!(Vec::from_iter(unsure), [15, 20, 25, 30, 35]);
     }
 }

@@ -204,6 +204,8 @@ impl MirrorState {
         tracing::debug!(%id, is_found = found.is_some(), "has read an object by id");
         let reading = Reading { found: Observation::of_read(found), asked, clock };
         self.view.handle_reading(id, reading);
+        // A viewer's floor may rise to that reading, and after a restart some log must show that it got so far.
+        self.mirror.await_stamp_at_home(id, clock);
         if let Some(found) = found.filter(|it| it.fell_from.is_none()) {
             self.view.handle_read_state(&found.object, found.created);
         }

@@ -561,6 +561,13 @@ fn viewer_of_what_is_undone(stage: &mut Stage) -> Client {
     ada
 }
 
+fn all_but_most_of_a_region(stage: &mut Stage) -> Vec<usize> {
+    stage.cluster.directory().restart_all().unwrap();
+    let map = stage.cluster.map().unwrap();
+    let missing = &map.servers_of(RegionId(8))[..2];
+    Vec::from_iter((0..6).filter(|&it| !missing.contains(&ServerId(it as _))))
+}
+
 fn await_closing(stage: &Stage, viewer: &Client) {
     eventually("the viewer to be closed", || {
         let answer = stage.runtime.block_on(viewer.read(ObjectId(1)));
@@ -572,10 +579,7 @@ fn await_closing(stage: &Stage, viewer: &Client) {
 fn a_viewer_of_what_is_undone_is_closed_though_a_region_stays_stopped() {
     let mut stage = Stage::new(6);
     let ada = viewer_of_what_is_undone(&mut stage);
-    stage.cluster.directory().restart_all().unwrap();
-    let map = stage.cluster.map().unwrap();
-    let missing = &map.servers_of(RegionId(8))[..2];
-    let others = Vec::from_iter((0..6).filter(|&it| !missing.contains(&ServerId(it as _))));
+    let others = all_but_most_of_a_region(&mut stage);
     start_with_empty_directory(&mut stage, &others);
     await_closing(&stage, &ada);
 }
@@ -585,6 +589,25 @@ fn a_viewer_of_what_is_undone_is_closed_though_recovery_is_forced() {
     let mut stage = Stage::new(3);
     let ada = viewer_of_what_is_undone(&mut stage);
     start_with_empty_directory(&mut stage, &[0]);
+    force_recovery(&mut stage);
+    await_closing(&stage, &ada);
+}
+
+#[test]
+fn a_viewer_of_what_is_undone_is_closed_though_a_region_stays_stopped_and_the_directory_is_kept() {
+    let mut stage = Stage::new(6);
+    let ada = viewer_of_what_is_undone(&mut stage);
+    let others = all_but_most_of_a_region(&mut stage);
+    cut_power(&mut stage);
+    start(&mut stage, &others);
+    await_closing(&stage, &ada);
+}
+
+#[test]
+fn a_viewer_of_what_is_undone_is_closed_though_recovery_is_forced_and_the_directory_is_kept() {
+    let mut stage = Stage::new(3);
+    let ada = viewer_of_what_is_undone(&mut stage);
+    start(&mut stage, &[0]);
     force_recovery(&mut stage);
     await_closing(&stage, &ada);
 }
