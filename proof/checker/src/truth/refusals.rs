@@ -241,6 +241,13 @@ impl Request<'_> {
         }
     }
 
+    /// Whether the change is for an avatar that is logged out, and that has logged in by `version`.
+    fn has_last_place(&self, version: u64) -> bool {
+        let is_login = |writer| self.track.sessions.iter().any(|it| it.0 == writer);
+        self.change.needs_no_login()
+            && self.track.births.iter().any(|it| it.2 <= version && is_login(it.0))
+    }
+
     /// Whether the object's own `state` at `version` gives `refusal`.
     fn is_earned_at(&self, refusal: Refusal, version: u64, state: Option<&State>) -> bool {
         let (change, asked, track) = (self.change, self.change.asked(), self.track);
@@ -251,12 +258,7 @@ impl Request<'_> {
             updated.filter(|_| added > 0).map_or(0, |it| usize::from(it.property_bytes) + added)
         };
         match refusal {
-            // Only an avatar that has never logged in has no last place to be halted at.
-            Refusal::UnknownId if change.needs_no_login() => {
-                let is_login = |writer| track.sessions.iter().any(|it| it.0 == writer);
-                state.is_none() && !track.births.iter().any(|it| it.2 <= version && is_login(it.0))
-            }
-            Refusal::UnknownId => !is_new && state.is_none(),
+            Refusal::UnknownId => !is_new && state.is_none() && !self.has_last_place(version),
             Refusal::DuplicateId => {
                 is_new && state.is_some_and(|it| change.verb == Verb::Create || !it.is_avatar)
             }
