@@ -3,7 +3,7 @@
 mod kit;
 
 use kit::{stage::*, town::*, *};
-use meridian_region::{Answer, Lead, Operation};
+use meridian_region::{Answer, Lead, Operation, Player};
 use meridian_world::{
     ControlChange, Data, Edit, Layer, Movement, ObjectId, Patch, Pose, Refusal, Rotation, Tenure,
 };
@@ -249,6 +249,31 @@ fn a_part_that_falls_off_a_hidden_thing_stays_out_of_its_sellers_reach() {
 }
 
 #[test]
+fn a_fallen_part_is_not_said_to_be_anothers_when_its_players_layers_may_be_unknown() {
+    for veto in [Refusal::Unavailable, Refusal::Forbidden] {
+        let town = &mut town_with_riders(&[]);
+        town.by(ADA, POLE, hang(CART, 0)).unwrap();
+        for edit in [sell_to(Some("bob")), extras(|it| it.layer = Some(Layer(7))), go(2500)] {
+            town.service(CART, edit);
+        }
+        town.by(BOB, CART, Edit::Delete).unwrap();
+        let mut send = |avatar, veto, layers: &[Layer]| {
+            let layers = layers.iter().copied().collect();
+            town.stage.player = Some(Player { layers, ..town.player(avatar) });
+            let (writer, mut operation) = town.stage.request(POLE, turn(1), Lead::Unknown);
+            let Operation::Change(it) = &mut operation else { unreachable!() };
+            (it.sequence, it.veto) = (1000, veto);
+            serve(&mut town.stage.regions, writer, operation).outcome().unwrap().0
+        };
+        assert_eq!(send(ADA, Some(veto), &[]), Err(veto));
+        // A retry through a server that knows her layers gets the same answer.
+        assert_eq!(send(ADA, None, &[Layer(7)]), Err(veto));
+        // Anyone else is answered as for an unused id.
+        assert_eq!(send(BOB, Some(veto), &[]), Err(Refusal::NotOwner));
+    }
+}
+
+#[test]
 fn a_driver_that_sits_on_a_guest_moves_no_halted_vehicle() {
     let town = &mut town_with_riders(&[BOB]);
     town.service(ADA, hang(BOB, 0));
@@ -267,6 +292,19 @@ fn a_slow_part_goes_back_no_farther_than_where_a_service_hung_it_or_slowed_it() 
         town.by(ADA, ADA, go(402)).and(town.by(ADA, ADA, Edit::Delete)).unwrap();
         assert_eq!(town.x_m(POLE), 400);
     }
+}
+
+#[test]
+fn lifting_a_parts_rule_gives_its_thing_no_new_place_to_go_back_to() {
+    let town = &mut Town { has_caps: false, ..town_with_riders(&[]) };
+    town.give_bob(401);
+    [hang(POLE, 0), limit(WALKING)].into_iter().for_each(|it| town.service(GEM, it));
+    town.by(ADA, POLE, hang(ADA, 0)).unwrap();
+    town.service(ADA, go(400));
+    town.service(GEM, limit(Movement::NONE));
+    town.service(ADA, go(402));
+    town.service(ADA, Edit::Delete);
+    assert_eq!(town.x_m(POLE), 100);
 }
 
 #[test]
