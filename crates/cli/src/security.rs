@@ -34,7 +34,8 @@ pub struct Security {
     /// Serve clients over TLS with a certificate for HOST and --client-url, from the cluster's own authority.
     #[arg(long, conflicts_with = "tls_cert")]
     tls: bool,
-    /// Serve clients beyond this machine without tokens. Whoever reaches the port can change anything.
+    /// Serve clients beyond this machine without tokens, or reach etcd there without TLS. Whoever
+    /// reaches such a port can change anything.
     #[arg(long, env = "MERIDIAN_INSECURE")]
     insecure: bool,
     /// Without --token-key, only this machine's own web pages may connect. Let this site's in too,
