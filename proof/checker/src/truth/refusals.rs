@@ -183,7 +183,10 @@ impl Request<'_> {
                 return may_be_superseded(self.truth, avatar, change.writer, change.answered);
             }
             // A player must not learn from a change under control whether an id is in use.
-            (Refusal::UnknownId, _) if change.needs_no_login() || change.asked().has_term() => {
+            (Refusal::UnknownId, _)
+                if change.needs_no_login() && !halts_in_place(change)
+                    || change.asked().has_term() =>
+            {
                 return false;
             }
             (Refusal::Forbidden, Some(player)) => {
@@ -238,6 +241,13 @@ impl Request<'_> {
         }
     }
 
+    /// Whether the change is for an avatar that is logged out, and that has logged in by `version`.
+    fn has_last_place(&self, version: u64) -> bool {
+        let is_login = |writer| self.track.sessions.iter().any(|it| it.0 == writer);
+        self.change.needs_no_login()
+            && self.track.births.iter().any(|it| it.2 <= version && is_login(it.0))
+    }
+
     /// Whether the object's own `state` at `version` gives `refusal`.
     fn is_earned_at(&self, refusal: Refusal, version: u64, state: Option<&State>) -> bool {
         let (change, asked, track) = (self.change, self.change.asked(), self.track);
@@ -248,7 +258,7 @@ impl Request<'_> {
             updated.filter(|_| added > 0).map_or(0, |it| usize::from(it.property_bytes) + added)
         };
         match refusal {
-            Refusal::UnknownId => !is_new && state.is_none(),
+            Refusal::UnknownId => !is_new && state.is_none() && !self.has_last_place(version),
             Refusal::DuplicateId => {
                 is_new && state.is_some_and(|it| change.verb == Verb::Create || !it.is_avatar)
             }
@@ -338,4 +348,10 @@ pub(super) fn may_be_superseded(
             && track.era(versions.start, truth.clock_error).start <= by
     };
     track.sessions.iter().any(has_taken_over) || !is_traced && logins().any(is_later)
+}
+
+/// Whether `change` sets a speed of 0, and names no place.
+fn halts_in_place(change: &Submission) -> bool {
+    let movement = change.asked().rules.movement;
+    change.place.is_none() && movement.is_some_and(|it| it.is_halted())
 }
