@@ -8,13 +8,14 @@ import { StoppedError } from "./meridian.js";
 import { Overlay } from "./overlay.js";
 import * as panels from "./panels.js";
 import { Pick } from "./pick.js";
-import { byId, count, length } from "./text.js";
+import { byId, count, length, readId } from "./text.js";
 import { Walker } from "./walker.js";
 
 const DOTS_MS = 400;
 const PANELS_MS = 250;
 /** The most dots on the map. Servers that have more in the window send the largest. */
 const MAX_DOTS = 120_000;
+const NO_ID = "An id is a whole number from 1 to 2^53 − 1, such as 8000001 or 8,000,001.";
 
 class Inspector {
   /** @type {Walker | undefined} */
@@ -61,18 +62,25 @@ class Inspector {
     for (const role of ["object", "viewer"]) {
       const field = byId(`${role}-id`);
       field.onchange = () => {
-        const id = Number(field.value.match(/\d+/)?.[0]);
-        this.#choose({ [`${role}Id`]: Number.isSafeInteger(id) ? id : 0 });
-        field.blur();
+        const [typed, id] = [field.value, readId(field.value)];
+        this.#choose({ [`${role}Id`]: id ?? 0 });
+        if (id !== undefined) return field.blur();
+        field.value = typed;
+        field.setCustomValidity(NO_ID);
+        field.reportValidity();
       };
+      field.oninput = () => field.setCustomValidity("");
     }
   }
 
   /** @param {{ objectId?: number, viewerId?: number }} ids */
   #choose(ids) {
     this.#pick.choose(ids);
-    byId("object-id").value = String(this.#pick.objectId || "");
-    byId("viewer-id").value = String(this.#pick.viewerId || "");
+    const { objectId, viewerId } = this.#pick;
+    for (const [role, id] of Object.entries({ object: objectId, viewer: viewerId })) {
+      byId(`${role}-id`).value = String(id || "");
+      byId(`${role}-id`).setCustomValidity("");
+    }
   }
 
   #startWalking() {

@@ -3,6 +3,18 @@
 /** @param {number} n */
 export const count = (n) => Math.round(n).toLocaleString("en");
 
+/**
+ * An id as someone typed or pasted it, such as `8,000,001` or `Avatar 7`. A blank is 0, and what is no id
+ * is undefined. A point may mark a fraction, so it never groups digits.
+ * @param {string} typed
+ */
+export function readId(typed) {
+  if (!typed.trim()) return 0;
+  const digits = typed.trim().match(/^(?:[a-z]+\s+)?#?(\d+|\d{1,3}(?:[,_'\s]\d{3})+)$/i)?.[1];
+  const id = Number(digits?.replace(/\D/g, ""));
+  return Number.isSafeInteger(id) && id > 0 ? id : undefined;
+}
+
 /** @param {number} n @param {string} noun */
 export const plural = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
 

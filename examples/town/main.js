@@ -31,12 +31,13 @@ addEventListener("unhandledrejection", ({ reason }) => complain(reason));
 client.on("error", ({ message }) => captions.tell(`${message}. Reload to log in again.`));
 
 const service = new Worker("worker.js", { type: "module" });
-service.onerror = ({ message }) => captions.tell(`The service has stopped. ${message ?? ""}`);
+service.onerror = () =>
+  captions.tell("This tab no longer runs the trams and the shop. Reload to start them again.");
 service.postMessage(servers);
 
 await client.connect();
 // If this doesn't get through, the avatar goes when the world's grace period ends.
-addEventListener("pagehide", () => client.logOut());
+addEventListener("pagehide", () => player.leave());
 setInterval(() => player.sendPose(), 100);
 
 const scene = new Scene(element("view"), client.world);

@@ -56,10 +56,22 @@ export class Player {
     const token = JSON.stringify({ sub: `${this.id}`, role: "player", avatar: this.id });
     this.client = new Client({ servers, avatar, token });
     this.#interpolator = new Interpolator(this.client);
-    // If a reload's logout didn't get through, the avatar may still have its cup.
+    // If a reload's last requests didn't get through, the avatar may still have control of a cup.
     this.client.on("enter", ({ id: cup, parent, control }) => {
-      if (parent === id && control?.holder === id) this.#cup = { id: cup, term: control.term };
+      if (control?.holder !== id) return;
+      if (parent === id) this.#cup = { id: cup, term: control.term };
+      else this.client.release(cup, control.term).catch(console.warn);
     });
+  }
+
+  /**
+   * Gives up its cup, and logs out. Control may outlast a logout that a login soon follows, as in a
+   * reload. A closing page can await nothing, so all three requests go together.
+   */
+  leave() {
+    const cup = this.#cup;
+    const requests = cup ? [this.#setDown(cup), this.client.release(cup.id, cup.term)] : [];
+    return Promise.allSettled([...requests, this.client.logOut()]);
   }
 
   /**
@@ -169,12 +181,16 @@ export class Player {
   }
 
   async #putDown() {
-    const { id, term } = this.#cup;
-    const place = toPlace({ ...this.#onLand(beside(this.pose, { x: 3, y: 0 })), z: 0 });
+    const cup = this.#cup;
     // On another player's plot this is refused, and the cup stays in hand.
-    await this.client.update(id, { parent: null, place }, { term });
+    await this.#setDown(cup);
     this.#cup = undefined;
-    await this.client.release(id, term);
+    await this.client.release(cup.id, cup.term);
+  }
+
+  #setDown({ id, term }) {
+    const place = toPlace({ ...this.#onLand(beside(this.pose, { x: 3, y: 0 })), z: 0 });
+    return this.client.update(id, { parent: null, place }, { term });
   }
 
   #onLand({ x, y }) {

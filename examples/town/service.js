@@ -12,11 +12,38 @@ const [CAMERA, DOOR] = [8_000_000, 8_000_001];
 const TRAMS = [8_000_002, 8_000_003, 8_000_004];
 const FIRST_SCENERY = 8_000_100;
 const LAP_MS = 30_000;
+const STANDSTILL_MS = 2000;
 
 let lastLease = Promise.resolve();
 
-/** Serves until its session ends, as it does when another service logs in with the same camera. */
+/** Serves the town. While another service has logged in with the same camera, it stands by. */
 export async function serve(servers) {
+  for (;;) {
+    await work(servers).catch((error) => {
+      if ((error.reason ?? error.refusal) !== "SUPERSEDED") throw error;
+    });
+    await standBy(servers);
+  }
+}
+
+/** Waits until the trams stand still, which shows that the other service has gone. */
+async function standBy(servers) {
+  const client = new Client({ servers });
+  // The next read reports it.
+  client.on("error", () => {});
+  await client.connect();
+  const unlessRefused = (error) => (error.refusal ? undefined : Promise.reject(error));
+  const look = async () => (await client.read(TRAMS[0]).catch(unlessRefused))?.version;
+  let [before, now] = [undefined, await look()];
+  do {
+    await new Promise((resolve) => setTimeout(resolve, STANDSTILL_MS));
+    [before, now] = [now, await look()];
+  } while (now !== before);
+  await client.close();
+}
+
+/** Serves until its session ends. */
+async function work(servers) {
   const camera = { id: CAMERA, place: toPlace(DOORWAY), layers: [GARDEN_LAYER] };
   const client = new Client({ servers, camera });
   const ended = new Promise((resolve) => client.on("error", resolve));

@@ -225,3 +225,34 @@ test("a small window hides no panel", PATIENCE, async (t) => {
   const { page } = await openTown(t);
   assert.deepEqual(await hiddenPanels(page, "aside, main, #totals"), []);
 });
+
+test("an id is read as people type it, or is refused in words", PATIENCE, async (t) => {
+  const { page, errors } = await openTown(t);
+  for (const field of ["#object-id", "#viewer-id"]) {
+    const enter = async (typed: string) => {
+      await page.fill(field, typed);
+      await page.keyboard.press("Enter");
+      const complaint = page
+        .locator(field)
+        .evaluate((it: HTMLInputElement) => it.validationMessage);
+      return [await page.inputValue(field), /whole number/.test(await complaint)];
+    };
+    for (const typed of ["8,000,001", " 8 000 001 ", "8_000_001", "#8000001", "Avatar 8000001"])
+      assert.deepEqual(await enter(typed), ["8000001", false]);
+    for (const typed of [
+      "8.5",
+      "8.000",
+      "8,00",
+      "8e6",
+      "-8",
+      "0x8",
+      "8k",
+      "0",
+      "cup",
+      `${2 ** 53}`,
+    ])
+      assert.deepEqual(await enter(typed), [typed, true]);
+    assert.deepEqual(await enter(""), ["", false]);
+  }
+  assert.deepEqual(errors, []);
+});

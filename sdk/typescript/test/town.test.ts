@@ -17,6 +17,7 @@ import { MERIDIAN } from "./cluster.js";
 
 const PATIENCE = { timeout: 300_000 };
 const [NAME, IS_OPEN, GARDEN_LAYER, DOOR] = [0, 1, 7, 8_000_001];
+const [SERVICE_CAMERA, TRAM] = [8_000_000, 8_000_002];
 const FIRST_IN_CROWD = 7_400_000;
 const text = (bytes?: Uint8Array) => new TextDecoder().decode(bytes);
 
@@ -250,4 +251,57 @@ test("a visitor does all that the town offers", PATIENCE, async (t) => {
     assert.doesNotMatch((await other.textContent("#servers"))!, /is dead/);
   });
   assert.deepEqual(errors, []);
+});
+
+test("a reload leaves a held cup on the ground, free for all", PATIENCE, async (t) => {
+  const { servers, site } = await startDemo(t);
+  const world = new Client({ servers: servers.map(({ url }) => url) });
+  t.after(() => world.close());
+  await world.connect();
+  const { page, errors } = await openPage(t, { deviceScaleFactor: 0.25 });
+  await page.goto(site);
+  await says(page, "labels", /tower/);
+  await page.getByRole("button", { name: "the towers" }).click();
+  // So far from the start, the next login doesn't see the cup, and can't put matters right.
+  const [id, place] = [6_000_001, { x: 600_000, y: 471_000, z: 0 }];
+  const data = new TextEncoder().encode("cup");
+  await world.create({ id, place, data, sizeMm: 300, isClaimable: true });
+  await says(page, "choice", "pick up the cup");
+  await page.keyboard.press("e");
+  while (!(await world.read(id)).parent) await sleep(50, 0, t);
+
+  await page.reload();
+  while ((await world.read(id)).parent) await sleep(50, 0, t);
+  assert.equal((await world.read(id)).place.z, 0);
+  while ((await world.read(id)).control?.holder) await sleep(50, 0, t);
+  assert.deepEqual(errors, []);
+});
+
+test("the service passes to a second browser and back, with no complaint", PATIENCE, async (t) => {
+  const { servers, site } = await startDemo(t);
+  const world = new Client({ servers: servers.map(({ url }) => url) });
+  t.after(() => world.close());
+  await world.connect();
+  const versionOf = (id: number) =>
+    world.read(id).then(
+      ({ version }) => version,
+      () => 0,
+    );
+  const untilChanged = async (id: number, times: number) => {
+    const version = await versionOf(id);
+    while ((await versionOf(id)) < version + times) await sleep(50, 0, t);
+  };
+  const first = await openPage(t, { deviceScaleFactor: 0.25 });
+  await first.page.goto(site);
+  await untilChanged(TRAM, 10);
+
+  const second = await openPage(t, { deviceScaleFactor: 0.25 });
+  await Promise.all([untilChanged(SERVICE_CAMERA, 1), second.page.goto(site)]);
+  await untilChanged(TRAM, 10);
+  assert.doesNotMatch((await first.page.textContent("#why"))!, /stopped/);
+
+  await second.page.close();
+  await sleep(1000, 0, t);
+  await untilChanged(TRAM, 10);
+  assert.deepEqual([...first.errors, ...second.errors], []);
 });
