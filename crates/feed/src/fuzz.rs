@@ -14,7 +14,7 @@ fn feed_events() {
         let (id, version, children) = (ObjectId(70_000), Version(300), vec![ObjectId(5)].into());
         let details = data.map(|data| Details {
             data: Cow::Owned(data),
-            load: Some(crate::message::Load { children, absent: Vec::new() }),
+            load: Some(crate::message::Load { children }),
             ..Details::default()
         });
         Event::Present { id, version, pose, details, departure: None, hanging: None }

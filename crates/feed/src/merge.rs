@@ -57,8 +57,6 @@ pub trait Scene {
     );
     /// The data just given is of an object that was created at this version, and that has these `children`.
     fn set_details(&mut self, _key: Self::Key, _created: Version, _children: &[ObjectId]) {}
-    /// It also keeps room for these children, which have set out for other parents and may come back.
-    fn set_absent(&mut self, _key: Self::Key, _absent: &[ObjectId]) {}
     /// The version just given has a parent.
     fn set_hanging(&mut self, _key: Self::Key, _hanging: Hanging) {}
     /// Its region no longer has it, so nothing is known of it beyond its source's stamp.
@@ -175,7 +173,6 @@ impl<K: Copy> Mirrored<K> {
     fn show(&mut self, newcomer: Newcomer, source: Source, scene: &mut impl Scene<Key = K>) {
         let key = *self.key.insert(scene.insert(newcomer.object, source));
         scene.set_details(key, newcomer.created, &newcomer.children);
-        scene.set_absent(key, &newcomer.absent);
         if let Some(hanging) = newcomer.hanging {
             scene.set_hanging(key, hanging);
         }
@@ -192,7 +189,6 @@ fn describe<K: Copy>(
 ) {
     if let Some(details) = details {
         scene.set_details(key, details.created, details.children());
-        scene.set_absent(key, details.absent());
     }
     if let Some(hanging) = hanging {
         scene.set_hanging(key, hanging);

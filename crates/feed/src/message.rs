@@ -212,17 +212,11 @@ pub(crate) struct Details<'a> {
 pub(crate) struct Load<'a> {
     /// What hangs from it, in rising order.
     pub children: Cow<'a, [ObjectId]>,
-    /// What has set out from it for another parent, and may yet come back.
-    pub absent: Vec<ObjectId>,
 }
 
 impl Details<'_> {
     pub fn children(&self) -> &[ObjectId] {
         self.load.as_ref().map_or(&[], |it| &it.children)
-    }
-
-    pub fn absent(&self) -> &[ObjectId] {
-        self.load.as_ref().map_or(&[], |it| &it.absent)
     }
 }
 
@@ -269,9 +263,7 @@ impl<'a> Event<'a> {
                 let hanging = data.parent().map(|_| Hanging { layer: transition.layer(), is_away });
                 let (data, children) = (Cow::Borrowed(data), Cow::Borrowed(transition.children));
                 let details = (sets_data || !reached).then(|| {
-                    let absent = Vec::from_iter(transition.absent.ids());
-                    let load =
-                        (children.len() + absent.len() > 0).then_some(Load { children, absent });
+                    let load = (!children.is_empty()).then_some(Load { children });
                     Details { data, created, load, session }
                 });
                 Self::Present { id, version, pose, details, departure, hanging }

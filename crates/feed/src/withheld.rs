@@ -26,14 +26,13 @@ pub(crate) struct Newcomer {
     pub object: Object,
     pub created: Version,
     pub children: Vec<ObjectId>,
-    pub absent: Vec<ObjectId>,
     pub hanging: Option<Hanging>,
 }
 
 impl Newcomer {
     pub fn new(object: Object, details: &Details, hanging: Option<Hanging>) -> Self {
-        let (children, absent) = (details.children().to_vec(), details.absent().to_vec());
-        Self { object, created: details.created, children, absent, hanging }
+        let children = details.children().to_vec();
+        Self { object, created: details.created, children, hanging }
     }
 }
 
@@ -109,13 +108,7 @@ mod tests {
             let wait = Wait { teller, target, floor: Stamp(floor) };
             let object = Object { id, version, pose, data };
             withheld.insert(
-                Newcomer {
-                    object,
-                    created: version,
-                    children: vec![],
-                    absent: vec![],
-                    hanging: None,
-                },
+                Newcomer { object, created: version, children: vec![], hanging: None },
                 wait,
             );
         }

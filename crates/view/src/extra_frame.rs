@@ -1,14 +1,11 @@
-//! A frame with states that no eye sees: those that came with an event, or those of a lost child's parent.
+//! A frame with states that no eye sees: those that came with an event.
 
 use std::ops::Range;
 
 use meridian_protocol::frame::{Carry, Handle, Rebind, Values, Writer};
 use meridian_world::{Object, ObjectId};
 
-use crate::{DigestKey, Life, Step, View, Viewer, admission::KeptParents};
-
-/// A read is asked for in one turn and used in the next, so two turns must fit well within the deadline.
-const READING_TICK_STEPS: Step = 3;
+use crate::{DigestKey, Life};
 
 /// What a client calls an object of its set.
 #[derive(Clone, Copy, Debug)]
@@ -103,37 +100,5 @@ impl<'a> ExtraFrame<'a> {
         writer.settings(&avatar.data.extras().settings);
         *digest = digest.wrapping_add(self.digest);
         start..out.len()
-    }
-}
-
-impl View {
-    /// Appends the frame for a viewer's `kept` parents, if they have changed, and notes it in `frames`. Returns its length.
-    pub(crate) fn write_kept_parents(
-        &self,
-        viewer: &mut Viewer,
-        kept: &KeptParents,
-        frames: &mut Vec<(Range<usize>, u64)>,
-        out: &mut Vec<u8>,
-    ) -> usize {
-        if kept.needs_reads {
-            viewer.due = viewer.due.min(self.now + READING_TICK_STEPS);
-        }
-        let Some(avatar) = kept.states.first().and_then(|_| self.get(viewer.avatar)) else {
-            return 0;
-        };
-        let mut frame = ExtraFrame::default();
-        for state in &kept.states {
-            frame.send((&state.object, state.life), state.member, state.handle, self.digest_key);
-            viewer.sent_versions.note(state.object.id, state.object.version);
-            if state.has_another_parent() {
-                viewer.reopen();
-            }
-        }
-        let range = frame.write(avatar, viewer.values(), &mut viewer.digest, out);
-        viewer.ration.spend(range.len());
-        // The mirror may not remember all that the client now has.
-        viewer.bookmark = None;
-        frames.push((range.clone(), viewer.digest));
-        range.len()
     }
 }

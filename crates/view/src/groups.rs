@@ -33,8 +33,6 @@ pub(crate) struct Groups {
     children: HashMap<ObjectId, Vec<Child>>,
     /// The children that each object lists, in rising order.
     listed: HashMap<ObjectId, Box<[ObjectId]>>,
-    /// Those that each keeps room for, since they are away and may come back.
-    absent: HashMap<ObjectId, Box<[ObjectId]>>,
     /// Of each child that is away.
     trips: HashMap<Key, Trip>,
     /// Each recent change of parent, with the parent before it.
@@ -69,12 +67,8 @@ struct Child {
 
 impl Groups {
     pub fn new(land: Land, threshold: Threshold) -> Self {
-        let (children, listed, absent, trips, reparented) = Default::default();
-        Self { land, threshold, children, listed, absent, trips, reparented, longest_ride: 0 }
-    }
-
-    pub fn land(&self) -> &Land {
-        &self.land
+        let (children, listed, trips, reparented) = Default::default();
+        Self { land, threshold, children, listed, trips, reparented, longest_ride: 0 }
     }
 
     /// Whether an object's changes need [`Groups::place`].
@@ -118,21 +112,13 @@ impl Groups {
     fn is_tied(&self, key: Key, id: ObjectId, parent: ObjectId) -> bool {
         match self.trips.get(&key) {
             Some(trip) => trip.keeps_its_place,
-            None => self.listed.get(&parent).is_some_and(|all| all.binary_search(&id).is_ok()),
+            None => self.lists(parent, id),
         }
     }
 
-    /// Whether a `parent` that is in the mirror has this `child`, or may get it back.
-    pub fn keeps(&self, parent: ObjectId, child: ObjectId) -> bool {
+    /// Whether a `parent` that is in the mirror has this `child`. One that is away may have another parent by now.
+    pub fn lists(&self, parent: ObjectId, child: ObjectId) -> bool {
         self.listed.get(&parent).is_some_and(|all| all.binary_search(&child).is_ok())
-            || self.absent.get(&parent).is_some_and(|all| all.contains(&child))
-    }
-
-    pub fn set_absent(&mut self, id: ObjectId, absent: &[ObjectId]) {
-        match absent {
-            [] => self.absent.remove(&id),
-            _ => self.absent.insert(id, absent.into()),
-        };
     }
 
     /// An object if it is visible, and each that hangs from it and is.
@@ -246,7 +232,6 @@ impl Groups {
     pub fn remove(&mut self, key: Key, now: Step, objects: &Objects, index: &mut Index) {
         let Object { id, ref data, .. } = objects.entry(key).object;
         self.trips.remove(&key);
-        self.set_absent(id, &[]);
         self.set_children(id, &[], now, objects, index);
         if !self.includes(&objects.entry(key).object) {
             return index.remove(key);

@@ -1,9 +1,9 @@
 //! What reads by id have found of held objects that the mirror can't account for.
 
 use meridian_feed::Observation;
-use meridian_world::{HashMap, Object, ObjectId, Stamp};
+use meridian_world::{HashMap, ObjectId, Stamp};
 
-use crate::{Life, Step};
+use crate::Step;
 
 /// The answer to one read.
 #[derive(Clone, Copy, Debug)]
@@ -23,22 +23,12 @@ pub(crate) struct Readings(HashMap<ObjectId, Kept>);
 #[derive(Debug)]
 struct Kept {
     reading: Reading,
-    state: Option<(Object, Life)>,
     until: Step,
 }
 
 impl Readings {
     pub fn insert(&mut self, id: ObjectId, reading: Reading, keep_until: Step) {
-        self.0.insert(id, Kept { reading, state: None, until: keep_until });
-    }
-
-    /// Adds the whole state that an object's last reading has found.
-    pub fn set_state(&mut self, object: &Object, life: Life) {
-        self.0.entry(object.id).and_modify(|it| it.state = Some((object.clone(), life)));
-    }
-
-    pub fn state_of(&self, id: ObjectId) -> Option<&(Object, Life)> {
-        self.0.get(&id)?.state.as_ref()
+        self.0.insert(id, Kept { reading, until: keep_until });
     }
 
     /// A reading that began after step `since`, and so is no older than what was held then.

@@ -19,13 +19,6 @@ impl SentVersions {
         self.0.as_ref()?.get(&id).copied()
     }
 
-    /// Notes a version that has been sent apart from the main frame.
-    pub fn note(&mut self, id: ObjectId, version: Version) {
-        if let Some(versions) = &mut self.0 {
-            versions.insert(id, version);
-        }
-    }
-
     /// In rising order of id.
     pub fn export(&self) -> Vec<(ObjectId, Version)> {
         let mut all =

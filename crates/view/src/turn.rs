@@ -161,17 +161,14 @@ fn split_off_run<'a, T: AsMut<Viewer>>(
     viewers.split_off_mut(..=count)
 }
 
-/// The objects in view that a frame must bring up to date, since it has `named` their children, or has those as kept parents.
+/// The objects in view that a frame must bring up to date, since it has `named` their children.
 fn parents_of_sent(
     named: impl Iterator<Item = Slot>,
-    moves: &Moves,
     eye: &Eye,
     candidates: Candidates,
 ) -> impl Iterator<Item = Slot> {
-    let slot_of = move |&key: &Key| eye.seen().iter().find(|&it| eye.key(it) == key);
     let seen = named.filter(move |&it| eye.seen().contains(it));
     seen.filter_map(move |it| candidates.parent_of(it))
-        .chain(moves.kept.bearers.iter().filter_map(slot_of))
 }
 
 struct Turn<'a> {
@@ -238,9 +235,7 @@ impl Turn<'_> {
                     seat,
                     news,
                 };
-                let mut written = view.write_changes(item.as_mut(), draft, scratch, out);
-                written.bytes +=
-                    view.write_kept_parents(item.as_mut(), &moves.kept, &mut scratch.frames, out);
+                let written = view.write_changes(item.as_mut(), draft, scratch, out);
                 desk.updates.plain[seat] = plain;
                 written
             });
@@ -364,7 +359,7 @@ impl<'a> Turn<'a> {
             }
             if view.index.has_groups() {
                 let named = look.entered_slots().iter().map(|it| it.0).chain(spare[0].iter());
-                let parents = parents_of_sent(named, moves, &viewer.eye, candidates);
+                let parents = parents_of_sent(named, &viewer.eye, candidates);
                 parents.for_each(|parent| updates.urgent.add(parent, bit));
             }
             holders |= bit;

@@ -16,6 +16,8 @@ pub(crate) const RECOVERY: Time = 5 * SECOND;
 const STOPPED_AFTER: Time = 5 * SECOND;
 /// Until then news is only late, as it is in any failover.
 const NEWS_LOST_AFTER: Time = 2500 * MS;
+/// A child is given up once its news has been away for so long.
+const CHILD_LOST_AFTER: Time = 3 * SECOND;
 /// A shorter split is over before any follower stands for election.
 const SHORTEST_SPLIT: Time = 500 * MS;
 
@@ -125,6 +127,16 @@ impl<'a> Normal<'a> {
     /// the other side of a split, a region that runs is as good as stopped.
     pub fn may_be_beyond_a_stop(&self, track: &Track, at: Time, truth: &Truth) -> bool {
         self.is_a_stop_planned(track, at) && self.may_need_a_vacant_region(track, at, truth)
+    }
+
+    /// Whether a failed server or link may have kept some news away for all of the last 3 s of its `wait`.
+    pub fn may_be_behind_a_failure(&self, wait: Span) -> bool {
+        let faults = self.run.faults.iter().map(|it| (it.at, it.at));
+        let lasting = self.run.splits.iter().chain(&self.run.stops).copied();
+        let failures: Spans =
+            faults.chain(lasting).map(|(from, until)| time(from)..time(until) + RECOVERY).collect();
+        let last = wait.end - CHILD_LOST_AFTER..wait.end;
+        wait.start <= last.start && failures.outside(last).next().is_none()
     }
 
     /// An object's news is in its own region, or in that of whatever it hangs from or has set out for. Their homes

@@ -44,7 +44,7 @@ pub struct Run {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub splits: Vec<(Moment, Moment)>,
     /// From when until when several machines were down, if no excuse says which regions that stopped. It excuses no
-    /// deadline, and only lets a child leave with its former parent.
+    /// deadline, and only lets a child leave that has come off its parent.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stops: Vec<(Moment, Moment)>,
     /// Every long vacancy, if the harness can tell. It only narrows what the plan excuses: a child's news then counts

@@ -3,20 +3,16 @@
 //! A client places a child by the parent that it holds. If that parent has a new life, or has parted with the child
 //! and moved, sending it would show the child where it has never been. So the parent is held back, as a deleted one is,
 //! and so are its ancestors. Whatever is known to hang from those waits with them. If that is the viewer's avatar,
-//! so do its frames. The wait ends with the child's news, or once the child is [lost](super::lost_children). A lost child
-//! leaves only with its parent's life, and otherwise stays as the client has it.
+//! so do its frames. The wait ends with the child's news, or once the child is [lost](super::lost_children) and leaves.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use meridian_index::Eye;
 use meridian_protocol::frame::Carry;
-use meridian_world::{HashSet, MAX_GROUP_DEPTH, ObjectId};
+use meridian_world::{HashSet, ObjectId};
 
 use super::{Admission, Gate, MustReopen, lack};
 use crate::{Key, Step};
-
-/// Where each brought parent is that must stay as the client has it, with its key and the children that it waits for.
-type Bearers = BTreeMap<(usize, Key), Vec<ObjectId>>;
 
 impl Admission {
     /// Undoes [`Self::hold_back_parents`].
@@ -27,7 +23,7 @@ impl Admission {
         }
     }
 
-    /// Whether, for all that the mirror knows, a brought child may still be on the parent that the client has for it.
+    /// Whether the mirror has no state of a brought child's parent that would show the child where it may never have been.
     pub(super) fn is_intact(
         &self,
         (child, parent): (ObjectId, ObjectId),
@@ -38,23 +34,36 @@ impl Admission {
         let is_secret = || gate.objects.find(child, None) != self.key_of(child, gate);
         self.key_of(parent, gate).is_none_or(|key| {
             !self.is_respawned((parent, key), looked, gate)
-                && gate.groups.keeps(parent, child)
+                && gate.groups.lists(parent, child)
                 && !is_secret()
         })
     }
 
-    fn is_respawned(&self, (id, key): (ObjectId, Key), looked: Step, gate: &Gate) -> bool {
+    pub(super) fn is_respawned(
+        &self,
+        (id, key): (ObjectId, Key),
+        looked: Step,
+        gate: &Gate,
+    ) -> bool {
         match self.position_of(id) {
             Some(at) => self.brought[at].has_new_life(key, &self.held, gate),
             None => gate.objects.respawned(key) > looked,
         }
     }
 
-    fn key_of(&self, id: ObjectId, gate: &Gate) -> Option<Key> {
+    pub(super) fn key_of(&self, id: ObjectId, gate: &Gate) -> Option<Key> {
         match self.position_of(id) {
             Some(at) => self.brought[at].find(gate),
             None => gate.objects.find(id, None),
         }
+    }
+
+    /// Whether a brought child's own news can be sent, which takes all that hangs from it to its new ancestors.
+    pub(super) fn is_about_to_be_rebound(&self, id: ObjectId, eye: &Eye, gate: &mut Gate) -> bool {
+        let is_settled = self.position_of(id).is_some_and(|at| self.brought[at].is_settled);
+        self.key_of(id, gate).filter(|_| is_settled).is_some_and(|key| {
+            gate.reasons_for(key).into_iter().any(|it| self.allows(it, eye, gate))
+        })
     }
 
     #[cold]
@@ -76,13 +85,11 @@ impl Admission {
                 waiting.push(child.id);
             }
         }
-        waiting.retain(|&child| !self.is_taken_along(child, looked, gate));
-        self.give_up_parted_children(&mut waiting, eye, looked, gate)?;
         // A child that is held up needs its own former parent, which may have gone on too.
         let mut held_back = HashSet::default();
         loop {
             let count = held_back.len();
-            for (at, key) in self.bearers(&waiting, eye, looked, gate)?.into_keys() {
+            for (at, key) in self.bearers(&waiting, eye, looked, gate)? {
                 let parent = &mut self.brought[at];
                 match parent.has_new_life(key, &self.held, gate) {
                     true => parent.is_outlived = true,
@@ -105,81 +112,30 @@ impl Admission {
         }
     }
 
-    /// Whether a child is lost, and all that it hangs from is still in the life that the client has.
-    fn is_taken_along(&self, child: ObjectId, looked: Step, gate: &Gate) -> bool {
-        let parent_of = |id: &ObjectId| self.groups.as_ref()?.parent_of(*id);
-        let ids = std::iter::successors(parent_of(&child), parent_of).take(MAX_GROUP_DEPTH);
-        for id in ids {
-            if self.key_of(id, gate).is_some_and(|key| self.is_respawned((id, key), looked, gate)) {
-                return false;
-            } else if self.position_of(id).is_some_and(|at| self.brought[at].is_settled) {
-                // Its own news takes it off any ancestor that has ended.
-                break;
-            }
-        }
-        self.is_lost(child, gate)
-    }
-
-    /// Gives up the lost children that alone hold back something in view, and takes them off the `waiting` list.
-    fn give_up_parted_children(
-        &mut self,
-        waiting: &mut Vec<ObjectId>,
-        eye: &Eye,
-        looked: Step,
-        gate: &mut Gate,
-    ) -> Result<(), MustReopen> {
-        let mut lost = HashSet::default();
-        for ((_, key), children) in self.bearers(waiting, eye, looked, gate)? {
-            // A feed that is behind the client may only have yet to list the child.
-            if gate.passes(gate.objects.entry(key).source, self.floor)
-                && !gate.reasons_for(key).is_empty()
-                && children.iter().all(|&it| self.is_lost(it, gate))
-            {
-                lost.extend(children);
-            }
-        }
-        for child in waiting.extract_if(.., |it| lost.contains(it)) {
-            if let Some(at) = self.position_of(child) {
-                self.brought[at].is_settled = true;
-            }
-        }
-        Ok(())
-    }
-
-    /// All that would take one of the `waiting` children to a wrong place, if it were sent.
+    /// All that would take one of the `waiting` children to a wrong place, if it were sent: where each is
+    /// among the brought objects, and its key.
     fn bearers(
         &self,
         waiting: &[ObjectId],
         eye: &Eye,
         looked: Step,
         gate: &mut Gate,
-    ) -> Result<Bearers, MustReopen> {
-        let (mut bearers, Some(groups)) = (Bearers::new(), &self.groups) else {
-            return Ok(Bearers::new());
+    ) -> Result<BTreeSet<(usize, Key)>, MustReopen> {
+        let (mut bearers, Some(groups)) = (BTreeSet::new(), &self.groups) else {
+            return Ok(BTreeSet::new());
         };
         for &first in waiting {
             let (mut child, mut is_intact) = (first, true);
-            for _ in 0..MAX_GROUP_DEPTH {
-                let Some(parent) = groups.parent_of(child) else { break };
+            for parent in groups.above(first) {
                 is_intact &= self.is_intact((child, parent), looked, gate);
                 child = parent;
                 let Some(key) = self.key_of(parent, gate) else { continue };
                 let objects = gate.objects;
                 let has_changed = |key| objects.entry(key).history.changed > looked;
                 match self.position_of(parent) {
-                    // It is about to be rebound, and takes the child along to its new ancestors.
-                    Some(at)
-                        if is_intact
-                            && self.brought[at].is_settled
-                            && gate
-                                .reasons_for(key)
-                                .into_iter()
-                                .any(|it| self.allows(it, eye, gate)) =>
-                    {
-                        break;
-                    }
+                    Some(_) if is_intact && self.is_about_to_be_rebound(parent, eye, gate) => break,
                     Some(at) if !is_intact && self.lacks_state_of(at, key, gate) => {
-                        bearers.entry((at, key)).or_default().push(first);
+                        bearers.insert((at, key));
                     }
                     None if !is_intact && gate.index.upward(key).any(has_changed) => {
                         return Err(MustReopen);

@@ -1,7 +1,7 @@
 //! The groups that a client has brought from another view.
 //!
 //! A brought child stays as it is until there is news of it, and so it goes on needing its parent.
-//! That parent is *pinned*: it leaves the set only [together with the child](super::lost_children).
+//! That parent is *pinned*: it stays until the child has news, or is [lost](super::lost_children).
 
 use std::iter::successors;
 
@@ -29,15 +29,8 @@ impl HeldGroups {
         self.parents.iter().map(|(&child, &parent)| (child, parent))
     }
 
-    pub fn parent_of(&self, child: ObjectId) -> Option<ObjectId> {
+    fn parent_of(&self, child: ObjectId) -> Option<ObjectId> {
         self.parents.get(&child).copied()
-    }
-
-    pub fn set_parent(&mut self, child: ObjectId, parent: Option<ObjectId>) {
-        match parent {
-            Some(parent) => self.parents.insert(child, parent),
-            None => self.parents.remove(&child),
-        };
     }
 
     /// A child's ancestors, up to the first that a frame has named.

@@ -1,17 +1,18 @@
-//! A child of which nothing can be learned leaves with its former parent.
+//! A child leaves if its parent has gone on without it, and its own news is kept away.
 //!
-//! A parent that is deleted or hidden must leave, and no client may hold a child without its parent. Usually
-//! the child's own news comes in a moment, and the parent waits for that. But if a stopped region has the news,
-//! the child is *lost*: it leaves in the same frame as the parent, and enters again when the mirror can place it.
+//! Usually that news comes in a moment, and [the parent waits for it](super::former_parents). But a fault may keep it
+//! away for good. The child is then *lost*: it leaves with all that hangs from it, and enters again when the mirror can place it.
 
-use meridian_feed::Observation;
-use meridian_world::{HashSet, ObjectId};
+use meridian_index::Eye;
+use meridian_world::ObjectId;
 
-use super::{Admission, Gate, Moves};
+use super::{Admission, Gate};
 use crate::{Known, Step};
 
-/// By then a child's own read has been answered, unless something has failed.
-const PATIENCE_STEPS: Step = 25;
+/// 3 s. A child is lost after so long without news, whatever keeps that away.
+const LOST_AFTER_STEPS: Step = 150;
+/// Or after so long, if a region has been stopped for 3 s already and all others are heard. That is time enough for a read.
+const LOST_IN_A_STOP_AFTER_STEPS: Step = 25;
 
 impl Admission {
     /// For how many steps each child that no frame has named has been waiting.
@@ -24,71 +25,59 @@ impl Admission {
         earlier.saturating_add(now - self.began)
     }
 
-    /// Whether a stopped region must have all news of a child that waits.
-    pub(super) fn is_lost(&self, child: ObjectId, gate: &Gate) -> bool {
-        let has_news = self.position_of(child).is_some_and(|at| self.brought[at].is_held_up);
-        gate.is_cut_off && !has_news && self.wait_of(child, gate.now) >= PATIENCE_STEPS
-    }
-
-    /// Gives up those of the `waiting` children that are lost, and takes them off that list.
-    #[cold]
-    pub(super) fn give_up_lost_children(
-        &mut self,
-        waiting: &mut HashSet<ObjectId>,
-        moves: &Moves,
-        gate: &mut Gate,
-    ) {
-        let pinned = self.pinned_by(waiting.iter().copied());
-        let leaving =
-            HashSet::from_iter(moves.leaves.iter().map(|&key| gate.objects.entry(key).object.id));
-        let mut breaks = Vec::from_iter(self.unnamed_parents());
-        breaks.retain(|&(child, parent)| {
-            (waiting.contains(&child) || pinned.contains(&child) && !self.is_rebound(child))
-                && self.is_lost(child, gate)
-                && (leaving.contains(&parent) || self.is_gone(parent, gate))
-                && self.is_deleted_or_hidden(parent, gate)
+    /// Has this frame drop each brought child that is lost.
+    pub(super) fn give_up_lost_children(&mut self, eye: &Eye, looked: Step, gate: &mut Gate) {
+        let mut lost = self.unnamed_children();
+        lost.retain(|&at| {
+            !self.brought[at].is_settled && self.is_lost(self.brought[at].id, eye, looked, gate)
         });
-        // No child is given up for the sake of a parent that must stay for another.
-        while let Some(groups) = self.groups.as_ref().filter(|_| !breaks.is_empty()) {
-            let mut lost = HashSet::from_iter(breaks.iter().map(|&(child, _)| child));
-            lost.extend(groups.hanging_from(|id| lost.contains(&id)));
-            let pinned = self.pinned_by(waiting.difference(&lost).copied());
-            if breaks.extract_if(.., |(_, parent)| pinned.contains(parent)).count() == 0 {
-                // One that the client has on a parent which stays is not lost with that parent's former ancestors.
-                let kept = groups.hanging_from(|id| lost.contains(&id) && self.is_rebound(id));
-                for id in waiting.extract_if(|id| lost.contains(id) && !kept.contains(id)) {
-                    if let Some(at) = self.position_of(id) {
-                        self.brought[at].is_settled = true;
-                    }
-                }
-                return;
-            }
-        }
+        lost.into_iter().for_each(|at| self.brought[at].is_lost = true);
     }
 
-    /// Whether a parent is known to be deleted or hidden. One that is merely out of sight is no cause for a child's leave.
-    fn is_deleted_or_hidden(&self, parent: ObjectId, gate: &mut Gate) -> bool {
-        let shows_so = |it: Observation| it.pose.is_none() || !gate.from.allows(it.layer);
-        if let Some(brought) = self.position_of(parent).map(|at| &self.brought[at])
-            && (brought.is_outlived
-                || matches!(brought.known(&self.held), Known::Observed { last, .. } if shows_so(last)))
-        {
-            return true;
-        }
-        let Some(key) = gate.objects.find(parent, None) else {
-            // A group goes out of the mirror's reach whole, and one region answers for all of it.
-            let last = gate.objects.observe(parent, gate.index);
-            let last = last.filter(|_| gate.objects.has_news_after(parent, self.floor));
-            let read = gate.readings.after(parent, self.began).map(|it| it.found);
-            let lives = read.and(self.unnamed_life(parent)).zip(gate.readings.state_of(parent));
-            let is_outlived = lives.is_some_and(|(held, (_, found))| held.is_before(found.0));
-            let is_known = is_outlived || last.into_iter().chain(read).any(shows_so);
-            if !is_known && read.is_none() {
-                gate.awaited.missing.push(parent);
+    /// Whether this child, or something that the client has it hanging from, has waited in vain under a parent that has gone on.
+    fn is_lost(&mut self, first: ObjectId, eye: &Eye, looked: Step, gate: &mut Gate) -> bool {
+        let patience = if gate.is_cut_off { LOST_IN_A_STOP_AFTER_STEPS } else { LOST_AFTER_STEPS };
+        let (mut child, mut is_overdue) = (first, false);
+        for parent in Vec::from_iter(self.groups.iter().flat_map(|groups| groups.above(first))) {
+            is_overdue |= self.wait_of(child, gate.now) >= patience;
+            if is_overdue && self.has_gone_on((child, parent), looked, gate) {
+                return true;
+            } else if self.is_about_to_be_rebound(parent, eye, gate) {
+                break;
             }
-            return is_known;
+            child = parent;
+        }
+        false
+    }
+
+    /// Whether there is current news of a `parent` by which the client can't go on having this `child` on it.
+    fn has_gone_on(
+        &mut self,
+        (child, parent): (ObjectId, ObjectId),
+        looked: Step,
+        gate: &mut Gate,
+    ) -> bool {
+        if let Some(key) = self.key_of(parent, gate) {
+            let is_hidden = !gate.from.allows(gate.index.layer(key));
+            // A feed that is behind the client may only have yet to list the child.
+            return self.is_respawned((parent, key), looked, gate)
+                || (is_hidden || !self.is_intact((child, parent), looked, gate))
+                    && gate.passes(gate.objects.entry(key).source, self.floor);
+        }
+        // One that has a handle has just left the mirror.
+        let Some(brought) = self.position_of(parent).map(|at| &mut self.brought[at]) else {
+            return true;
         };
-        !gate.from.allows(gate.index.layer(key))
-            && gate.passes(gate.objects.entry(key).source, self.floor)
+        match brought.known(&self.held) {
+            _ if brought.gone_by(&self.held, self.floor, self.began, gate).is_none() => false,
+            // That it was last seen out of sight is no news: a small parent is sent only for its child's sake.
+            Known::Observed { last, .. } if last.pose.is_some() && gate.from.allows(last.layer) => {
+                let has_news = gate.objects.has_news_after(parent, self.floor)
+                    || gate.readings.after(parent, self.began).is_some();
+                gate.awaited.missing.extend((!has_news).then_some(parent));
+                has_news
+            }
+            _ => true,
+        }
     }
 }

@@ -74,7 +74,8 @@ impl<'a> Prelude<'a> {
     fn has_come_off(&self, id: ObjectId) -> bool {
         match self.staying_state(id) {
             Some(state) => state.data.parent() != self.members[&id].parent || self.ends(id),
-            None => self.view.observe(id).map(|it| it.version) > self.version_held(id),
+            None => (self.view.observe(id))
+                .is_none_or(|it| it.pose.is_none() || Some(it.version) > self.version_held(id)),
         }
     }
 

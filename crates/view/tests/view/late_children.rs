@@ -1,4 +1,4 @@
-//! A child whose news is late holds up nothing but itself and the leave of its former parent.
+//! A child whose news is late holds up nothing but itself and its former ancestors, and those not for long.
 
 use meridian_feed::{Observation, Scene};
 use meridian_protocol::frame::Set;
@@ -35,8 +35,7 @@ fn watch_of(client: &mut Client, floor: Stamp) -> HeldSet {
 
 /// The mirror loses the friend, and can't say when. No read of it is ever answered.
 pub fn lose_the_friend(stage: &mut Stage) {
-    let (key, friend) = stage.live.remove(&FRIEND).unwrap();
-    stage.absent.extend(friend.data.parent().map(|parent| (FRIEND, parent.0)));
+    let (key, _) = stage.live.remove(&FRIEND).unwrap();
     stage.view.remove_as_read(key, Observation::of(None), stage.source.stamp);
 }
 
@@ -54,11 +53,13 @@ fn a_viewer_gets_frames_while_nothing_is_known_of_its_hat_or_of_a_fellow_rider()
         let (mut client, floor) = (watch(&mut stage, AVATAR), stage.source.stamp);
         lose_the_friend(&mut stage);
         reconnect(&mut stage, &mut client, floor);
+        stage.view.set_cut_off(true);
+        (0..25).for_each(|_| _ = size_after_a_step(&mut stage, &mut client));
         for metres in 2..20 {
             [VAN, BYSTANDER].into_iter().for_each(|id| stage.put(id, east(metres)));
             step(&mut stage, &mut client.viewer, &mut client.set);
             [VAN, BYSTANDER].into_iter().for_each(|id| assert_current(&stage, &client, id));
-            assert!(client.ids().contains(&FRIEND) && !stage.view.is_overdue(&client.viewer));
+            assert!(!client.ids().contains(&FRIEND) && !stage.view.is_overdue(&client.viewer));
         }
     }
 }
@@ -76,7 +77,6 @@ fn a_parent_stays_as_it_was_last_seen_until_its_late_child_can_go_too() {
         let (mut client, floor) = (watch(&mut stage, BYSTANDER), stage.source.stamp);
         lose_the_friend(&mut stage);
         reconnect(&mut stage, &mut client, floor);
-        stage.put(VAN, east(2));
         size_after_a_step(&mut stage, &mut client);
         assert_current(&stage, &client, VAN);
 
@@ -98,10 +98,11 @@ fn a_late_child_is_not_dropped_for_where_it_was_before_its_parent_moved_on() {
     lose_the_friend(&mut stage);
     stage.open(&mut client, &held);
     size_after_a_step(&mut stage, &mut client);
+    let stop = client.set.get(ObjectId(VAN)).map(|it| it.pose.place);
     // For all that the mirror knows, the friend has got off at the next stop.
     stage.put(VAN, east(300));
-    assert_eq!(size_after_a_step(&mut stage, &mut client), 3);
-    assert_current(&stage, &client, VAN);
+    (0..20).for_each(|_| assert_eq!(size_after_a_step(&mut stage, &mut client), 3));
+    assert_eq!(client.set.get(ObjectId(VAN)).map(|it| it.pose.place), stop);
 }
 
 #[test]

@@ -28,6 +28,8 @@ fn in_doubt(layer: Layer) -> (Stage, Client) {
     let (mut stage, mut client) = scene(layer);
     stage.tick_clock();
     stage.tell_of_trip(stage.live[&FRIEND].1.clone());
+    stage.parted.insert(FRIEND);
+    stage.tell_of_ties(VAN);
     stage.view.set_cut_off(true);
     pass(&mut stage, &mut client, 30);
     stage.tick_clock();
@@ -104,24 +106,17 @@ fn a_parent_leaves_at_once_though_nothing_is_known_of_its_child_which_enters_aga
 }
 
 #[test]
-fn a_parent_that_is_only_out_of_sight_takes_no_child_along_until_it_is_deleted() {
-    for depart in DEPARTURES {
+fn a_parent_that_goes_out_of_sight_leaves_with_its_lost_child() {
+    for (depart, number) in DEPARTURES.into_iter().zip(0..) {
         let (mut stage, mut client) = in_doubt(ROOM);
         depart(&mut stage);
-        pass(&mut stage, &mut client, 100);
-        assert_eq!(client.ids(), Vec::from_iter(stage.live.keys().copied()));
-        stage.tick_clock();
-        match stage.view.get(ObjectId(VAN)) {
-            Some(_) => stage.remove(VAN),
-            None => _ = stage.live.remove(&VAN),
-        }
-        pass(&mut stage, &mut client, 100);
-        assert_eq!(client.ids(), [BYSTANDER]);
+        pass(&mut stage, &mut client, 3);
+        assert_eq!(client.ids(), [BYSTANDER], "departure {number}");
     }
 }
 
 #[test]
-fn but_not_while_that_news_may_only_be_late() {
+fn a_deleted_or_hidden_parent_waits_while_its_childs_news_may_only_be_late() {
     for end in ENDS {
         let (mut stage, mut client) = in_doubt(ROOM);
         let last_seen = stage.live[&VAN].1.clone();
@@ -136,7 +131,7 @@ fn but_not_while_that_news_may_only_be_late() {
 }
 
 #[test]
-fn nor_before_each_of_its_children_has_had_time_to_be_read() {
+fn a_deleted_parent_stays_until_each_of_its_children_has_had_time_to_be_read() {
     let (mut stage, mut client) = in_doubt(Layer::PUBLIC);
     hang(&mut stage, HAT, VAN, 0);
     pass(&mut stage, &mut client, 1);
@@ -144,7 +139,7 @@ fn nor_before_each_of_its_children_has_had_time_to_be_read() {
     stage.view.orphan(stage.live[&HAT].0);
     stage.remove(VAN);
     pass(&mut stage, &mut client, 20);
-    assert_eq!(client.ids(), [VAN, FRIEND, BYSTANDER, HAT]);
+    assert_eq!(client.ids(), [VAN, BYSTANDER, HAT]);
     pass(&mut stage, &mut client, 10);
     assert_eq!(client.ids(), [BYSTANDER]);
 }
@@ -165,17 +160,18 @@ fn what_hangs_from_the_child_goes_too_however_often_the_view_moves() {
 }
 
 #[test]
-fn the_child_stays_for_as_long_as_its_parent_is_in_sight() {
+fn a_child_that_has_set_out_stays_until_its_parent_moves_on() {
     let (mut stage, mut client) = in_doubt(Layer::PUBLIC);
-    for metres in 2..6 {
-        stage.put(VAN, east(metres));
-        pass(&mut stage, &mut client, 30);
-        [VAN, FRIEND].into_iter().for_each(|id| assert_current(&stage, &client, id));
-    }
+    pass(&mut stage, &mut client, 200);
+    assert_current(&stage, &client, FRIEND);
+    stage.put(VAN, east(2));
+    pass(&mut stage, &mut client, 2);
+    assert_eq!(client.ids(), [VAN, BYSTANDER]);
+    assert_current(&stage, &client, VAN);
 }
 
 #[test]
-fn and_so_does_one_on_a_tiny_parent_that_is_in_the_stopped_region_too() {
+fn a_child_stays_on_a_tiny_parent_that_is_in_the_stopped_region_too() {
     let (mut stage, mut client) = scene(Layer::PUBLIC);
     stage.edit(VAN, |van| van.pose.size_mm = 1);
     pass(&mut stage, &mut client, 1);
@@ -185,7 +181,7 @@ fn and_so_does_one_on_a_tiny_parent_that_is_in_the_stopped_region_too() {
     next.view.set_cut_off(true);
     let held = stage.export(&client);
     next.open(&mut client, &held);
-    (0..100).for_each(|_| assert_eq!(size_after_a_step(&mut next, &mut client), 3));
+    (0..200).for_each(|_| assert_eq!(size_after_a_step(&mut next, &mut client), 3));
 }
 
 #[test]
@@ -235,86 +231,24 @@ fn a_viewer_that_has_reconnected_keeps_no_old_state_of_the_van() {
 }
 
 #[test]
-fn nor_does_one_keep_a_van_where_it_was_before_it_drove_out_of_sight() {
-    let (mut stage, mut client) = in_doubt(Layer::PUBLIC);
-    let last_seen = stage.live[&VAN].1.clone();
-    stage.put(VAN, east(300));
-    pass(&mut stage, &mut client, 12);
-    assert_ne!(client.set.get(last_seen.id), Some(&last_seen));
-}
-
-#[test]
-fn that_van_is_kept_up_to_date_wherever_it_goes_until_its_rider_has_news() {
+fn a_van_that_is_out_of_sight_leaves_a_viewer_that_has_reconnected() {
     for depart in DEPARTURES {
         let (mut stage, mut client) = in_doubt(Layer::PUBLIC);
+        let (floor, last_seen) = (stage.source.stamp, stage.live[&VAN].1.clone());
         depart(&mut stage);
-        pass(&mut stage, &mut client, 5);
-        assert_current(&stage, &client, VAN);
-        let root = if stage.live.contains_key(&FERRY) { FERRY } else { VAN };
-        for metres in 401..404 {
-            match stage.view.get(ObjectId(root)) {
-                Some(_) => stage.put(root, east(metres)),
-                None => drive_beyond_reach(&mut stage, metres),
-            }
-            pass(&mut stage, &mut client, 2);
-            assert_current(&stage, &client, root);
-        }
-        stage.tick_clock();
-        stage.remove(FRIEND);
-        pass(&mut stage, &mut client, 2);
-        assert_eq!(client.ids(), [BYSTANDER]);
-    }
-}
-
-#[test]
-fn and_comes_back_into_sight_with_no_leave() {
-    let (mut stage, mut client) = in_doubt(Layer::PUBLIC);
-    for metres in [300, 2, 301, 3] {
-        stage.put(VAN, east(metres));
-        (0..3).for_each(|_| assert_eq!(size_after_a_step(&mut stage, &mut client), 3));
-        assert_current(&stage, &client, VAN);
-    }
-}
-
-#[test]
-fn but_no_hidden_state_of_it_is_sent_and_no_later_life() {
-    let ends: [fn(&mut Stage); 2] = [
-        |it| it.live.get_mut(&VAN).unwrap().1.data.edit_extras(|it| it.layer = Layer(8)),
-        |it| _ = it.created.insert(VAN, it.versions[&VAN].next()),
-    ];
-    for end in ends {
-        let (mut stage, mut client) = in_doubt(Layer::PUBLIC);
-        drive_beyond_reach(&mut stage, 400);
-        pass(&mut stage, &mut client, 5);
-        end(&mut stage);
-        drive_beyond_reach(&mut stage, 401);
-        for _ in 0..12 {
+        reconnect(&mut stage, &mut client, floor);
+        for _ in 0..30 {
             pass(&mut stage, &mut client, 1);
-            assert!(client.set.get(ObjectId(VAN)).is_none_or(|it| it.pose.place == east(400)));
+            assert!(client.set.get(last_seen.id).is_none_or(|it| *it == last_seen));
         }
         assert_eq!(client.ids(), [BYSTANDER]);
     }
-}
-
-#[test]
-fn and_none_at_all_for_a_watch_that_may_have_been_sent_again() {
-    let (mut stage, mut client) = in_doubt(Layer::PUBLIC);
-    let (floor, last_seen) = (stage.source.stamp, stage.live[&VAN].1.clone());
-    stage.put(VAN, east(300));
-    reconnect(&mut stage, &mut client, floor);
-    pass(&mut stage, &mut client, 60);
-    assert_eq!(client.set.get(last_seen.id), Some(&last_seen));
 }
 
 #[test]
 fn a_lost_child_is_not_left_hanging_from_its_parents_next_life() {
-    for (has_driven_on, is_cut_off) in [(false, true), (true, true), (false, false), (true, false)]
-    {
+    for is_cut_off in [true, false] {
         let (mut stage, mut client) = in_doubt(Layer::PUBLIC);
-        if has_driven_on {
-            stage.put(VAN, east(2));
-            pass(&mut stage, &mut client, 3);
-        }
         let last_seen = stage.live[&VAN].1.clone();
         stage.view.set_cut_off(is_cut_off);
         stage.parted.insert(FRIEND);
@@ -326,7 +260,7 @@ fn a_lost_child_is_not_left_hanging_from_its_parents_next_life() {
             stage.view.set_cut_off(true);
             pass(&mut stage, &mut client, 10);
         }
-        assert_eq!(client.ids(), [VAN, BYSTANDER], "{has_driven_on}, {is_cut_off}");
+        assert_eq!(client.ids(), [VAN, BYSTANDER], "{is_cut_off}");
         assert_current(&stage, &client, VAN);
     }
 }

@@ -60,44 +60,43 @@ fn its_former_ancestors_wait_for_its_news_and_nothing_else_does() {
 }
 
 #[test]
-fn if_a_stopped_region_has_that_news_they_go_on_and_it_leaves_only_with_its_parent() {
-    for parent in [BUS, SEAT] {
-        let (mut stage, mut client, _) = scene(parent, false);
+fn a_child_whose_news_is_in_a_stopped_region_leaves_and_is_never_carried() {
+    for (parent, has_view_moved) in [(BUS, false), (SEAT, false), (BUS, true), (SEAT, true)] {
+        let (mut stage, mut client, bus) = scene(parent, has_view_moved);
         stage.view.set_cut_off(true);
-        pass(&mut stage, &mut client, 10);
-        for metres in 41..45 {
-            stage.put(BUS, east(metres));
+        for _ in 0..10 {
             pass(&mut stage, &mut client, 1);
-            assert_eq!(client.ids(), [AVATAR, BUS, SEAT, CRATE, SHIP]);
-            assert_current(&stage, &client, BUS);
+            assert_eq!(client.ids().contains(&CRATE), client.set.get(bus.id) == Some(&bus));
         }
+        assert_eq!(client.ids(), [AVATAR, BUS, SEAT, SHIP]);
+        assert_current(&stage, &client, BUS);
 
         stage.tick_clock();
-        [SEAT, BUS].into_iter().for_each(|id| stage.remove(id));
-        pass(&mut stage, &mut client, 10);
-        assert_eq!(client.ids(), [AVATAR, SHIP]);
+        hang(&mut stage, CRATE, SHIP, 0);
+        pass(&mut stage, &mut client, 1);
+        assert_current(&stage, &client, CRATE);
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue W31")]
-fn and_it_is_not_carried_meanwhile() {
+fn a_parent_waits_for_a_childs_news_for_three_seconds_though_no_region_has_stopped() {
     let (mut stage, mut client, bus) = scene(BUS, false);
-    stage.view.set_cut_off(true);
-    pass(&mut stage, &mut client, 10);
-    let parent = client.set.get(ObjectId(CRATE)).and_then(|it| it.data.parent());
-    assert!(parent != Some(bus.id) || client.set.get(bus.id) == Some(&bus), "known issue W31");
+    pass(&mut stage, &mut client, 105);
+    assert_eq!((client.ids().len(), client.set.get(bus.id)), (5, Some(&bus)));
+    pass(&mut stage, &mut client, 5);
+    assert_eq!(client.ids(), [AVATAR, BUS, SEAT, SHIP]);
+    assert_current(&stage, &client, BUS);
 }
 
 #[test]
-fn and_not_with_a_higher_ancestor_that_its_parent_has_come_off() {
+fn a_lost_child_takes_no_former_ancestor_along() {
     let (mut stage, mut client, _) = scene(SEAT, false);
     stage.view.set_cut_off(true);
     stage.tick_clock();
     stage.edit(SEAT, |it| (it.pose.place, it.data) = (east(40), it.data.clone().with_parent(None)));
     stage.remove(BUS);
     pass(&mut stage, &mut client, 20);
-    assert_eq!(client.ids(), [AVATAR, SEAT, CRATE, SHIP]);
+    assert_eq!(client.ids(), [AVATAR, SEAT, SHIP]);
 }
 
 #[test]
@@ -186,7 +185,7 @@ fn or_its_new_parent_has_a_later_event_whose_state_must_be_shown_too() {
 
 #[test]
 #[should_panic(expected = "known issue W31")]
-fn or_it_has_changed_places_with_a_child_of_that_parent() {
+fn no_extra_frame_carries_a_child_when_two_groups_have_swapped_children() {
     let change_places = |stage: &mut Stage| {
         hang(stage, CRATE, SHIP, 0);
         hang(stage, LABEL, BUS, 0);

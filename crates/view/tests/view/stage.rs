@@ -37,8 +37,6 @@ pub struct Stage {
     attached: BTreeSet<u64>,
     /// Children that have come off their parents, though the view has yet to be told of that.
     pub parted: BTreeSet<u64>,
-    /// Children that are not in the mirror, each with the parent that still keeps room for it.
-    pub absent: BTreeMap<u64, u64>,
     /// Shared by the mirrors of one world.
     accepted: Rc<RefCell<Accepted>>,
 }
@@ -92,7 +90,6 @@ impl Stage {
             created: HashMap::default(),
             attached: BTreeSet::new(),
             parted: BTreeSet::new(),
-            absent: BTreeMap::new(),
             accepted: Rc::default(),
         }
     }
@@ -163,8 +160,6 @@ impl Stage {
             .filter(|it| it.data.parent() == Some(ObjectId(id)) && !self.parted.contains(&it.id.0));
         let created = self.created.get(&id).copied().unwrap_or_default();
         self.view.set_details(key, created, &Vec::from_iter(children.map(|it| it.id)));
-        let absent = self.absent.iter().filter(|(_, parent)| **parent == id);
-        self.view.set_absent(key, &Vec::from_iter(absent.map(|(child, _)| ObjectId(*child))));
     }
 
     /// Says what a feed does with each whole state of an object that is in its region.
@@ -263,10 +258,6 @@ impl Stage {
 
     pub fn answer_read(&mut self, id: ObjectId) {
         self.view.handle_reading(id, self.reading(id, self.view.steps()));
-        if let Some((_, object)) = self.live.get(&id.0) {
-            self.view
-                .handle_read_state(object, self.created.get(&id.0).copied().unwrap_or_default());
-        }
     }
 
     /// One avatar in four has a client that reads only plain frames, and [`AVATAR`] is among those.

@@ -168,6 +168,12 @@ impl Report {
         wide.any(|it| (it.start_us + NEWS_LOST_US..it.end_us + EXCUSED_US).contains(&at_us))
     }
 
+    /// Whether one failure, or the recovery from it, has lasted all this while.
+    pub(super) fn has_a_failure_throughout(&self, from_us: u64, until_us: u64) -> bool {
+        let mut faults = self.faults.iter().filter(|it| !it.is_drain);
+        faults.any(|it| it.start_us <= from_us && until_us < it.end_us + EXCUSED_US)
+    }
+
     pub(super) fn is_undisturbed(&self, from_us: u64, until_us: u64) -> bool {
         let mut faults = self.faults.iter().filter(|it| !it.is_drain);
         faults.all(|it| until_us < it.start_us || it.end_us + EXCUSED_US < from_us)

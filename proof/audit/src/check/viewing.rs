@@ -21,6 +21,9 @@ use crate::world::State;
 
 type Set = HashMap<u64, State>;
 
+/// A child is given up once its news has been away for so long.
+const CHILD_LOST_US: u64 = 3_000_000;
+
 /// What a session has been told of one id.
 #[derive(Default)]
 pub(super) struct Trace {
@@ -180,7 +183,7 @@ impl<'a> Viewing<'a> {
             self.broken(Promise::WrongState, at_us, evidence);
         }
         let leaves = told.iter().filter(|it| it.0.is_leave() && !set.contains_key(&it.1));
-        let lost = self.lost_children(&leaves.map(|it| it.1).collect(), eye.as_ref(), at_us);
+        let lost = self.lost_children(&leaves.map(|it| it.1).collect(), at_us);
         for &(event, id, version, parent) in &told {
             // A lost child needs no cause in sight.
             let eye = eye.as_ref().filter(|_| !lost.contains(&id));
@@ -303,42 +306,21 @@ impl<'a> Viewing<'a> {
         (since[seen].content == Content::Absent).then_some(held.version + seen as u64)
     }
 
-    /// Those of one frame's `leaves` that go with a parent which they have come off, while a stopped region may have their
-    /// news. So does all that hangs from them. The parent must be deleted or hidden.
-    fn lost_children(&self, leaves: &HashSet<u64>, eye: Option<&Eye>, at_us: u64) -> HashSet<u64> {
-        let parent_of =
-            |id: &u64| Some(self.traces.get(id)?.parent).filter(|it| leaves.contains(it));
-        let is_lost = |id: &u64| {
-            let mut line = std::iter::successors(Some(*id), parent_of).take(MAX_ANCESTORS);
-            let is_gone =
-                |parent| eye.is_none_or(|it| self.was_deleted_or_hidden(parent, it, at_us));
-            line.any(|id| parent_of(&id).is_some_and(is_gone) && self.has_parted(id, at_us))
+    /// Those of one frame's `leaves` that have parted with their parents, and whose news a fault may have kept away for 3 s.
+    /// So may all that hangs from them.
+    fn lost_children(&self, leaves: &HashSet<u64>, at_us: u64) -> HashSet<u64> {
+        let parent_of = |id: &u64| Some(self.traces.get(id)?.parent).filter(|&it| it != 0);
+        let is_lost = |id: u64| {
+            let since_us = at_us.saturating_sub(CHILD_LOST_US);
+            self.report.may_have_a_stop(at_us) && self.has_parted(id, at_us)
+                || self.report.has_a_failure_throughout(since_us, at_us)
+                    && self.has_parted(id, since_us)
         };
-        leaves
-            .iter()
-            .copied()
-            .filter(|id| self.report.may_have_a_stop(at_us) && is_lost(id))
-            .collect()
-    }
-
-    /// Whether that may have been so at any time since the version that is held.
-    fn was_deleted_or_hidden(&self, id: u64, eye: &Eye, at_us: u64) -> bool {
-        let Some(history) = self.truth.histories.get(&id) else { return false };
-        let since = history.span(self.traces[&id].version..=history.true_at(at_us));
-        let Some(mut states) = since.iter().map(|it| it.state()).collect::<Option<Vec<_>>>() else {
-            return true;
+        let is_taken_out = |id: &u64| {
+            let line = std::iter::successors(Some(*id), parent_of).take(MAX_ANCESTORS);
+            line.take_while(|id| leaves.contains(id) && parent_of(id).is_some()).any(is_lost)
         };
-        // Only the roots' layers count. Pairing all the ancestors' versions would take exponential time.
-        for _ in 0..=MAX_ANCESTORS {
-            if states.iter().any(|it| it.parent == 0 && !eye.settings.allows(it.layer)) {
-                return true;
-            }
-            let parents: HashSet<u64> = states.iter().map(|it| it.parent).collect();
-            let parents = parents.iter().filter_map(|it| self.truth.histories.get(it));
-            let versions = parents.flat_map(|it| it.span(0..=it.true_at(at_us)));
-            states = versions.filter_map(|it| it.state()).collect();
-        }
-        false
+        leaves.iter().copied().filter(is_taken_out).collect()
     }
 
     /// Whether a held child has come off its parent since, or has been sent to another.

@@ -1,6 +1,6 @@
 //! The groups in one witness's set. Are they whole, and where does the set put their objects?
 
-use meridian_world::{HashMap, HashSet, Land, ObjectId};
+use meridian_world::{HashMap, Land, ObjectId};
 
 use crate::{
     spans::{NEVER, Span, Spans, Time},
@@ -23,8 +23,6 @@ pub(crate) struct HeldGroups {
     held: HashMap<ObjectId, Held>,
     /// What the set had of each object that the frame that is being judged has named.
     before: HashMap<ObjectId, Option<Held>>,
-    /// Those that it has had leave. A new life may have entered since.
-    left: HashSet<ObjectId>,
     /// For each parent, how many of its children are in the set, and from when until when any were.
     children: HashMap<ObjectId, (u32, Vec<[Time; 2]>)>,
     /// The ancestors of the viewer's own avatar, from each time at which they changed.
@@ -36,7 +34,6 @@ impl HeldGroups {
     /// has left without their parents, and the parents that it has taken from their children.
     pub fn take_frame(&mut self, at: Time, events: Vec<(ObjectId, Option<Held>)>) -> Vec<ObjectId> {
         self.before.clear();
-        self.left = events.iter().filter(|(_, new)| new.is_none()).map(|(id, _)| *id).collect();
         for &(id, new) in &events {
             let old = match new {
                 Some(new) => self.held.insert(id, new),
@@ -126,11 +123,10 @@ impl HeldGroups {
         before.or(self.held.get(&id)).map_or(0, |it| it.version)
     }
 
-    /// The parent that `id` had in the set, if both have left in the last frame, and `id` is still out.
-    pub fn parent_that_left_with(&self, id: ObjectId) -> Option<ObjectId> {
-        let left = |id| self.before.get(&id).copied().flatten().filter(|_| self.left.contains(&id));
-        let parent = ObjectId(left(id).filter(|_| !self.held.contains_key(&id))?.parent);
-        left(parent).and(Some(parent))
+    /// The parent that `id` had in the set, if `id` has left in the last frame and is still out.
+    pub fn parent_before_leaving(&self, id: ObjectId) -> Option<ObjectId> {
+        let before = self.before.get(&id)?.filter(|_| !self.held.contains_key(&id))?;
+        (before.parent != 0).then_some(ObjectId(before.parent))
     }
 
     /// The ancestors of `id` that the last frame has sent, each with its version. Whatever has left in that frame counts

@@ -6,13 +6,9 @@ use meridian_world::{HashMap, ObjectId};
 
 use super::groups::{Held, HeldGroups};
 use crate::{
-    Terms,
-    spans::{DEADLINE, NEVER, SECOND, Time},
+    spans::{DEADLINE, NEVER, Time},
     truth::{Presence, Truth},
 };
-
-/// While a region is stopped, a parent waits only so long for the news of a child that has left it.
-const PATIENCE: Time = SECOND / 2;
 
 /// How each child in a witness's set is going to leave the parent that it has there.
 #[derive(Default)]
@@ -29,8 +25,6 @@ struct Parting {
     version: u64,
     /// By then it has surely left.
     by: Time,
-    /// Before this it can't be lost.
-    overdue_at: Time,
 }
 
 impl Partings {
@@ -59,7 +53,7 @@ impl Partings {
         at: Time,
         is_subscriber: bool,
         groups: &HeldGroups,
-        (truth, terms): (&Truth, &Terms),
+        truth: &Truth,
     ) -> Vec<ObjectId> {
         for &(by, child) in self.in_order.iter().take_while(|(by, _)| *by < at) {
             let is_later = |(id, version)| {
@@ -83,13 +77,7 @@ impl Partings {
                     (by..NEVER).contains(&it.era(version, truth.clock_error).start) && !stands_still
                 })
             };
-            let may_be_lost = || {
-                at >= self.by_child[&child].overdue_at
-                    && truth
-                        .track(child)
-                        .is_some_and(|it| terms.normal.may_be_beyond_a_stop(it, at, truth))
-            };
-            if groups.sent_above(child).any(is_later) && !may_be_lost() {
+            if groups.sent_above(child).any(is_later) {
                 self.on_trial.entry(child).or_insert(at);
             }
         }
@@ -110,10 +98,7 @@ impl Parting {
         let version = (held.version + 1..end).find(|it| !stays(it)).unwrap_or(u64::MAX);
         let state =
             track.states.get(version as usize).filter(|it| it.presence != Presence::Doubtful);
-        let Some(state) = state else {
-            return Some(Self { version, by: NEVER, overdue_at: NEVER });
-        };
-        let overdue_at = state.from + PATIENCE;
-        Some(Self { version, by: track.commit(version, truth.clock_error).end, overdue_at })
+        let by = state.map_or(NEVER, |_| track.commit(version, truth.clock_error).end);
+        Some(Self { version, by })
     }
 }

@@ -70,28 +70,29 @@ fn no_fault_lets_a_parent_carry_a_child_that_has_just_left_it() {
 }
 
 #[test]
-fn half_a_second_later_it_may_if_a_region_has_stopped() {
-    excuse(parting(3600, false), Scope::Everything).check(&[]);
+fn no_stopped_region_lets_a_parent_carry_a_child_that_has_left_it() {
+    excuse(parting(3600, false), Scope::Everything).check(&[WrongState]);
     excuse(parting(3600, false), Scope::Overload).check(&[WrongState]);
 }
 
 #[test]
-fn but_not_if_every_region_that_it_needs_is_known_to_have_had_an_owner() {
+fn a_child_may_not_leave_if_every_region_that_it_needs_is_known_to_have_had_an_owner() {
     let vacancy =
         |region, from| Vacancy { region: RegionId(region), from: ms(from), until: ms(4000) };
     for (vacancies, broken) in [
         (vec![vacancy(0, 3000)], &[][..]),
-        (vec![], &[WrongState]),
-        (vec![vacancy(0, 3700)], &[WrongState]),
-        (vec![vacancy(999, 3000)], &[WrongState]),
+        (vec![], &[Flicker]),
+        (vec![vacancy(0, 3700)], &[Flicker]),
+        (vec![vacancy(999, 3000)], &[Flicker]),
     ] {
-        let mut story = excuse(parting(3600, false), Scope::Everything);
+        let mut story = excuse(parting(3600, true), Scope::Everything);
         story.run.vacancies = Some(vacancies);
         story.check(broken);
     }
 }
 
 #[test]
-fn the_child_may_not_leave_instead() {
-    excuse(parting(3600, true), Scope::Regions(vec![RegionId(0)])).check(&[Flicker]);
+fn a_child_may_leave_instead_of_being_carried_beside_a_stop_but_not_in_an_overload() {
+    excuse(parting(3600, true), Scope::Regions(vec![RegionId(0)])).check(&[]);
+    excuse(parting(3600, true), Scope::Overload).check(&[Flicker]);
 }

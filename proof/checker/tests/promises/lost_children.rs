@@ -37,12 +37,11 @@ fn stop(story: Story) -> Story {
 }
 
 #[test]
-fn a_child_in_a_stopped_region_may_leave_with_a_parent_that_is_deleted_or_hidden_but_not_far_away()
-{
-    for fate in [Edit::Delete, put_on(7)] {
-        stop(lose_the_lamp(fate, 3100)).check(&[]);
+fn a_child_in_a_stopped_region_may_leave_with_a_parent_that_is_deleted_hidden_or_far_away() {
+    for fate in [Edit::Delete, put_on(7), move_to(250_000)] {
+        stop(lose_the_lamp(fate.clone(), 3100)).check(&[]);
+        excuse(lose_the_lamp(fate, 3100), 500, Scope::Overload).check(&[Flicker]);
     }
-    stop(lose_the_lamp(move_to(250_000), 3100)).check(&[Flicker]);
 }
 
 #[test]
@@ -87,8 +86,20 @@ fn but_for_no_other_fault_and_not_while_the_stop_may_be_a_failover() {
 }
 
 #[test]
-fn nor_ahead_of_its_parent() {
-    stop(lose_the_lamp(Edit::Delete, 3200)).check(&[Flicker]);
+fn a_child_may_leave_once_a_failed_server_has_kept_its_news_away_for_three_seconds() {
+    for (failed_ms, left_ms, broken) in
+        [(1900, 5000, &[][..]), (1900, 4900, &[Flicker]), (2100, 5000, &[Flicker])]
+    {
+        let mut story = street();
+        story.write(2000, LAMP, attach(POST));
+        let mut story = story.serve();
+        let lamp = story.version(LAMP, 2);
+        story.frame(2100).events.clear();
+        story.frame(left_ms).events.push(Event::Leave(lamp.id));
+        story.frame(6000).events.push(Event::Enter(lamp));
+        story.run.faults.push(Fault { at: ms(failed_ms), what: "kill server 1".into() });
+        story.check(broken);
+    }
 }
 
 #[test]

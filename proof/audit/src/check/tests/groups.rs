@@ -75,14 +75,14 @@ fn neither_a_change_of_parent_nor_a_parents_deletion_is_a_cause_for_a_leave() {
 }
 
 #[test]
-fn a_child_leaves_with_a_parent_that_it_has_come_off_only_while_a_region_may_have_stopped() {
+fn a_child_that_has_come_off_its_parent_leaves_only_while_a_region_may_have_stopped() {
     let outage = |from_ms: i64| Fault { end_us: fault_at(2300).start_us, ..fault_at(from_ms) };
     for (fault, is_deleted, is_together, broken) in [
         (outage(-500), true, true, &[][..]),
         (outage(-300), true, true, &[Flicker]),
         (fault_at(-500), true, true, &[Flicker]),
         (Fault { victims: vec!["one that flaps".into()], ..outage(-500) }, true, true, &[Flicker]),
-        (outage(-500), true, false, &[Flicker]),
+        (outage(-500), true, false, &[]),
         (outage(-500), false, true, &[Flicker]),
     ] {
         cart(20_000).expect(broken, |it| {
@@ -105,8 +105,8 @@ fn a_child_leaves_with_a_parent_that_it_has_come_off_only_while_a_region_may_hav
 }
 
 #[test]
-fn and_not_with_one_that_has_only_gone_out_of_sight() {
-    cart(20_000).expect(&[Flicker], |it| {
+fn a_lost_child_may_leave_with_a_parent_that_has_gone_out_of_sight() {
+    cart(20_000).expect(&[], |it| {
         let (parent, rotation) = (Some(0), Some(facing_back()));
         it.faults.push(Fault { end_us: fault_at(2300).start_us, ..fault_at(-500) });
         it.changes.push((
