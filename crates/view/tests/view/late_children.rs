@@ -52,6 +52,7 @@ fn a_viewer_gets_frames_while_nothing_is_known_of_its_hat_or_of_a_fellow_rider()
         stage.put(BYSTANDER, east(1));
         let (mut client, floor) = (watch(&mut stage, AVATAR), stage.source.stamp);
         lose_the_friend(&mut stage);
+        stage.tell_of_ties(parent);
         reconnect(&mut stage, &mut client, floor);
         stage.view.set_cut_off(true);
         (0..25).for_each(|_| _ = size_after_a_step(&mut stage, &mut client));
