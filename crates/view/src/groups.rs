@@ -116,7 +116,12 @@ impl Groups {
         }
     }
 
-    /// Whether a `parent` that is in the mirror has this `child`. One that is away may have another parent by now.
+    /// Whether the mirror has this `child` tied to this `parent`. A list may still have one that is away.
+    pub fn carries(&self, parent: ObjectId, child: ObjectId) -> bool {
+        self.children.get(&parent).into_iter().flatten().any(|it| it.id == child && it.is_tied)
+    }
+
+    /// Whether the last list of a `parent` has this `child`.
     pub fn lists(&self, parent: ObjectId, child: ObjectId) -> bool {
         self.listed.get(&parent).is_some_and(|all| all.binary_search(&child).is_ok())
     }
@@ -140,6 +145,18 @@ impl Groups {
     /// Since when a child has been away, if it is.
     pub fn awaited_since(&self, key: Key) -> Option<Step> {
         self.trips.get(&key).map(|trip| trip.began)
+    }
+
+    /// Of the objects that name this parent: those that a new list of its children takes off, and those that it adds.
+    pub fn changes_of_list(&self, id: ObjectId, listed: &[ObjectId]) -> [Vec<Key>; 2] {
+        let mut changes = [Vec::new(), Vec::new()];
+        for child in self.children.get(&id).into_iter().flatten() {
+            let is_listed = listed.binary_search(&child.id).is_ok();
+            if is_listed != self.lists(id, child.id) {
+                changes[usize::from(is_listed)].push(child.key);
+            }
+        }
+        changes
     }
 
     /// Takes the list of an object's children.

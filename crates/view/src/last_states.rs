@@ -24,6 +24,7 @@ use crate::{
     digest::SentParents,
     event_log::Logged,
     extra_frame::{ExtraFrame, Member, Name},
+    parting_log::PartingsByChild,
 };
 
 /// So many times, an event that would carry a former child on lets the others go first.
@@ -42,8 +43,9 @@ pub(crate) struct Prelude<'a> {
     sent: HashMap<ObjectId, Version>,
     /// The version at which it has let each parent go.
     left: HashMap<ObjectId, Version>,
-    /// How many events it can't show, since something must go on hanging from an earlier life.
+    /// How many events it can't show, since their states would carry a former child on, or something must go on hanging from an earlier life.
     dropped: usize,
+    partings: PartingsByChild,
     reservations: Reservations,
     parts: Vec<Part<'a>>,
     /// A handle that is no key and has not been given out.
@@ -110,6 +112,7 @@ impl<'a> Prelude<'a> {
             sent,
             left,
             dropped: 0,
+            partings: view.partings.by_child(),
             reservations,
             parts,
             spare,
@@ -146,14 +149,21 @@ impl<'a> Prelude<'a> {
         self.view.objects.last_key(id).filter(|_| self.staying.contains(&id))
     }
 
-    /// Shows the states that the client lacks for these `events`.
-    pub fn show(&mut self, events: impl Iterator<Item = &'a Logged> + Clone) {
-        let lacking = events.clone().filter(|it| !self.has_state_of(it));
+    /// Shows the states that the client lacks for these `events`, and before each the `landings` that came before it.
+    pub fn show(
+        &mut self,
+        events: impl Iterator<Item = &'a Logged> + Clone,
+        landings: impl Iterator<Item = &'a Logged>,
+    ) {
+        let lacking = Vec::from_iter(events.clone().filter(|it| !self.has_state_of(it)));
+        let last = lacking.iter().map(|it| it.event.order.stamp).max();
+        let all = landings.filter(|it| Some(it.event.order.stamp) <= last).chain(lacking);
         let mut lines =
-            Vec::from_iter(lacking.filter_map(|it| Some((it, it.event.origin.line.whole()?))));
+            Vec::from_iter(all.filter_map(|it| Some((it, it.event.origin.line.whole()?))));
         // Repeats come object by object, and the versions of a common root must rise.
-        lines
-            .sort_by_key(|(it, line)| (it.event.order.stamp, line.last().map(|root| root.version)));
+        lines.sort_by_key(|(it, line)| {
+            (it.event.order.stamp, line.last().map(|root| root.version), it.partings_before)
+        });
         lines.iter().for_each(|(_, line)| self.reserve(line));
         for round in 0..=DEFERRALS {
             let mut deferred = HashSet::default();
@@ -161,7 +171,9 @@ impl<'a> Prelude<'a> {
                 let waits = round < DEFERRALS
                     && (line.iter().any(|it| deferred.contains(&it.id))
                         || self.from.reaches(&logged.event.pose)
-                            && self.news_of_former_children(line, events.clone()).is_incomplete);
+                            && self
+                                .news_of_former_children((logged, line), events.clone())
+                                .is_incomplete);
                 if waits {
                     deferred.extend(line.iter().map(|it| it.id));
                 } else {
@@ -178,8 +190,17 @@ impl<'a> Prelude<'a> {
         (logged, line): Showing<'a>,
         events: impl Iterator<Item = &'a Logged> + Clone,
     ) {
-        if self.has_state_of(logged) || self.has_sent(logged) || !self.may_show(logged, line) {
+        let is_needless = match logged.is_silent {
+            true => {
+                self.members.get(&logged.id).is_none_or(|it| it.parent.is_none())
+                    || self.version_held(logged.id) >= Some(logged.event.origin.version)
+            }
+            false => self.has_state_of(logged) || self.has_sent(logged),
+        };
+        if is_needless {
             return;
+        } else if !self.may_show(logged, line) {
+            return self.take_out_if_landed_outside(logged, events);
         }
         let former_parent = |it: &Object| {
             self.members.get(&it.id)?.parent.filter(|&old| it.data.parent() != Some(old))
@@ -187,11 +208,13 @@ impl<'a> Prelude<'a> {
         let mut former_parents = Vec::from_iter(line.iter().filter_map(former_parent));
         let lives = (0..).map(|level| Life::created_at(logged.event.origin.created(level)));
         let states = Vec::from_iter(line.iter().zip(lives));
-        if !self.end_earlier_lives(&states, events.clone()) {
-            self.dropped += 1;
+        if self.news_of_former_children((logged, line), events.clone()).is_incomplete
+            || !self.end_earlier_lives(&states, events.clone())
+        {
+            self.dropped += usize::from(!logged.is_silent);
             return;
         }
-        let news = self.news_of_former_children(line, events.clone());
+        let news = self.news_of_former_children((logged, line), events.clone());
         former_parents.extend(news.ids.iter().filter_map(|id| self.members.get(id)?.parent));
         self.send_line(&states, &news, &former_parents);
         self.send_news(&news, events.clone());
@@ -200,6 +223,28 @@ impl<'a> Prelude<'a> {
             self.hold_in_frame(Vec::from_iter(self.children_of(logged.id)));
         }
         former_parents.into_iter().for_each(|id| self.let_go(id, events.clone()));
+    }
+
+    /// A child that has landed outside the area leaves, though it may be back by the main frame.
+    fn take_out_if_landed_outside(
+        &mut self,
+        &Logged { id, ref event, is_silent, .. }: &Logged,
+        events: impl Iterator<Item = &'a Logged> + Clone,
+    ) {
+        if !is_silent
+            || self.from.reaches(&event.pose)
+            || self.has_children(id)
+            || self.is_pinned(id)
+        {
+            return;
+        }
+        self.parts.push(Part::default());
+        self.send_camera();
+        let parent = self.remove_with_events(id, events.clone()).and_then(|it| it.parent);
+        self.left.insert(id, event.origin.version);
+        if let Some(parent) = parent {
+            self.let_go(parent, events);
+        }
     }
 
     fn version_held(&self, id: ObjectId) -> Option<Version> {
@@ -222,11 +267,15 @@ impl<'a> Prelude<'a> {
 
     /// Whether a member would still carry something that is in the set for its own sake, if this `line` were shown.
     /// What hung from it may have become its parent.
-    fn keeps_a_reason(&self, id: ObjectId, line: &[Object]) -> bool {
-        let mut staying =
-            self.children_of(id).filter(|&child| line.iter().all(|it| it.id != child));
+    fn keeps_a_reason(&self, id: ObjectId, showing @ (logged, line): Showing) -> bool {
+        let mut staying = self.children_of(id).filter(|&child| {
+            line.iter().all(|it| it.id != child)
+                && !self.has_come_off(child, logged.partings_before)
+        });
         staying.any(|child| {
-            !self.has_children(child) || self.is_in_area(child) || self.keeps_a_reason(child, line)
+            !self.has_children(child)
+                || self.is_in_area(child)
+                || self.keeps_a_reason(child, showing)
         })
     }
 
@@ -239,7 +288,8 @@ impl<'a> Prelude<'a> {
     fn may_show(&self, logged: &Logged, line: &[Object]) -> bool {
         let is_held =
             self.members.get(&logged.id).is_some_and(|it| it.life.has_emitted(&logged.event));
-        (self.from.reaches(&logged.event.pose) || is_held && self.keeps_a_reason(logged.id, line))
+        (self.from.reaches(&logged.event.pose)
+            || is_held && self.keeps_a_reason(logged.id, (logged, line)))
             && line.iter().all(|it| {
                 self.version_held(it.id) == Some(it.version)
                     || self.is_news(it, logged) && self.is_followed_up(it)

@@ -34,6 +34,7 @@ mod life;
 mod lists;
 mod neighbourhoods;
 mod objects;
+mod parting_log;
 mod portions;
 mod property_changes;
 mod radix;

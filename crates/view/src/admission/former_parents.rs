@@ -34,7 +34,7 @@ impl Admission {
         let is_secret = || gate.objects.find(child, None) != self.key_of(child, gate);
         self.key_of(parent, gate).is_none_or(|key| {
             !self.is_respawned((parent, key), looked, gate)
-                && gate.groups.lists(parent, child)
+                && gate.groups.carries(parent, child)
                 && !is_secret()
         })
     }

@@ -1,7 +1,9 @@
 //! A prelude's frame must not carry a child on with a parent that it has left.
 //!
-//! So the frame that shows an event's states also has the child's news: its leave, or its newest state with
-//! those of its new ancestors. No older state of those can follow, so any event that needs one is shown first.
+//! So if a child had come off before an event, the frame that shows the event's states also has the child's news: its
+//! leave, or its newest state with those of its new ancestors. No older state of those can follow, so any event that
+//! needs one is shown first. Where no order will do, as when two groups swap children, the prelude is made again, and
+//! also shows [each state in which a child landed](crate::parting_log), in its turn.
 
 use meridian_world::{HashMap, HashSet, Object, ObjectId};
 
@@ -52,14 +54,15 @@ impl<'a> Prelude<'a> {
     /// The news of each child that has come off, and that this `line` would carry on.
     pub(super) fn news_of_former_children(
         &self,
-        line: &[Object],
+        (logged, line): Showing<'a>,
         events: impl Iterator<Item = &'a Logged> + Clone,
     ) -> News {
         let moving =
             line.iter().rev().skip_while(|it| self.version_held(it.id) == Some(it.version));
-        let children = moving.flat_map(|it| self.children_of(it.id));
         let mut news = News::default();
-        for child in children.filter(|&id| !is_in(line, id) && self.has_come_off(id)) {
+        for child in
+            moving.flat_map(|it| self.former_descendants(it.id, line, logged.partings_before))
+        {
             match self.news_of(child, line, events.clone()) {
                 Some(ids) => news.ids.extend(ids),
                 None => news.is_incomplete = true,
@@ -70,12 +73,30 @@ impl<'a> Prelude<'a> {
         news
     }
 
-    /// Whether a member may have left the parent that the client has for it.
-    fn has_come_off(&self, id: ObjectId) -> bool {
+    /// The topmost members under `id` that had come off by the time of `until` partings, but for those of the `line`.
+    fn former_descendants(&self, id: ObjectId, line: &[Object], until: u64) -> Vec<ObjectId> {
+        let (mut former, mut next) = (Vec::new(), vec![id]);
+        while let Some(parent) = next.pop() {
+            for child in self.children_of(parent).filter(|&it| !is_in(line, it)) {
+                if self.has_come_off(child, until) { &mut former } else { &mut next }.push(child);
+            }
+        }
+        former
+    }
+
+    /// Whether a member may have left the parent that the client has for it, by the time of `until` partings.
+    pub(super) fn has_come_off(&self, id: ObjectId, until: u64) -> bool {
+        let held = self.version_held(id);
+        let is_newest = self.staying_state(id).is_some_and(|it| Some(it.version) == held);
+        if let Some(number) = self.partings.first_from(id, held.unwrap_or_default()) {
+            return number <= until && !is_newest;
+        } else if until < u64::MAX && self.members[&id].has_handle() {
+            return false;
+        }
         match self.staying_state(id) {
             Some(state) => state.data.parent() != self.members[&id].parent || self.ends(id),
             None => (self.view.observe(id))
-                .is_none_or(|it| it.pose.is_none() || Some(it.version) > self.version_held(id)),
+                .is_none_or(|it| it.pose.is_none() || Some(it.version) > held),
         }
     }
 
@@ -104,10 +125,10 @@ impl<'a> Prelude<'a> {
                 if self.must_stay_as_it_is(id, events.clone()) {
                     return None;
                 }
-                let is_stranded = |&below: &ObjectId| {
-                    !is_in(line, below) && (self.ends(id) || self.has_come_off(below))
-                };
-                next.extend(self.children_of(id).filter(is_stranded));
+                match self.ends(id) {
+                    true => next.extend(self.children_of(id).filter(|&it| !is_in(line, it))),
+                    false => next.extend(self.former_descendants(id, line, u64::MAX)),
+                }
                 let Some(state) = self.staying_state(id) else { continue };
                 next.extend(state.data.parent());
                 if !self.is_in_area(id) {
@@ -131,15 +152,17 @@ impl<'a> Prelude<'a> {
             && self.version_held(id).is_none();
         let new_life = self.staying_key(id).filter(|_| self.ends(id));
         let needs_it = |it: &Logged| {
-            let is_its_reason =
-                !self.from.reaches(&it.event.pose) && self.upward(id).any(|above| above == it.id);
+            let is_its_reason = !self.from.reaches(&it.event.pose)
+                && self.upward(id).any(|above| above == it.id)
+                && (self.upward(id).take_while(|&below| below != it.id))
+                    .all(|below| !self.has_come_off(below, it.partings_before));
             // A frame's events come after its enters, so these would pass for the new life's.
             let are_last_words = it.id == id
                 && new_life.is_some_and(|key| !self.view.objects.life(key).has_emitted(&it.event));
             (is_its_reason || are_last_words) && !self.has_sent(it)
         };
         is_reserved
-            || is_unknown && !self.has_come_off(id)
+            || is_unknown && !self.has_come_off(id, u64::MAX)
             || self.is_pinned(id)
             || events.any(needs_it)
     }

@@ -28,8 +28,6 @@ fn in_doubt(layer: Layer) -> (Stage, Client) {
     let (mut stage, mut client) = scene(layer);
     stage.tick_clock();
     stage.tell_of_trip(stage.live[&FRIEND].1.clone());
-    stage.parted.insert(FRIEND);
-    stage.tell_of_ties(VAN);
     stage.view.set_cut_off(true);
     pass(&mut stage, &mut client, 30);
     stage.tick_clock();

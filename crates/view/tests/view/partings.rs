@@ -184,7 +184,6 @@ fn or_its_new_parent_has_a_later_event_whose_state_must_be_shown_too() {
 }
 
 #[test]
-#[should_panic(expected = "known issue W31")]
 fn no_extra_frame_carries_a_child_when_two_groups_have_swapped_children() {
     let change_places = |stage: &mut Stage| {
         hang(stage, CRATE, SHIP, 0);
@@ -204,7 +203,7 @@ fn no_extra_frame_carries_a_child_when_two_groups_have_swapped_children() {
             hang(stage, id, parent, 0);
         }
     };
-    assert!(!is_carried_between(load, change_places, emit_and_go).0, "known issue W31");
+    assert_eq!(is_carried_between(load, change_places, emit_and_go), (false, 3));
 }
 
 fn emit(stage: &mut Stage, id: u64, stamp: u64) {

@@ -6,7 +6,7 @@ use meridian_world::{HashMap, ObjectId};
 
 use super::groups::{Held, HeldGroups};
 use crate::{
-    spans::{DEADLINE, NEVER, Time},
+    spans::{NEVER, Time},
     truth::{Presence, Truth},
 };
 
@@ -15,8 +15,6 @@ use crate::{
 pub(super) struct Partings {
     by_child: HashMap<ObjectId, Parting>,
     in_order: BTreeSet<(Time, ObjectId)>,
-    /// The children that a subscriber has been shown carried, each since when.
-    on_trial: HashMap<ObjectId, Time>,
 }
 
 #[derive(Clone, Copy)]
@@ -36,7 +34,6 @@ impl Partings {
                 return;
             }
             self.by_child.remove(&id);
-            self.on_trial.remove(&id);
             self.in_order.remove(&(old.by, id));
         }
         if let Some(parting) = held.and_then(|it| Parting::after(id, it, truth)) {
@@ -46,15 +43,8 @@ impl Partings {
     }
 
     /// The children that the frame read `at` has left on a version of an ancestor from after their parting.
-    ///
-    /// A subscriber's frame may show only the states that an event came from, and leave the rest to those that follow at once.
-    pub fn carried(
-        &mut self,
-        at: Time,
-        is_subscriber: bool,
-        groups: &HeldGroups,
-        truth: &Truth,
-    ) -> Vec<ObjectId> {
+    pub fn carried(&self, at: Time, groups: &HeldGroups, truth: &Truth) -> Vec<ObjectId> {
+        let mut carried = Vec::new();
         for &(by, child) in self.in_order.iter().take_while(|(by, _)| *by < at) {
             let is_later = |(id, version)| {
                 let track =
@@ -77,13 +67,9 @@ impl Partings {
                     (by..NEVER).contains(&it.era(version, truth.clock_error).start) && !stands_still
                 })
             };
-            if groups.sent_above(child).any(is_later) {
-                self.on_trial.entry(child).or_insert(at);
-            }
+            carried.extend(groups.sent_above(child).any(is_later).then_some(child));
         }
-        let convicted =
-            self.on_trial.extract_if(|_, since| !is_subscriber || at > *since + DEADLINE);
-        convicted.map(|(child, _)| child).collect()
+        carried
     }
 }
 

@@ -1,0 +1,111 @@
+//! The children that have lately come off their parents, in the order in which the mirror heard of that.
+//!
+//! The mirror has only newest states, but a subscriber may be [shown an older one](crate::last_states) of a parent.
+//! This log says which children that parent still had then, and where the others had gone.
+
+use std::collections::VecDeque;
+
+use meridian_region::{Emitted, Line, Origin};
+use meridian_world::{EventOrder, HashMap, MAX_GROUP_DEPTH, Object, ObjectId, Version};
+
+use crate::{Key, Step, View, event_log::Logged, objects::LINGER};
+
+/// A child that comes back is sought among so many. If it is missed, a prelude only sends its news needlessly.
+const RECENT_PARTINGS: usize = 64;
+
+#[derive(Debug, Default)]
+pub(crate) struct PartingLog {
+    partings: VecDeque<Parting>,
+    /// How many have been forgotten.
+    first: u64,
+    /// The first state that each such child had in its next place, with those of its ancestors, as a silent event.
+    landings: VecDeque<Logged>,
+}
+
+#[derive(Debug)]
+struct Parting {
+    came: Step,
+    child: ObjectId,
+    /// The last version that the child had on that parent, unless it has come back as it was.
+    version: Option<Version>,
+    /// It had set out before, or its parent had stopped listing it, so this says nothing of when it came off.
+    is_late: bool,
+}
+
+/// For each child, the version of each of its partings, and the least count of partings that includes it.
+pub(crate) struct PartingsByChild(HashMap<ObjectId, Vec<(Version, u64)>>);
+
+impl PartingLog {
+    /// How many there have ever been.
+    pub fn end(&self) -> u64 {
+        self.first + self.partings.len() as u64
+    }
+
+    pub fn by_child(&self) -> PartingsByChild {
+        let mut all = HashMap::<_, Vec<_>>::default();
+        for (it, number) in self.partings.iter().zip(self.first..) {
+            let number = if it.is_late { 0 } else { number + 1 };
+            all.entry(it.child).or_default().extend(it.version.map(|version| (version, number)));
+        }
+        PartingsByChild(all)
+    }
+
+    /// Those that have come since step `then`.
+    pub fn landings_since(&self, then: Step) -> impl Iterator<Item = &Logged> {
+        self.landings.range(self.landings.partition_point(|it| it.came <= then)..)
+    }
+
+    pub fn forget_old(&mut self, now: Step) {
+        while self.partings.pop_front_if(|it| it.came + LINGER < now).is_some() {
+            self.first += 1;
+        }
+        while self.landings.pop_front_if(|it| it.came + LINGER < now).is_some() {}
+    }
+}
+
+impl PartingsByChild {
+    /// After how many partings a `child` had left the parent that it had at this version.
+    pub fn first_from(&self, child: ObjectId, version: Version) -> Option<u64> {
+        self.0.get(&child)?.iter().find(|(last, _)| *last >= version).map(|&(_, number)| number)
+    }
+}
+
+impl View {
+    /// A child is about to come off, as far as the mirror knows.
+    pub(crate) fn log_parting(&mut self, key: Key) {
+        let Object { id, version, ref data, .. } = self.objects.entry(key).object;
+        let Some(parent) = data.parent() else { return };
+        let is_late = self.get(parent).is_some() && !self.groups.lists(parent, id)
+            || self.groups.awaited_since(key).is_some();
+        let parting = Parting { came: self.now + 1, child: id, version: Some(version), is_late };
+        self.partings.partings.push_back(parting);
+    }
+
+    /// An object has come from another parent, or back. Nothing is logged if the mirror can't place it.
+    pub(crate) fn log_landing(&mut self, key: Key) {
+        let Some(pose) = self.objects.placed(key, &self.index) else { return };
+        let (entry, objects) = (self.objects.entry(key), &self.objects);
+        let same = (entry.object.id, Some(entry.object.version));
+        let recent = self.partings.partings.iter_mut().rev().take(RECENT_PARTINGS);
+        recent.filter(|it| (it.child, it.version) == same).for_each(|it| it.version = None);
+        let keys = Vec::from_iter(self.index.upward(key).take(MAX_GROUP_DEPTH + 1));
+        let origin = Origin {
+            version: entry.object.version,
+            line: Line(keys.iter().map(|&it| objects.entry(it).object.clone()).collect()),
+            riders: Vec::new(),
+            lives: keys.iter().map(|&it| objects.created(it)).collect(),
+        };
+        let event = Emitted {
+            order: EventOrder { stamp: entry.source.stamp, index: 0 },
+            pose,
+            layer: self.index.layer(key),
+            group: None,
+            payload: Default::default(),
+            radius_mm: None,
+            origin,
+            stands_for: 0,
+        };
+        let landing = self.logged(entry.object.id, 0, event, false);
+        self.partings.landings.push_back(Logged { is_silent: true, ..landing });
+    }
+}
