@@ -1,6 +1,6 @@
 # D21. A parent that is out of sight stands still for a lost child
 
-**State:** fixed, but for the case at the end.
+**State:** fixed. [A lost child now leaves](w31-child-carried-by-former-parent.md#the-child-leaves), so no parent is kept for it, and the case at the end has gone too: `a_van_that_is_out_of_sight_leaves_a_viewer_that_has_reconnected`. What follows is the first fix, which has been deleted.
 
 **Found by** three of the simulator's stories, which 0.1.0 had passed.
 

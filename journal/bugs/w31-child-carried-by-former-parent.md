@@ -1,6 +1,6 @@
 # W31. A child is carried by its former parent
 
-**State:** partly fixed. The cases at the end are left.
+**State:** fixed. The last two sections say how. The rest is the first, partial fix, whose files and tests have partly gone.
 
 **Found by** a model tester of attachments, on real processes. The journal had admitted it.
 
@@ -29,7 +29,7 @@ A brought child that is hidden counts as parted too, since a view may not look a
 
 The checker allows the last only beside a stop, and from half a second after the child set out.
 
-**What is left.** So a child is still carried once a region has been stopped or out of reach for 3 s.
+**What was left.** So a child is still carried once a region has been stopped or out of reach for 3 s.
 `42000012 --hostile --links internet` once showed that: the child had set out just before a stop of 6 s.
 
 No server can do better within the promises. Let the parent move within sight while the region stays stopped.
@@ -50,3 +50,30 @@ The mirror has only newest states, so a fix would need each event to carry its w
 With `--tumble`, a checker without the excuse for extra frames failed 68 of 1,200 seeds before any child was taken off. It now fails 10 of the 400 from 500000, which we have not traced. So the excuse stays.
 
 A new view whose mirror lacks the former parent itself can't tell that the child has gone, and sends a higher ancestor. `9062152 --hostile` showed that, with an ancestor that had not moved. The checker now asks for a move.
+
+## The child leaves
+
+We decided that "never wrong state" outranks our own rule against flicker, and took the first row of the table. A child whose news is kept away for 3 s leaves, if its parent is known to have gone on. That is one rule, in `admission/lost_children.rs`.
+It replaces three: a leave with a deleted parent, a leave for a new life, and `kept_parents.rs` with its lent handles and states from reads. Feeds no longer list absent children.
+
+- **A plain timeout is not enough.** A viewer that reconnects in a long stop would keep a deleted parent for 3 s more. So the half second stays, once a region has had no owner for 3 s.
+- **Nor may every child without news leave.** A whole group in a stopped region would blink at each reconnection. So the parent must have current news.
+- **A wrong guess.** We took a parent's list to drop a child as that sets out. It is only published again when the absence ends, so a bus stood still for 21 s in a story of `stopped_regions.rs`. A link now counts only if the mirror has the two tied.
+
+**Cost.** A child that sets out for a stopped region and never arrives now leaves when its parent moves on, though it was on that parent throughout. A rider whose group has a late child can go without frames for 3 s, where it was once without end.
+
+## Extra frames
+
+With no excuse in the checker, on `simulate 500000 --count 400 --tumble`:
+
+| the prelude | seeds that fail | events dropped |
+| --- | --- | --- |
+| as it was, which showed a state although a child's news could not go with it | 10 | 0 |
+| drops such an event | 23, of which 2 still carry a child | 117 |
+| also looks at grandchildren, knows whether a child came off before the event, and shows each landing in its turn | 10, of which none carries one | 50 |
+| also trusts a feed's order, forgets a parting if the child comes back, counts no former child as a reason to show an emitter, and lets a child leave that lands outside the area | 0 | 5, in faults |
+
+So the servers were wrong, and not the checker. The missing fact was *when* a child came off, and where it went first. `view/src/parting_log.rs` keeps that for a few seconds.
+A landing is shown like an event's states, and only if the prelude would otherwise drop an event. One wrong turn: a landing that was logged before the feed had given the object's life sent a new life as an update (500051).
+
+A leave and an enter would have saved every event, but the promise allows no such blink. So an event whose state still can't be shown is counted as dropped.

@@ -206,9 +206,6 @@ impl MirrorState {
         self.view.handle_reading(id, reading);
         // A viewer's floor may rise to that reading, and after a restart some log must show that it got so far.
         self.mirror.await_stamp_at_home(id, clock);
-        if let Some(found) = found.filter(|it| it.fell_from.is_none()) {
-            self.view.handle_read_state(&found.object, found.created);
-        }
         if let Some(orphan) = orphan {
             self.has_changed = true;
             self.mirror.resolve(now, orphan, (found, clock), &mut self.view);
