@@ -33,8 +33,6 @@ pub(crate) struct Groups {
     children: HashMap<ObjectId, Vec<Child>>,
     /// The children that each object lists, in rising order.
     listed: HashMap<ObjectId, Box<[ObjectId]>>,
-    /// Those that each keeps room for, since they are away and may come back.
-    absent: HashMap<ObjectId, Box<[ObjectId]>>,
     /// Of each child that is away.
     trips: HashMap<Key, Trip>,
     /// Each recent change of parent, with the parent before it.
@@ -69,12 +67,8 @@ struct Child {
 
 impl Groups {
     pub fn new(land: Land, threshold: Threshold) -> Self {
-        let (children, listed, absent, trips, reparented) = Default::default();
-        Self { land, threshold, children, listed, absent, trips, reparented, longest_ride: 0 }
-    }
-
-    pub fn land(&self) -> &Land {
-        &self.land
+        let (children, listed, trips, reparented) = Default::default();
+        Self { land, threshold, children, listed, trips, reparented, longest_ride: 0 }
     }
 
     /// Whether an object's changes need [`Groups::place`].
@@ -118,21 +112,18 @@ impl Groups {
     fn is_tied(&self, key: Key, id: ObjectId, parent: ObjectId) -> bool {
         match self.trips.get(&key) {
             Some(trip) => trip.keeps_its_place,
-            None => self.listed.get(&parent).is_some_and(|all| all.binary_search(&id).is_ok()),
+            None => self.lists(parent, id),
         }
     }
 
-    /// Whether a `parent` that is in the mirror has this `child`, or may get it back.
-    pub fn keeps(&self, parent: ObjectId, child: ObjectId) -> bool {
-        self.listed.get(&parent).is_some_and(|all| all.binary_search(&child).is_ok())
-            || self.absent.get(&parent).is_some_and(|all| all.contains(&child))
+    /// Whether the mirror has this `child` tied to this `parent`. A list may still have one that is away.
+    pub fn carries(&self, parent: ObjectId, child: ObjectId) -> bool {
+        self.children.get(&parent).into_iter().flatten().any(|it| it.id == child && it.is_tied)
     }
 
-    pub fn set_absent(&mut self, id: ObjectId, absent: &[ObjectId]) {
-        match absent {
-            [] => self.absent.remove(&id),
-            _ => self.absent.insert(id, absent.into()),
-        };
+    /// Whether the last list of a `parent` has this `child`.
+    pub fn lists(&self, parent: ObjectId, child: ObjectId) -> bool {
+        self.listed.get(&parent).is_some_and(|all| all.binary_search(&child).is_ok())
     }
 
     /// An object if it is visible, and each that hangs from it and is.
@@ -154,6 +145,18 @@ impl Groups {
     /// Since when a child has been away, if it is.
     pub fn awaited_since(&self, key: Key) -> Option<Step> {
         self.trips.get(&key).map(|trip| trip.began)
+    }
+
+    /// Of the objects that name this parent: those that a new list of its children takes off, and those that it adds.
+    pub fn changes_of_list(&self, id: ObjectId, listed: &[ObjectId]) -> [Vec<Key>; 2] {
+        let mut changes = [Vec::new(), Vec::new()];
+        for child in self.children.get(&id).into_iter().flatten() {
+            let is_listed = listed.binary_search(&child.id).is_ok();
+            if is_listed != self.lists(id, child.id) {
+                changes[usize::from(is_listed)].push(child.key);
+            }
+        }
+        changes
     }
 
     /// Takes the list of an object's children.
@@ -246,7 +249,6 @@ impl Groups {
     pub fn remove(&mut self, key: Key, now: Step, objects: &Objects, index: &mut Index) {
         let Object { id, ref data, .. } = objects.entry(key).object;
         self.trips.remove(&key);
-        self.set_absent(id, &[]);
         self.set_children(id, &[], now, objects, index);
         if !self.includes(&objects.entry(key).object) {
             return index.remove(key);
