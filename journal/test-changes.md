@@ -1194,6 +1194,28 @@ These are the changes to existing tests since 884e1b1f. Each verdict is that of 
 | `bursts.rs`, `split_tests.rs` and the sleeping client's test share their steps with new tests | As strict. The workloads and the assertions are the same |
 | Paces have stamps for times of day, `tick.rs` names the full budget, and `clients.rs` passes a clock | As strict. The figures are the same |
 
+## With the last losses and wrong answers
+
+Two promises changed on purpose, for W31 and W47, and their tests changed with them. The checker's changes for parcels are in [T200](bugs/t200-checker-overlooks-a-moved-slow-part.md).
+
+- `backup/src/item.rs`: `a_lookalike_that_an_earlier_release_imported_is_left_alone_however_often_it_has_changed` is no longer expected to fail, and covers versions 1 to 3. It replaces `what_has_had_no_version_since_the_file_has_not_been_carried_off`, whose first two cases it keeps and whose third asserted the guess that L60 deletes.
+- directory `member/tests`: `drills.rs` (3 places), `faults.rs`, `operators.rs` and `orders.rs` restored over a ledger. They now call `restore_as_told`, which first empties the directory if the status asks for a restore, as the guide says. That adds 1 to 6 virtual seconds, and so shifts what the random plays draw. `NotLost` became `NotEmpty`.
+- `a_directory_is_not_restored_from_older_copies...` became `a_directory_that_has_a_ledger_is_not_restored_from_a_drill_however_long_that_has_run`: the same case, plus a long drill.
+- cli `operating/waits.rs`, the test of a halted server whose program was deleted: it now also asserts the refusal, and empties the directory before the restore.
+- The launcher's `check` accepts exit status 3 from a server that it told to stop, as well as 0. Tests that stop a server just after killing another get that status now. `replacement.rs` asserts 0 for a stop in a whole cluster, and 3 for the other.
+- simulator, `take_end`: `BAD_TICKET` "put back" is no longer a complaint if a recovery was forced in that run, or a region has just been stopped for that client. This is the decided change of promise, and it is weaker than before. Such a client plays no further. After any other failover or restart it is still a complaint.
+- region `rulings.rs`, `a_resent_request_spreads...`: a stale copy after an hour gets `Ruled(false)`, not `Unavailable`, since the repeal is still known. Neither takes it.
+- region `recovered_rulings.rs`, `told_bans`: counts the bans in force, since pages now have old repeals too.
+- region `bans.rs`, `a_ban_is_lifted_only_once...`: same readings and expectations, through the new calls.
+- feed `past.rs`: the case "no empty directory" is gone with that input. The other two are the same.
+- launcher `directory.rs`: replaces the current format by 99, not 7 by 9.
+- checker, `refusals.rs`: `UNKNOWN_ID` now has a cause for a halt that names no place, but only if that avatar has never logged in. `--rules` seeds 13, 16, 17, 20, 21, 24 and 28 send such halts.
+- view/partings.rs: both expected-to-fail tests pass (`a_child_whose_news_is_in_a_stopped_region_leaves_and_is_never_carried`, `no_extra_frame_carries_a_child_when_two_groups_have_swapped_children`, which now also wants all 3 events). Two that wanted the child kept now want it gone. New: the 3 s wait.
+- view/lost_children.rs: five tests of kept parents are deleted with that code, for `a_parent_that_goes_out_of_sight_leaves_with_its_lost_child` and `a_van_that_is_out_of_sight_leaves_a_viewer_that_has_reconnected`. The child no longer stays while its parent moves; a lost sibling leaves before its parent; the "has driven on" case of the next-life test can't arise.
+- view/late_children.rs: three tests moved a parent under a child with no news, which is now the wrong state. The rider's test now waits 0.5 s in a stop, and wants the child gone; the other two want the parent as last seen.
+- checker lives.rs, lost_children.rs and audit groups.rs: a carried child beside a stop is now WrongState; a lost child may leave ahead of its parent, or with one that is out of sight (`nor_ahead_of_its_parent` is deleted). The vacancy test now guards the leave. New: the failed-server case and its two bounds.
+- No simulator story or seed was changed. Eight --tumble seeds are added.
+
 ## Older changes that asked less, as they stand
 
 A model tester that had not written them read these again.

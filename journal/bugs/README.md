@@ -38,12 +38,12 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [L30](l30-welcome-says-three-copies.md) | The Welcome says three copies while there is one. | fixed |
 | [L31](l31-login-erases-what-is-saved.md) | A service's login, or a creation, erases what is saved for an avatar. | fixed |
 | [L32](l32-seat-given-twice.md) | A seat is given twice. | fixed |
-| [L33](l33-given-up-servers-acknowledge.md) | Servers that were given up acknowledge changes. | partly fixed |
+| [L33](l33-given-up-servers-acknowledge.md) | Servers that were given up acknowledge changes. | fixed, with a limit |
 | [L34](l34-flipped-bit-in-last-write.md) | A flipped bit in the last write undoes an acknowledged change. | fixed |
 | [L35](l35-tested-folder-deletes-live-objects.md) | One folder from a test in place deletes live objects. | fixed |
 | [L36](l36-command-for-a-drill-hits-the-live-world.md) | A command for a drill acts on the live world. | fixed |
 | [L37](l37-repeated-import-leaves-parcels-open.md) | A repeated import leaves parcels open. | fixed |
-| [L38](l38-area-restore-takes-groups-apart.md) | Restoring an area takes groups apart. | partly fixed |
+| [L38](l38-area-restore-takes-groups-apart.md) | Restoring an area takes groups apart. | fixed, with a limit |
 | [L39](l39-salvage-loses-rules-and-arrivals.md) | Salvage loses rules and arrivals. | fixed |
 | [L40](l40-old-folder-tried-by-first-release.md) | A folder that 0.1.0 has tried panics the server. | fixed |
 | [L41](l41-replace-deletes-a-lookalike.md) | `--replace` deletes a lookalike. | fixed |
@@ -58,13 +58,17 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [L50](l50-repeated-import-rolls-a-player-back.md) | A repeated import rolls a player back. | fixed |
 | [L51](l51-imported-values-outlast-their-rule.md) | Imported values outlast their rule. | fixed |
 | [L52](l52-area-drops-the-parts-of-a-put-back-car.md) | An area takes a car that is put back, but not its parts. | fixed |
-| [L60](l60-replace-deletes-an-imported-lookalike.md) | Restoring an area deletes a lookalike in a world that was imported. | partly fixed |
+| [L60](l60-replace-deletes-an-imported-lookalike.md) | Restoring an area deletes a lookalike in a world that was imported. | fixed |
 | [L61](l61-import-undoes-a-grant.md) | An import undoes a grant that is made while it runs. | fixed |
 | [L65](l65-returning-partner-vouches-twice.md) | A partner that was no voter for a while vouches for a second successor. | fixed |
-| [L90](l90-drill-repeated-at-the-live-directory.md) | A drill that is repeated at the live directory replaces the world. | partly fixed |
+| [L90](l90-drill-repeated-at-the-live-directory.md) | A drill that is repeated at the live directory replaces the world. | fixed |
 | [L91](l91-replace-from-a-salvaged-file.md) | `--replace` from a salvaged file empties the regions that it lacks. | fixed |
 | [L100](l100-import-makes-no-room-after-a-delivery.md) | An import makes no room for the rules of a player who has had a saved update. | fixed |
-| [L140](l140-import-hangs-a-child-on-a-reused-id.md) | A slow import hangs a child on another object with its parent's id. | open |
+| [L140](l140-import-hangs-a-child-on-a-reused-id.md) | A slow import hangs a child on another object with its parent's id. | fixed |
+| [L200](l200-export-loses-objects.md) | An export that meets a change of owner lacks objects, and has others twice. | fixed |
+| [L201](l201-containers-count-as-domains.md) | Three containers on one machine count as three failure domains. | fixed |
+| [L202](l202-ready-lets-the-last-copies-go.md) | An orchestrator that trusts `/ready` deletes the last copies. | fixed |
+| [L203](l203-compaction-of-a-shared-etcd.md) | The coordinator compacts the history of an etcd that others share. | fixed |
 | **Wrong answers** | | |
 | [W1](w1-flipped-ledger-spreads.md) | One flipped bit in a ledger changes the world's threshold on every server. | fixed |
 | [W2](w2-two-servers-one-id.md) | An old or stale directory gives two servers one id. | fixed |
@@ -96,14 +100,14 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [W28](w28-lost-child-goes-with-its-parent.md) | A child that a snapshot lacked was carried off with its former parent. | fixed |
 | [W29](w29-parent-returns-for-sent-events.md) | A deleted parent came back to a subscriber, for events that had been sent. | fixed |
 | [W30](w30-an-id-is-taken-for-an-object.md) | An id is taken for an object. | fixed |
-| [W31](w31-child-carried-by-former-parent.md) | A child is carried by its former parent. | partly fixed |
+| [W31](w31-child-carried-by-former-parent.md) | A child is carried by its former parent. | fixed |
 | [W32](w32-a-refused-ruling-is-in-force.md) | A ban is refused and yet in force. | fixed |
 | [W33](w33-holder-told-not-in-control.md) | A holder is told `NOT_IN_CONTROL`. | fixed |
 | [W34](w34-refusals-that-are-not-true.md) | A takeover or a late view gives a refusal that is not true. | fixed |
 | [W35](w35-fresh-changes-are-forgotten.md) | Fresh changes are `FORGOTTEN` after a server has started cut off. | fixed |
 | [W36](w36-logout-is-never-answered.md) | A logout is made, and never answered. | fixed |
 | [W37](w37-events-vanish-uncounted.md) | Acknowledged events vanish uncounted. | fixed |
-| [W38](w38-legal-changes-are-refused.md) | Legal logins and changes are refused under a game's rules. | partly fixed |
+| [W38](w38-legal-changes-are-refused.md) | Legal logins and changes are refused under a game's rules. | fixed |
 | [W39](w39-a-sale-moves-or-glues.md) | A sale glues a thing to a hand, or sends a car off its buyer's parcel. | fixed |
 | [W40](w40-old-step-undoes-a-teleport.md) | An old step undoes a service's teleport, or the player can't move. | fixed |
 | [W41](w41-delivered-messages-never-arrive.md) | Messages that are `DELIVERED` never reach the game. | fixed |
@@ -112,7 +116,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [W44](w44-unusable-keys-and-line-ends.md) | Keys that verify nothing, a key that is passed over, and line ends. | fixed |
 | [W45](w45-health-misjudged.md) | `/ready` and the status misjudge health. | fixed |
 | [W46](w46-faults-of-the-town.md) | Five faults of the example town. | fixed |
-| [W47](w47-resumed-session-keeps-undone-states.md) | A session that resumes in a restored site keeps states that were undone. | partly fixed |
+| [W47](w47-resumed-session-keeps-undone-states.md) | A session that resumes in a restored site keeps states that were undone. | fixed, with a limit |
 | [W48](w48-import-merges-reserved-fields.md) | An import merges reserved fields with a player's. | fixed |
 | [W49](w49-area-restore-strips-a-spared-car.md) | Restoring an area strips a car that it spares. | fixed |
 | [W50](w50-commands-ignore-the-operator-key.md) | Commands ignore the operators' key. | fixed |
@@ -133,10 +137,13 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [W83](w83-rust-listener-misses-settings.md) | A Rust game never hears of its token's layers. | fixed |
 | [W84](w84-queued-calls-are-interrupted.md) | A gentle stop in Rust, C or C# interrupts calls that the game never saw. | fixed |
 | [W85](w85-csharp-calls-back-after-dispose.md) | C# calls back after `Dispose`. | fixed |
-| [W86](w86-two-differences-between-sdks.md) | Two small differences between the SDKs. | open |
+| [W86](w86-two-differences-between-sdks.md) | Two small differences between the SDKs. | fixed |
 | [W90](w90-certificates-that-no-client-accepts.md) | Certificates that no client accepts, and files as Windows saves them. | fixed |
 | [W91](w91-create-on-older-servers.md) | A new `create` ends the servers of an older release. | fixed |
 | [W120](w120-granted-layer-is-forbidden.md) | A layer that has been granted is forbidden while a feed is late. | fixed |
+| [W200](w200-fallen-part-called-anothers.md) | A player is told that her own fallen part is another's. | fixed |
+| [W203](w203-bench-refuses-legal-scripts.md) | The bench can't play a legal script whose avatars pass a cap. | fixed |
+| [W204](w204-lifted-rule-moves-the-origin.md) | Lifting a part's movement rule changes where its thing goes back to. | fixed |
 | **Security** | | |
 | [S1](s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed |
 | [S2](s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed |
@@ -153,16 +160,18 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [S12](s12-idless-player-makes-forgotten.md) | A player with no ids makes another's moves `FORGOTTEN`. | fixed |
 | [S13](s13-riders-escape-their-rules.md) | Riders escape their movement rules. | fixed |
 | [S14](s14-import-leaves-things-on-parcels.md) | An import leaves visitors' things on parcels. | fixed |
-| [S15](s15-a-split-keeps-an-old-session.md) | In a split, a superseded session still writes. | partly fixed |
+| [S15](s15-a-split-keeps-an-old-session.md) | In a split, a superseded session still writes. | fixed, with a limit |
 | [S16](s16-sellers-and-cameras-see-too-much.md) | A seller finds what it has sold, and a camera gets a subscriber's frames. | fixed |
 | [S17](s17-gaps-in-bans.md) | Some accounts cannot be banned, and a ban can take 6 s. | fixed |
 | [S18](s18-healed-split-frees-old-session.md) | A healed split makes a superseded session's changes. | fixed |
 | [S71](s71-paused-server-dates-a-change-too-early.md) | A paused server makes a superseded session's late change. | fixed |
 | [S73](s73-banned-players-change-outlasts-a-cut.md) | A banned player's change is made when a cut heals. | fixed |
-| [S74](s74-lease-outlasts-a-suspend.md) | A session's lease outlasts a suspend of its server's machine. | open |
+| [S74](s74-lease-outlasts-a-suspend.md) | A session's lease outlasts a suspend of its server's machine. | fixed |
 | [S80](s80-lost-welcome-frees-old-session.md) | A superseded session writes again if it never read its Welcome. | fixed |
-| [S90](s90-recovery-lifts-every-ban.md) | One recovered region lifts every ban, and opens parcels elsewhere. | partly fixed |
+| [S90](s90-recovery-lifts-every-ban.md) | One recovered region lifts every ban, and opens parcels elsewhere. | fixed |
 | [S120](s120-forgotten-takeover-frees-old-session.md) | A takeover that the region has forgotten frees the old session's changes. | fixed |
+| [S200](s200-proxy-on-loopback.md) | Behind a proxy, a server with no key lets anybody in. | fixed |
+| [S201](s201-unsafe-defaults.md) | Five unsafe defaults. | fixed |
 | **Crashes and hangs** | | |
 | [H1](h1-large-entry-sets-off-elections.md) | One large entry sets off elections without end. | fixed |
 | [H2](h2-snapshot-is-one-packet.md) | A snapshot is one packet, and one write. | fixed |
@@ -212,13 +221,14 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [H46](h46-full-network-is-never-found-slow.md) | A server whose network is full is never found slow. | fixed |
 | [H47](h47-rulings-hold-up-reads.md) | Rulings that wait for a stopped region hold up a service's reads. | fixed |
 | [H48](h48-upgrade-gate-was-off.md) | A server that is upgraded too soon can't go back. | fixed |
-| [H49](h49-seat-is-void-after-etcds-election.md) | A seat is void after etcd's election. | partly fixed |
+| [H49](h49-seat-is-void-after-etcds-election.md) | A seat is void after etcd's election. | fixed, with a limit |
 | | [Smaller faults of operation](operations-leads.md). | partly fixed |
 | [H60](h60-drain-that-never-ends.md) | A drain that would cost copies never ends. | fixed |
 | [H65](h65-long-turns-set-off-elections.md) | Large snapshots and hand-overs under load set off elections. | fixed |
 | [H80](h80-failing-transfers-hold-a-drain-and-calls.md) | Transfers that keep failing hold up a drain, and the client's calls. | fixed |
 | [H81](h81-refused-logout-never-ends.md) | A C or C# game that logs out in a stopped region waits for ever. | fixed |
 | [H90](h90-etcd-members-after-a-space.md) | Members of etcd that follow a space are never used. | fixed |
+| [H200](h200-stray-folder-halts-true-servers.md) | One stray folder halts the true servers for good. | fixed |
 | **Deadlines, and other promises** | | |
 | [D1](d1-attachments-wait-a-step-at-each-hop.md) | Attachments missed the 250 ms on an idle cluster. | partly fixed |
 | [D2](d2-mutual-attachments.md) | Roots that attach to each other passed on the way. | partly fixed |
@@ -240,7 +250,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [D18](d18-kept-parent-stands-still-after-a-reconnect.md) | After a reconnect in a split, a parent that was shown only later stood still. | fixed |
 | [D19](d19-low-budget-after-a-stalled-writer.md) | A low budget adds its wait to that of a stalled writer. | open |
 | [D20](d20-moves-wait-behind-a-refused-deletion.md) | A vehicle's moves wait behind a deletion that is refused for its cargo. | fixed |
-| [D21](d21-parent-stands-still-for-a-lost-child.md) | A parent that is out of sight stands still in sets, for a child in a stopped region. | partly fixed |
+| [D21](d21-parent-stands-still-for-a-lost-child.md) | A parent that is out of sight stands still in sets, for a child in a stopped region. | fixed |
 | [D22](d22-one-hitch-throttles-for-good.md) | One hitch leaves a player throttled for good. | fixed |
 | [D25](d25-the-nearest-come-late.md) | The nearest objects come late after a teleport, and at a spawn point. | partly fixed |
 | [D26](d26-export-never-ends.md) | An export never ends while a server stalls. | fixed |
@@ -259,6 +269,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [T3](t3-excuses-too-wide.md) | The checker's excuses were too wide. | fixed |
 | [T4](t4-faults-missed-old-maps.md) | Replication's random faults never had an old map or a failure domain. | fixed |
 | [T5](t5-tests-that-can-fail-by-chance.md) | Some tests can fail by chance. | fixed |
+| [T200](t200-checker-overlooks-a-moved-slow-part.md) | The checker overlooks that a service has moved a part with a movement rule. | fixed |
 | **What can't be fixed** | | |
 | | [A forced recovery that can lose changes can lose a refusal too](lost-refusal.md). | impossible |
 | | [A narrow link makes a viewer late, and a cluster with no CPU makes no progress](narrow-link-or-no-cpu.md). | impossible |
