@@ -6,21 +6,15 @@ use meridian_world::{HashMap, ObjectId};
 
 use super::groups::{Held, HeldGroups};
 use crate::{
-    Terms,
-    spans::{DEADLINE, NEVER, SECOND, Time},
+    spans::{NEVER, Time},
     truth::{Presence, Truth},
 };
-
-/// While a region is stopped, a parent waits only so long for the news of a child that has left it.
-const PATIENCE: Time = SECOND / 2;
 
 /// How each child in a witness's set is going to leave the parent that it has there.
 #[derive(Default)]
 pub(super) struct Partings {
     by_child: HashMap<ObjectId, Parting>,
     in_order: BTreeSet<(Time, ObjectId)>,
-    /// The children that a subscriber has been shown carried, each since when.
-    on_trial: HashMap<ObjectId, Time>,
 }
 
 #[derive(Clone, Copy)]
@@ -29,8 +23,6 @@ struct Parting {
     version: u64,
     /// By then it has surely left.
     by: Time,
-    /// Before this it can't be lost.
-    overdue_at: Time,
 }
 
 impl Partings {
@@ -42,7 +34,6 @@ impl Partings {
                 return;
             }
             self.by_child.remove(&id);
-            self.on_trial.remove(&id);
             self.in_order.remove(&(old.by, id));
         }
         if let Some(parting) = held.and_then(|it| Parting::after(id, it, truth)) {
@@ -52,15 +43,8 @@ impl Partings {
     }
 
     /// The children that the frame read `at` has left on a version of an ancestor from after their parting.
-    ///
-    /// A subscriber's frame may show only the states that an event came from, and leave the rest to those that follow at once.
-    pub fn carried(
-        &mut self,
-        at: Time,
-        is_subscriber: bool,
-        groups: &HeldGroups,
-        (truth, terms): (&Truth, &Terms),
-    ) -> Vec<ObjectId> {
+    pub fn carried(&self, at: Time, groups: &HeldGroups, truth: &Truth) -> Vec<ObjectId> {
+        let mut carried = Vec::new();
         for &(by, child) in self.in_order.iter().take_while(|(by, _)| *by < at) {
             let is_later = |(id, version)| {
                 let track =
@@ -83,19 +67,9 @@ impl Partings {
                     (by..NEVER).contains(&it.era(version, truth.clock_error).start) && !stands_still
                 })
             };
-            let may_be_lost = || {
-                at >= self.by_child[&child].overdue_at
-                    && truth
-                        .track(child)
-                        .is_some_and(|it| terms.normal.may_be_beyond_a_stop(it, at, truth))
-            };
-            if groups.sent_above(child).any(is_later) && !may_be_lost() {
-                self.on_trial.entry(child).or_insert(at);
-            }
+            carried.extend(groups.sent_above(child).any(is_later).then_some(child));
         }
-        let convicted =
-            self.on_trial.extract_if(|_, since| !is_subscriber || at > *since + DEADLINE);
-        convicted.map(|(child, _)| child).collect()
+        carried
     }
 }
 
@@ -110,10 +84,7 @@ impl Parting {
         let version = (held.version + 1..end).find(|it| !stays(it)).unwrap_or(u64::MAX);
         let state =
             track.states.get(version as usize).filter(|it| it.presence != Presence::Doubtful);
-        let Some(state) = state else {
-            return Some(Self { version, by: NEVER, overdue_at: NEVER });
-        };
-        let overdue_at = state.from + PATIENCE;
-        Some(Self { version, by: track.commit(version, truth.clock_error).end, overdue_at })
+        let by = state.map_or(NEVER, |_| track.commit(version, truth.clock_error).end);
+        Some(Self { version, by })
     }
 }
