@@ -200,7 +200,7 @@ impl<'a> Prelude<'a> {
         if is_needless {
             return;
         } else if !self.may_show(logged, line) {
-            return self.take_out_if_landed_outside(logged, events);
+            return self.take_out_if_landed_outside((logged, line), events);
         }
         let former_parent = |it: &Object| {
             self.members.get(&it.id)?.parent.filter(|&old| it.data.parent() != Some(old))
@@ -228,14 +228,15 @@ impl<'a> Prelude<'a> {
     /// A child that has landed outside the area leaves, though it may be back by the main frame.
     fn take_out_if_landed_outside(
         &mut self,
-        &Logged { id, ref event, is_silent, .. }: &Logged,
+        (logged, line): Showing<'a>,
         events: impl Iterator<Item = &'a Logged> + Clone,
     ) {
-        if !is_silent
-            || self.from.reaches(&event.pose)
-            || self.has_children(id)
-            || self.is_pinned(id)
-        {
+        let Logged { id, ref event, is_silent, .. } = *logged;
+        // A state from before the client's is no cause.
+        let is_recent =
+            |it: &Object| self.version_held(it.id) == Some(it.version) || self.is_news(it, logged);
+        let is_outside = is_silent && !self.from.reaches(&event.pose) && line.iter().all(is_recent);
+        if !is_outside || self.has_children(id) || self.is_pinned(id) {
             return;
         }
         self.parts.push(Part::default());
