@@ -27,7 +27,9 @@ At first a region that was just recovered gave no proof at all. That closed sess
 
 A floor may be a reading of the clock, after a read by id. The id's home is now asked to commit past it, or an orderly restart just then would leave no proof.
 
-**Tests.** The four that begin `a_viewer_of_what_is_undone`, and `a_viewer_outlasts_a_restart_of_the_site_unless_that_has_undone_what_it_saw`, in `crates/cli/tests/operating/histories.rs`.
+A region keeps 16 pauses, and at first claimed to have run at any stamp before those. After a restore and 20 restarts, eight of eight sessions resumed and were sent older versions. A region with 16 now gives no proof for what came before them.
+
+**Tests.** `a_region_does_not_claim_to_have_run_in_a_pause_that_it_has_forgotten` in `crates/region/src/pauses.rs`. The four that begin `a_viewer_of_what_is_undone`, and `a_viewer_outlasts_a_restart_of_the_site_unless_that_has_undone_what_it_saw`, in `crates/cli/tests/operating/histories.rs`.
 
 **Cost.** A snapshot has up to 300 bytes more, and a page of a feed one. After a restart of the whole site, a viewer that resumes waits for the region of its last entry, unless that has stopped.
 If that region stays stopped or is recovered by force, and no other has a later entry, the viewer must log in again though nothing was put back.

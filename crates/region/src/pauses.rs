@@ -50,9 +50,10 @@ impl Pauses {
         }
     }
 
-    /// Whether a forced recovery has left the region unable to say if it ran at `stamp`.
+    /// Whether the region can't say if it ran at `stamp`, for a forced recovery, or since it may have forgotten that pause.
     pub fn are_unsure_of(&self, stamp: Stamp) -> bool {
-        self.recovery[0] < stamp && stamp < self.recovery[1]
+        let may_be_forgotten = self.ends.len() >= MAX_KEPT && stamp < self.ends[0][0];
+        may_be_forgotten || self.recovery[0] < stamp && stamp < self.recovery[1]
     }
 
     /// Whether `stamp` lies in one, so that the region has no entry with it.
@@ -80,5 +81,15 @@ mod tests {
         assert_eq!(Vec::from_iter(covered), [5, 45]);
         let unsure = (5..=50).step_by(5).filter(|&it| region.pauses().are_unsure_of(Stamp(it)));
         assert_eq!(Vec::from_iter(unsure), [15, 20, 25, 30, 35]);
+    }
+
+    #[test]
+    fn a_region_does_not_claim_to_have_run_in_a_pause_that_it_has_forgotten() {
+        let mut pauses = Pauses::default();
+        for start in (0..).step_by(10).take(2 * MAX_KEPT) {
+            pauses.add([Stamp(start), Stamp(start + 2)]);
+            assert!(pauses.cover(Stamp(1)) || pauses.are_unsure_of(Stamp(1)), "by {start}");
+            assert!(!pauses.are_unsure_of(Stamp(start.saturating_sub(5))), "by {start}");
+        }
     }
 }
