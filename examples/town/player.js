@@ -46,9 +46,12 @@ export class Player {
   #seat;
   /** While it carries a cup: the cup's id, and the term of its control. */
   #cup;
+  #isClaiming = false;
 
   constructor(servers, id) {
     this.id = id;
+    Object.assign(this.pose, JSON.parse(sessionStorage.spot ?? "{}"));
+    delete sessionStorage.spot;
     this.name = `${NAMES[id % NAMES.length]} ${id % 100}`;
     const properties = { [NAME]: toBytes(this.name) };
     const avatar = { id: this.id, place: toPlace(this.pose), sizeMm: 1800, properties };
@@ -69,6 +72,8 @@ export class Player {
    * reload. A closing page can await nothing, so all three requests go together.
    */
   leave() {
+    // A release needs the claim's answer. So the next login is here, where it sees that cup and frees it.
+    if (this.#isClaiming) sessionStorage.spot = JSON.stringify(this.pose);
     const cup = this.#cup;
     const requests = cup ? [this.#setDown(cup), this.client.release(cup.id, cup.term)] : [];
     return Promise.allSettled([...requests, this.client.logOut()]);
@@ -171,7 +176,9 @@ export class Player {
 
   /** If two players grab one cup, one claim succeeds, and the other is refused. */
   async #pickUp(id) {
-    const term = await this.client.claim(id).catch((error) => {
+    this.#isClaiming = true;
+    const claim = this.client.claim(id).finally(() => (this.#isClaiming = false));
+    const term = await claim.catch((error) => {
       if (!error.refusal) throw error;
     });
     if (!term) return "Somebody else got to that cup first.";

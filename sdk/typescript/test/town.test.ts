@@ -253,7 +253,8 @@ test("a visitor does all that the town offers", PATIENCE, async (t) => {
   assert.deepEqual(errors, []);
 });
 
-test("a reload leaves a held cup on the ground, free for all", PATIENCE, async (t) => {
+/** A visitor stands by a cup, so far from the start that a login there doesn't see it. */
+async function reachForCup(t: TestContext) {
   const { servers, site } = await startDemo(t);
   const world = new Client({ servers: servers.map(({ url }) => url) });
   t.after(() => world.close());
@@ -262,18 +263,36 @@ test("a reload leaves a held cup on the ground, free for all", PATIENCE, async (
   await page.goto(site);
   await says(page, "labels", /tower/);
   await page.getByRole("button", { name: "the towers" }).click();
-  // So far from the start, the next login doesn't see the cup, and can't put matters right.
   const [id, place] = [6_000_001, { x: 600_000, y: 471_000, z: 0 }];
   const data = new TextEncoder().encode("cup");
   await world.create({ id, place, data, sizeMm: 300, isClaimable: true });
   await says(page, "choice", "pick up the cup");
+  return { page, errors, cup: () => world.read(id) };
+}
+
+test("a reload leaves a held cup on the ground, free for all", PATIENCE, async (t) => {
+  const { page, errors, cup } = await reachForCup(t);
   await page.keyboard.press("e");
-  while (!(await world.read(id)).parent) await sleep(50, 0, t);
+  while (!(await cup()).parent) await sleep(50, 0, t);
 
   await page.reload();
-  while ((await world.read(id)).parent) await sleep(50, 0, t);
-  assert.equal((await world.read(id)).place.z, 0);
-  while ((await world.read(id)).control?.holder) await sleep(50, 0, t);
+  while ((await cup()).parent) await sleep(50, 0, t);
+  assert.equal((await cup()).place.z, 0);
+  while ((await cup()).control?.holder) await sleep(50, 0, t);
+  assert.deepEqual(errors, []);
+});
+
+test("a reload frees a cup whose claim had yet to be answered", PATIENCE, async (t) => {
+  const { page, errors, cup } = await reachForCup(t);
+  await page.evaluate(`import("/examples/town/main.js").then(({ player: { client } }) => {
+    const claim = client.claim.bind(client);
+    client.claim = (id) => claim(id).then(() => new Promise(() => {}));
+  })`);
+  await page.keyboard.press("e");
+  while (!(await cup()).control?.holder) await sleep(50, 0, t);
+
+  await page.reload();
+  while ((await cup()).control?.holder) await sleep(50, 0, t);
   assert.deepEqual(errors, []);
 });
 
