@@ -20,4 +20,4 @@ A first test showed an older gap: any place at which a service had slowed a part
 In `77130561 --rules`, a player drove a vehicle onto a closed parcel, and a service sold it. The buyer put it on a private layer, which left the driver behind. So the vehicle went back, as promised, in the version that acknowledged the buyer's change.
 The checker knew of going back only in a version of its own.
 
-It now tries that too, but only after the plain reading has failed, and for a player's update that names a layer and no pose. A rider must be left behind by that very change, and the vehicle must have been on a parcel and be at its origin. Only the seed tests this.
+It now tries that too, but only after the plain reading has failed, and for a player's update that names a layer and no pose. A rider must be left behind by that very change, and the vehicle must have been on a parcel and be at its origin. `a_change_of_layer_puts_a_vehicle_back_only_from_a_parcel_without_its_driver_and_to_its_origin` has a history for each of those conditions.

@@ -131,7 +131,10 @@ impl<'a> Normal<'a> {
 
     /// Whether a failed server or link may have kept some news away for all of the last 3 s of its `wait`.
     pub fn may_be_behind_a_failure(&self, wait: Span) -> bool {
-        let faults = self.run.faults.iter().map(|it| (it.at, it.at));
+        let is_overload =
+            |at| self.run.excuses.iter().any(|it| it.from == at && it.scope == Scope::Overload);
+        let faults =
+            self.run.faults.iter().filter(|it| !is_overload(it.at)).map(|it| (it.at, it.at));
         let lasting = self.run.splits.iter().chain(&self.run.stops).copied();
         let failures: Spans =
             faults.chain(lasting).map(|(from, until)| time(from)..time(until) + RECOVERY).collect();

@@ -125,6 +125,8 @@ impl Request<'_> {
             ) {
                 return accepted(Promise::Exceeded, "its account was banned");
             }
+        } else if change.needs_no_login() && halts_in_place(change) && self.has_no_place() {
+            return accepted(Promise::WrongState, "it halts a player who has no place");
         } else if change.more().hanging == Default::default() {
             return None;
         }
@@ -241,11 +243,27 @@ impl Request<'_> {
         }
     }
 
-    /// Whether the change is for an avatar that is logged out, and that has logged in by `version`.
+    /// Whether the change is for an avatar that is logged out, and that has logged in or had a place saved by `version`.
     fn has_last_place(&self, version: u64) -> bool {
         let is_login = |writer| self.track.sessions.iter().any(|it| it.0 == writer);
+        let saves_one = |it: &Submission| {
+            it.needs_no_login()
+                && it.place.is_some()
+                && it.version().is_some_and(|it| it <= version)
+        };
         self.change.needs_no_login()
-            && self.track.births.iter().any(|it| it.2 <= version && is_login(it.0))
+            && (self.track.births.iter().any(|it| it.2 <= version && is_login(it.0))
+                || self.changes.iter().any(saves_one))
+    }
+
+    /// Whether the history goes back to the world's founding, and nothing in it can have given the id a place yet.
+    fn has_no_place(&self) -> bool {
+        let may_give_one = |it: &Submission| {
+            (it.verb != Verb::Update || it.place.is_some())
+                && (it.answer.is_open() || it.version().is_some())
+                && it.scheduled <= self.change.answered + self.truth.clock_error
+        };
+        self.terms.run.founded_at.is_some() && !self.changes.iter().any(may_give_one)
     }
 
     /// Whether the object's own `state` at `version` gives `refusal`.

@@ -99,6 +99,8 @@ fn a_child_may_leave_once_a_failed_server_has_kept_its_news_away_for_three_secon
         story.frame(6000).events.push(Event::Enter(lamp));
         story.run.faults.push(Fault { at: ms(failed_ms), what: "kill server 1".into() });
         story.check(broken);
+        // An overload is listed among the faults too, but its late feeds are no cause.
+        excuse(story, failed_ms, Scope::Overload).check(&[Flicker]);
     }
 }
 

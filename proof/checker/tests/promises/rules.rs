@@ -142,6 +142,71 @@ fn a_slow_part_that_a_service_moves_on_the_parcel_comes_off_there_or_where_it_wa
     }
 }
 
+/// She has driven her pack from 201 m to `x_mm`, and the game has sold it to Eve, who puts it on a layer.
+/// It is then found at `found_mm`. If `is_lent`, Ada carries something that can't follow, and so is left behind.
+fn hide_her_vehicle(x_mm: u32, is_lent: bool, found_mm: u32) -> Story {
+    const EVE: u64 = 30;
+    let mut story = with_a_pack();
+    let (avatar, layers, account) = (ObjectId(EVE), [7].into(), "eve".into());
+    let eve = Player { avatar, objects: None, may_be_camera: false, layers, account };
+    story.players.insert(EVE, eve);
+    story.write(1500, EVE, login(220_000));
+    story.write(1800, PACK, Edit::Update(Patch::detach())).session = ADA;
+    story.write(1900, ADA, attach(PACK));
+    story.write(2000, FLAG, if is_lent { child_of(ADA, 0) } else { create(200_000) });
+    story.write(3000, PACK, move_to(x_mm)).session = ADA;
+    story.write(4000, PACK, sell_to("eve"));
+    if is_lent {
+        story.drop_at(5000, ADA, x_mm - 1000, 0);
+    }
+    story.write(5000, PACK, put_on(7)).session = EVE;
+    let (_, pack) = story.versions.get_mut(&PACK).unwrap().last_mut().unwrap();
+    pack.as_mut().unwrap().pose.place.x = found_mm;
+    story
+}
+
+#[test]
+fn a_change_of_layer_puts_a_vehicle_back_only_from_a_parcel_without_its_driver_and_to_its_origin() {
+    for (x_mm, is_lent, found_mm, broken) in [
+        (PARCEL_MM, true, 201_000, &[][..]),
+        (PARCEL_MM, false, PARCEL_MM, &[]),
+        (225_000, true, 225_000, &[]),
+        (PARCEL_MM, true, 210_000, &[WrongState]),
+        (PARCEL_MM, false, 201_000, &[WrongState]),
+        (225_000, true, 201_000, &[WrongState]),
+    ] {
+        hide_her_vehicle(x_mm, is_lent, found_mm).check_with_commits(broken);
+    }
+}
+
+#[test]
+fn a_halt_that_names_no_place_is_refused_just_if_the_player_has_none() {
+    let for_avatar = |movement| {
+        let rules = RulesPatch { is_for_avatar: true, movement, ..RulesPatch::default() };
+        ExtrasPatch { rules, ..ExtrasPatch::default() }
+    };
+    let halt = for_avatar(Some(Movement { top_speed_mm_per_s: Some(0), forbids_teleports: false }));
+    for (has_played, has_saved_place) in [(false, false), (true, false), (false, true)] {
+        let mut story = Story::new();
+        story.run.founded_at = Some(ms(0));
+        if has_played {
+            story.write(1500, ADA, login(200_000));
+            story.write(2000, ADA, Edit::Delete);
+        } else if has_saved_place {
+            story.save(2000, ADA, for_avatar(None));
+            let patch = Patch { place: Some(at_x(200_000).place), ..for_avatar(None).into() };
+            story.entries.last_mut().unwrap().change.edit = Edit::Update(patch);
+        }
+        let has_place = has_played || has_saved_place;
+
+        let (mut refused, edit) = (story.clone(), Edit::Update(halt.clone().into()));
+        refused.submit(3000, ADA, edit, Some(Err(Refusal::UnknownId))).session = 0;
+        refused.check_with_commits(if has_place { &[Refused] } else { &[] });
+        story.save(3000, ADA, halt.clone());
+        story.check_with_commits(if has_place { &[] } else { &[WrongState] });
+    }
+}
+
 /// The game takes her pack with the flag on it, sells it, puts it on a layer, and deletes it.
 #[test]
 fn a_part_is_out_of_its_players_reach_just_while_it_has_fallen_off_anothers_hidden_thing() {

@@ -66,6 +66,7 @@ struct Client<'a> {
     cues_taken: usize,
     session: Option<Session>,
     sights: Option<SightLog>,
+    first_frame_at: Option<Moment>,
     pipes: BTreeMap<ConnectionId, usize>,
     /// For each read that is awaited, its object, when it was asked for, and the oldest version that it may find.
     reads: BTreeMap<u64, (ObjectId, Moment, Version)>,
@@ -341,7 +342,9 @@ impl Simulation<'_> {
 
     pub(super) fn reach_client(&mut self, index: usize, id: ConnectionId, segment: Segment) {
         let (now, told) = (self.agenda.now, &mut self.clients.told);
-        let Client { session: Some(session), sights, .. } = &mut self.clients.all[index] else {
+        let Client { session: Some(session), sights, first_frame_at, .. } =
+            &mut self.clients.all[index]
+        else {
             return;
         };
         match segment {
@@ -364,6 +367,7 @@ impl Simulation<'_> {
                         }
                     })?;
                     sights.frame(now, version);
+                    first_frame_at.get_or_insert(now);
                     Ok(())
                 });
             }
@@ -524,6 +528,8 @@ impl Simulation<'_> {
         let (now, Clients { all, log, outages, .. }) = (self.agenda.now, &mut self.clients);
         let client = &mut all[index];
         let is_replaced = client.role.and_then(|role| role.replaced).is_some_and(|at| at <= now);
+        let mut processes = self.servers.iter().filter_map(|it| it.process.as_ref());
+        let has_a_newer_server = processes.any(|it| client.first_frame_at < Some(it.started_at));
         match why {
             Error::Stopped => {}
             Error::Closed { reason: CloseReason::Banned, .. } => log.banned(index as u64, now),
@@ -539,9 +545,10 @@ impl Simulation<'_> {
                         .extend(is_lost.then(|| format!("client {index} lost its avatar")));
                 }
             }
-            // Only a region that is stopped or recovered can leave a true floor without proof.
+            // Only a region that is stopped or recovered can leave a true floor without proof, and only a newer server asks for any.
             Error::Closed { reason: CloseReason::BadTicket, .. }
                 if why.to_string().contains("put back")
+                    && has_a_newer_server
                     && (self.operator.forced.is_some()
                         || outages.has_lately_met_one(index, now)) => {}
             _ => self.complaints.push(format!("client {index} was ended: {why}")),
