@@ -74,6 +74,6 @@ With no excuse in the checker, on `simulate 500000 --count 400 --tumble`:
 | also trusts a feed's order, forgets a parting if the child comes back, counts no former child as a reason to show an emitter, and lets a child leave that lands outside the area | 0 | 5, in faults |
 
 So the servers were wrong, and not the checker. The missing fact was *when* a child came off, and where it went first. `view/src/parting_log.rs` keeps that for a few seconds.
-A landing is shown like an event's states, and only if the prelude would otherwise drop an event. One wrong turn: a landing that was logged before the feed had given the object's life sent a new life as an update (500051).
+A landing is shown like an event's states, and only if the prelude would otherwise drop an event. One wrong turn: a landing that was logged before the feed had given the object's life sent a new life as an update (500051). Two more: a landing from before the state that the client had took a child out (26), and a version that a feed had skipped hid a parting (161).
 
 A leave and an enter would have saved every event, but the promise allows no such blink. So an event whose state still can't be shown is counted as dropped.

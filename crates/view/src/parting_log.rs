@@ -28,7 +28,7 @@ struct Parting {
     child: ObjectId,
     /// The last version that the child had on that parent, unless it has come back as it was.
     version: Option<Version>,
-    /// It had set out before, or its parent had stopped listing it, so this says nothing of when it came off.
+    /// This says nothing of when it came off, since it had set out or been unlisted before, or the feed had a gap.
     is_late: bool,
 }
 
@@ -79,6 +79,16 @@ impl View {
             || self.groups.awaited_since(key).is_some();
         let parting = Parting { came: self.now + 1, child: id, version: Some(version), is_late };
         self.partings.partings.push_back(parting);
+    }
+
+    /// A child is about to be at version `to`. In any version that the mirror skips, it may have had another parent.
+    pub(crate) fn log_gap(&mut self, key: Key, to: Version) {
+        let Object { id, version, .. } = self.objects.entry(key).object;
+        if to > version.next() {
+            let version = Some(Version(to.0 - 1));
+            let parting = Parting { came: self.now + 1, child: id, version, is_late: true };
+            self.partings.partings.push_back(parting);
+        }
     }
 
     /// An object has come from another parent, or back. Nothing is logged if the mirror can't place it.

@@ -170,8 +170,9 @@ fn and_so_do_those_that_failed_while_a_child_was_absent() {
 #[test]
 fn the_first_seeds_with_quick_changes_of_parent_keep_every_promise_and_so_do_those_that_failed() {
     check_first(60, "0 --tumble");
-    let seeds =
-        [618, 1360, 2155, 2921, 500051, 500075, 500088, 500089, 500115, 500182, 500314, 500355];
+    let seeds = [
+        161, 618, 1360, 2155, 2921, 500051, 500075, 500088, 500089, 500115, 500182, 500314, 500355,
+    ];
     check_recipes(seeds.map(|seed| format!("{seed} --tumble").parse().unwrap()).into());
 }
 
