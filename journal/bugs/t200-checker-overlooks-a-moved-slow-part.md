@@ -2,11 +2,12 @@
 
 **State:** fixed. The checker was wrong.
 
-**Found by** `77130067 --rules` and `77130179 --rules`, as `wrong_state`.
+**Found by** `77130067 --rules` and `77130179 --rules`, as `wrong_state`. `8420054 --rules` found it again.
 
 **The promise.** A part comes off a thing that goes back from a parcel if a service "has hung it on *or moved it* there" with a movement rule. Outside a parcel, such a change gives the whole thing a new place to go back to.
 
-**The traces.** In both, a service gave a slow part another offset, and kept its parent. In the first that was on a parcel, and the part later came off at its share of where the thing was picked up. In the second it was clear of parcels, and the thing later went back to there.
+**The traces.** In all three, a service gave a slow part another offset, and kept its parent. In the first that was on a parcel, and the part later came off at its share of where the thing was picked up. In the second it was clear of parcels, and the thing later went back to there.
+The third is like the first. It looked like a fault in deleting a parent, since the checker calls every such fall `ParentDeleted`. But that deletion was refused: the parent fell from a hand as its holder changed. Its recorded history fails the old checker, and passes the fixed one.
 
 **Cause.** `may_slow` in `truth/groups/leaving.rs` knew a new parent and a new rule, but no new offset.
 
