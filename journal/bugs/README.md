@@ -142,6 +142,8 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [W91](w91-create-on-older-servers.md) | A new `create` ends the servers of an older release. | fixed |
 | [W120](w120-granted-layer-is-forbidden.md) | A layer that has been granted is forbidden while a feed is late. | fixed |
 | [W200](w200-fallen-part-called-anothers.md) | A player is told that her own fallen part is another's. | fixed |
+| [W201](w201-calls-of-an-outage-are-left-in-doubt.md) | Calls that were made in an outage fail as `INTERRUPTED`, though none was delivered. | fixed |
+| [W202](w202-reload-leaves-a-cup-locked.md) | a reload leaves a cup in mid-air, locked. | fixed |
 | [W203](w203-bench-refuses-legal-scripts.md) | The bench can't play a legal script whose avatars pass a cap. | fixed |
 | [W204](w204-lifted-rule-moves-the-origin.md) | Lifting a part's movement rule changes where its thing goes back to. | fixed |
 | **Security** | | |
