@@ -1,6 +1,6 @@
 # W31. A child is carried by its former parent
 
-**State:** fixed. The last two sections say how. The rest is the first, partial fix, whose files and tests have partly gone.
+**State:** fixed, but for two seeds at the end. The sections before those say how. The rest is the first, partial fix, whose files and tests have partly gone.
 
 **Found by** a model tester of attachments, on real processes. The journal had admitted it.
 
@@ -77,3 +77,10 @@ So the servers were wrong, and not the checker. The missing fact was *when* a ch
 A landing is shown like an event's states, and only if the prelude would otherwise drop an event. One wrong turn: a landing that was logged before the feed had given the object's life sent a new life as an update (500051). Two more: a landing from before the state that the client had took a child out (26), and a version that a feed had skipped hid a parting (161).
 
 A leave and an enter would have saved every event, but the promise allows no such blink. So an event whose state still can't be shown is counted as dropped.
+
+## Still open
+
+Of 500 fresh seeds from `730000 --tumble`, two have a child carried.
+
+- In 730039 a child leaves its parent and is back on it within 4 ms. A player then gets the parent's later state with the child's state from before. That parent does list the child, but the checker counts the pair as wrong. It fails at c9aa2778 too, where `77230570 --hostile` had the same story.
+- In 730094 a subscriber is shown a child carried, in a run of extra frames after two servers were paused for 3.7 s. We have not traced it.
