@@ -392,7 +392,7 @@ impl Avatar {
         let futile = if why == Refusal::Superseded { about_it } else { 0 };
         match why {
             _ if all > futile && now - since <= LAST_ANSWERS => Ok(()),
-            Refusal::Superseded => Err(Farewell(Reason::Superseded, why.to_string())),
+            Refusal::Superseded => Err(Farewell::new(Reason::Superseded, why.to_string())),
             _ => Err(Farewell::new(Reason::AvatarGone, "the avatar is not logged in")),
         }
     }

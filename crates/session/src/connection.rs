@@ -249,8 +249,8 @@ impl<O: Outlet> Connection<O> {
     ) -> O {
         if let Some(farewell) = farewell {
             tracing::debug!(?farewell, "closed a connection");
-            shared.counters.count_close(farewell.0);
-            self.line.outlet_mut().note_close(farewell.0);
+            shared.counters.count_close(farewell.reason);
+            self.line.outlet_mut().note_close(farewell.reason);
             self.line.notice.close = Some(farewell.into());
             self.line.speak(cx.now);
         }

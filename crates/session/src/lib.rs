@@ -17,6 +17,7 @@ mod greeter;
 mod held_changes;
 mod lease;
 mod line;
+mod logins;
 mod long_watch;
 mod merges;
 mod pacer;

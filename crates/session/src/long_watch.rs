@@ -78,7 +78,7 @@ pub(crate) fn check_length(
     let most = vouched.map_or(0, |size| size.saturating_add(size / 4)).max(usual);
     if objects > most as usize {
         let problem = format!("this Watch may list {most} objects; start a new session");
-        return Err(Farewell(Reason::OverLimit, problem));
+        return Err(Farewell::new(Reason::OverLimit, problem));
     }
     Ok(())
 }

@@ -245,3 +245,26 @@ fn a_goodbye_ends_a_stream_whose_tcp_stays_open() {
         assert!(matches!(stream.read(&mut buffer), Err(Ended::Closed)));
     }
 }
+
+#[test]
+fn data_is_sealed_whole_in_the_fewest_records_and_never_from_where_its_copy_would_be_slow() {
+    let buffer = Vec::from_iter((0..50_000).map(|i| (i % 251) as u8));
+    for (start, length) in (0..LONG_ALIGNMENT).flat_map(|it| [(it, 5000), (it, 40_000)]) {
+        let (data, mut records) = (&buffer[start..][..length], Vec::new());
+        let seal = |record: &[u8]| {
+            let is_in_place = buffer.as_ptr_range().contains(&record.as_ptr());
+            assert!(!is_in_place || !record.as_ptr().addr().is_multiple_of(LONG_ALIGNMENT));
+            records.push(record.to_vec());
+            Ok(())
+        };
+        in_records(&[IoSlice::new(data)], seal).unwrap();
+        assert!(records.concat() == data && records.len() == length.div_ceil(RECORD_BYTES));
+    }
+}
+
+#[test]
+fn aes_128_is_the_first_choice_of_cipher() {
+    let tls = Authority::derive(&[1; 32], "tests").unwrap().server("host").unwrap();
+    let first = tls.config().crypto_provider().cipher_suites[0].suite();
+    assert_eq!(first, rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
+}
