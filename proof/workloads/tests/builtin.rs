@@ -137,6 +137,24 @@ fn the_sudden_crowd_gathers_within_ten_seconds_and_later_disperses() {
 }
 
 #[test]
+fn the_still_crowd_starts_inside_the_timed_part_and_ends_up_jumping_on_one_beat() {
+    let recipe = Recipe { fans: Some(200), seconds: Some(60), ..small(Workload::CrowdStill) };
+    let script = recipe.generate().unwrap();
+    for fan in script.tracks.iter().rev().take(200) {
+        let moves = Vec::from_iter(fan.changes().skip(1).map(|it| it.t_ms));
+        assert!(moves[0] > 20_000);
+        assert!(moves.iter().filter(|&&t_ms| t_ms >= 50_100).count() >= 190);
+        let peaks = fan.keys.iter().filter(|key| key.place.z > fan.keys[0].place.z);
+        assert!(
+            peaks.clone().count() > 30
+                && peaks.map(|key| key.t_ms).all(|it| (it - 50_300) % 600 < 100)
+        );
+    }
+    let has_begun = |fan: &&meridian_workloads::Track| fan.changes().nth(1).unwrap().t_ms <= 20_200;
+    assert!(script.tracks.iter().rev().take(200).filter(has_begun).count() > 140);
+}
+
+#[test]
 fn the_surge_keeps_to_its_window() {
     let recipe = small(Workload::Surge);
     let surge_ms = recipe.surge_ms().unwrap();

@@ -5,13 +5,14 @@ use std::ops::Range;
 use super::{
     REGION_M, WARMUP_MS,
     city::{Pace, citizen, standing},
-    path::{Body, Gait, MAX_PHASE_MS, Path},
+    path::{Body, Gait, MAX_PHASE_MS, Path, in_tenths_ms},
     site::{Fence, Site, Spot},
 };
 use crate::{Kind, Step};
 
 /// Region (1, 1).
 const ARENA: Fence = Fence { centre: [1.5 * REGION_M; 2], reach_m: REGION_M / 2.0 - 0.01 };
+const STAGE_Y_M: f64 = REGION_M + 20.0;
 
 /// Adds fans, what they carry, drones and a lighting rig, all packed toward a stage.
 pub fn add_concert(site: &mut Site, fans: u32, mood: fn(Gait) -> Gait) {
@@ -66,6 +67,37 @@ pub fn add_sudden(site: &mut Site, fans: u32) {
         path.body = home;
         path.key(Step::Jump, 1);
         path.wander(site, strolling, site.duration_ms);
+        site.add(Kind::Avatar, path);
+    }
+}
+
+/// Adds fans before the stage, who stand still until a sixth of the timed part is over. Then they mill about.
+/// At a half they surge toward the stage, and from two thirds they jump together, 100 times a minute.
+pub fn add_still(site: &mut Site, fans: u32) {
+    const GLIDE: Step = Step::Glide { hz: 10 };
+    const HALF_BEAT_MS: u32 = 300;
+    let sixth_ms = in_tenths_ms(f64::from(site.duration_ms - WARMUP_MS) / 6000.0).max(100);
+    let [start_ms, surge_ms, jump_ms] = [1, 3, 4].map(|n| WARMUP_MS + n * sixth_ms);
+    for _ in 0..fans {
+        let spot = before_the_stage(site);
+        let (body, gait) = (standing(site, spot), milling(site, ARENA));
+        let mut path = Path::spawn(site, body);
+        path.key(GLIDE, start_ms);
+        path.wander(site, gait, surge_ms);
+
+        // They press a fifth closer to the stage, but nobody runs faster than 4 m/s.
+        let [x, y] = path.body.spot;
+        let run_m = ((y - STAGE_Y_M) / 5.0).min(4.0 * f64::from(sixth_ms) / 1000.0);
+        path.body.spot = ARENA.clamp([x, y - run_m]);
+        path.key(GLIDE, jump_ms - surge_ms);
+
+        let leap_m = site.between(0.2..0.5);
+        while path.t_ms() < site.duration_ms {
+            for height_m in [body.height_m + leap_m, body.height_m] {
+                path.body.height_m = height_m;
+                path.key(GLIDE, HALF_BEAT_MS);
+            }
+        }
         site.add(Kind::Avatar, path);
     }
 }
@@ -134,5 +166,5 @@ fn milling(site: &mut Site, fence: Fence) -> Gait {
 }
 
 fn before_the_stage(site: &mut Site) -> Spot {
-    ARENA.clamp([ARENA.centre[0] + site.normal(50.0), REGION_M + 20.0 + site.normal(90.0).abs()])
+    ARENA.clamp([ARENA.centre[0] + site.normal(50.0), STAGE_Y_M + site.normal(90.0).abs()])
 }

@@ -56,6 +56,8 @@ pub enum Workload {
     Surge,
     /// Fans teleport into one region within ten seconds, and later leave as fast.
     CrowdSudden,
+    /// Fans stand still, and then all at once start to mill about, surge forward, and jump on one beat.
+    CrowdStill,
     /// Fans on both sides of a border.
     CrowdBorder,
     /// Fans around the point where four regions meet.
@@ -239,6 +241,7 @@ impl Recipe {
             Workload::Concert => crowd::add_concert(site, fans, |gait| gait),
             Workload::Stampede => crowd::add_concert(site, fans, path::Gait::hectic),
             Workload::CrowdSudden => crowd::add_sudden(site, fans),
+            Workload::CrowdStill => crowd::add_still(site, fans),
             Workload::CrowdBorder => crowd::add_around(site, fans, [REGION_M, 1.5 * REGION_M]),
             Workload::CrowdCorner => crowd::add_around(site, fans, [REGION_M, REGION_M]),
             Workload::CrowdStacked => crowd::add_stacked(site, fans),
