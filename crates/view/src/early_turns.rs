@@ -20,8 +20,8 @@ pub(crate) struct Attachments(Vec<(Key, Attachment)>);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Attachment {
-    /// The object has set out for a parent in another region.
-    Begun { version: Version, since: Step },
+    /// The object has set out for a parent in another region, from this pose in the world.
+    Begun { version: Version, since: Step, before: Option<Pose> },
     /// It has a new parent, and had this pose in the world before.
     Made { before: Option<Pose> },
 }
@@ -40,15 +40,14 @@ impl View {
         let mut places = Vec::new();
         for (key, attachment) in std::mem::take(&mut self.attachments.0) {
             let before = match attachment {
-                Attachment::Begun { version, since } if self.is_still_away(key, version) => {
+                Attachment::Begun { version, since, .. } if self.is_still_away(key, version) => {
                     if self.now < since + self.config.steps_in(timing::DEADLINE.as_millis() as u32)
                     {
                         self.attachments.note(key, attachment);
                     }
                     continue;
                 }
-                Attachment::Begun { .. } => None,
-                Attachment::Made { before } => before,
+                Attachment::Begun { before, .. } | Attachment::Made { before } => before,
             };
             // Both places count with the new layer, so that no frame's timing tells of a hidden parent.
             let after = self.objects.observe_key(key, &self.index);
@@ -73,7 +72,8 @@ impl View {
     /// An object has left its region or its group, though it has not changed.
     pub(crate) fn note_setting_out(&mut self, key: Key) {
         let version = self.objects.entry(key).object.version;
-        self.attachments.note(key, Attachment::Begun { version, since: self.now });
+        let before = self.objects.observe_key(key, &self.index).pose;
+        self.attachments.note(key, Attachment::Begun { version, since: self.now, before });
     }
 
     fn is_still_away(&self, key: Key, version: Version) -> bool {

@@ -73,7 +73,8 @@ impl View {
         let is_gone = self.objects.is_removed(key);
         // One that was only carried out of the mirror's reach is still as the mirror last had it.
         let is_as_it_was = last.pose.is_some() && last.version == entry.object.version;
-        let lacks = if is_gone && !is_as_it_was || entry.history.data_changed > since {
+        let data_changed = entry.history.data_changed.max(self.objects.reparented(key));
+        let lacks = if is_gone && !is_as_it_was || data_changed > since {
             Carry::StateAndData
         } else if is_owed | (entry.history.changed > since) {
             Carry::State

@@ -46,6 +46,8 @@ struct Tenure {
     respawned: Step,
     /// When it last got another parent or lost the one that it had, or 0.
     reparented: Step,
+    /// The version from which it is known to have had its present parent, or none, without a break.
+    attached: Version,
     /// When the layers that it sees last changed, or 0.
     regranted: Step,
     /// The layer of its group, as its last state gave that.
@@ -304,6 +306,7 @@ impl Objects {
             created: None,
             respawned: 0,
             reparented: 0,
+            attached: entry.object.version,
             regranted: 0,
             layer: Layer::PUBLIC,
             exposure: Exposure::Secret,
@@ -320,6 +323,15 @@ impl Objects {
     /// The step in which an object last changed parent, or 0.
     pub fn reparented(&self, key: Key) -> Step {
         self.lives[key as usize].reparented
+    }
+
+    /// The version from which an object is known to have had its present parent, or none, without a break.
+    pub fn attached(&self, key: Key) -> Version {
+        self.lives[key as usize].attached
+    }
+
+    pub fn set_attached(&mut self, key: Key, version: Version) {
+        self.lives[key as usize].attached = version;
     }
 
     pub fn note_new_parent(&mut self, key: Key, now: Step) {

@@ -3,7 +3,7 @@
 //! The mirror has only newest states, but a subscriber may be [shown an older one](crate::last_states) of a parent.
 //! This log says which children that parent still had then, and where the others had gone.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::RangeInclusive};
 
 use meridian_region::{Emitted, Line, Origin};
 use meridian_world::{EventOrder, HashMap, MAX_GROUP_DEPTH, Object, ObjectId, Version};
@@ -26,14 +26,14 @@ pub(crate) struct PartingLog {
 struct Parting {
     came: Step,
     child: ObjectId,
-    /// The last version that the child had on that parent, unless it has come back as it was.
-    version: Option<Version>,
-    /// This says nothing of when it came off, since it had set out or been unlisted before, or the feed had a gap.
+    /// The versions that it is known to have had on that parent, unless it has come back as it was.
+    versions: Option<RangeInclusive<Version>>,
+    /// This says nothing of when it came off, since it had set out or been unlisted before.
     is_late: bool,
 }
 
-/// For each child, the version of each of its partings, and the least count of partings that includes it.
-pub(crate) struct PartingsByChild(HashMap<ObjectId, Vec<(Version, u64)>>);
+/// For each child, the versions before each of its partings, and the least count of partings that includes it.
+pub(crate) struct PartingsByChild(HashMap<ObjectId, Vec<(RangeInclusive<Version>, u64)>>);
 
 impl PartingLog {
     /// How many there have ever been.
@@ -45,7 +45,7 @@ impl PartingLog {
         let mut all = HashMap::<_, Vec<_>>::default();
         for (it, number) in self.partings.iter().zip(self.first..) {
             let number = if it.is_late { 0 } else { number + 1 };
-            all.entry(it.child).or_default().extend(it.version.map(|version| (version, number)));
+            all.entry(it.child).or_default().extend(it.versions.clone().map(|all| (all, number)));
         }
         PartingsByChild(all)
     }
@@ -64,9 +64,13 @@ impl PartingLog {
 }
 
 impl PartingsByChild {
-    /// After how many partings a `child` had left the parent that it had at this version.
-    pub fn first_from(&self, child: ObjectId, version: Version) -> Option<u64> {
-        self.0.get(&child)?.iter().find(|(last, _)| *last >= version).map(|&(_, number)| number)
+    /// After how many partings a `child` had left the parent that it had at this version, if the log says.
+    pub fn left_after(&self, child: ObjectId, version: Version) -> Option<u64> {
+        self.0
+            .get(&child)?
+            .iter()
+            .find(|(all, _)| all.contains(&version))
+            .map(|&(_, number)| number)
     }
 }
 
@@ -77,27 +81,20 @@ impl View {
         let Some(parent) = data.parent() else { return };
         let is_late = self.get(parent).is_some() && !self.groups.lists(parent, id)
             || self.groups.awaited_since(key).is_some();
-        let parting = Parting { came: self.now + 1, child: id, version: Some(version), is_late };
+        let versions = Some(self.objects.attached(key)..=version);
+        let parting = Parting { came: self.now + 1, child: id, versions, is_late };
         self.partings.partings.push_back(parting);
-    }
-
-    /// A child is about to be at version `to`. In any version that the mirror skips, it may have had another parent.
-    pub(crate) fn log_gap(&mut self, key: Key, to: Version) {
-        let Object { id, version, .. } = self.objects.entry(key).object;
-        if to > version.next() {
-            let version = Some(Version(to.0 - 1));
-            let parting = Parting { came: self.now + 1, child: id, version, is_late: true };
-            self.partings.partings.push_back(parting);
-        }
     }
 
     /// An object has come from another parent, or back. Nothing is logged if the mirror can't place it.
     pub(crate) fn log_landing(&mut self, key: Key) {
         let Some(pose) = self.objects.placed(key, &self.index) else { return };
         let (entry, objects) = (self.objects.entry(key), &self.objects);
-        let same = (entry.object.id, Some(entry.object.version));
+        let same = (entry.object.id, Some(&entry.object.version));
         let recent = self.partings.partings.iter_mut().rev().take(RECENT_PARTINGS);
-        recent.filter(|it| (it.child, it.version) == same).for_each(|it| it.version = None);
+        recent
+            .filter(|it| (it.child, it.versions.as_ref().map(|all| all.end())) == same)
+            .for_each(|it| it.versions = None);
         let keys = Vec::from_iter(self.index.upward(key).take(MAX_GROUP_DEPTH + 1));
         let origin = Origin {
             version: entry.object.version,

@@ -1,7 +1,7 @@
 //! A parent that has gone on without a child waits for that child's news.
 //!
 //! A client places a child by the parent that it holds. If that parent has a new life, or has parted with the child
-//! and moved, sending it would show the child where it has never been. So the parent is held back, as a deleted one is,
+//! and moved, even if the child is back on it, sending it would show the child where it has never been. So the parent is held back, as a deleted one is,
 //! and so are its ancestors. Whatever is known to hang from those waits with them. If that is the viewer's avatar,
 //! so do its frames. The wait ends with the child's news, or once the child is [lost](super::lost_children) and leaves.
 
@@ -9,10 +9,10 @@ use std::collections::BTreeSet;
 
 use meridian_index::Eye;
 use meridian_protocol::frame::Carry;
-use meridian_world::{HashSet, ObjectId};
+use meridian_world::{HashSet, Layer, ObjectId};
 
 use super::{Admission, Gate, MustReopen, lack};
-use crate::{Key, Step};
+use crate::{Key, Known, Step};
 
 impl Admission {
     /// Undoes [`Self::hold_back_parents`].
@@ -36,7 +36,24 @@ impl Admission {
             !self.is_respawned((parent, key), looked, gate)
                 && gate.groups.carries(parent, child)
                 && !is_secret()
+                && !self.may_have_come_back(child, gate)
         })
+    }
+
+    /// Whether the client may have a brought child from before the mirror's was last attached.
+    fn may_have_come_back(&self, child: ObjectId, gate: &Gate) -> bool {
+        let Some((at, key)) = self.position_of(child).zip(self.key_of(child, gate)) else {
+            return false;
+        };
+        match self.held.known(self.brought[at].position as usize) {
+            Known::Observed { lacks: Carry::StateAndData, .. } => true,
+            Known::Observed { last, .. } => last.version < gate.objects.attached(key),
+            // A client may claim a version from before its grant, to find out when it was attached.
+            Known::AtLeast(version) if gate.index.layer(key) != Layer::PUBLIC => {
+                version < gate.objects.entry(key).object.version
+            }
+            Known::AtLeast(version) => version < gate.objects.attached(key),
+        }
     }
 
     pub(super) fn is_respawned(

@@ -88,8 +88,13 @@ impl<'a> Prelude<'a> {
     pub(super) fn has_come_off(&self, id: ObjectId, until: u64) -> bool {
         let held = self.version_held(id);
         let is_newest = self.staying_state(id).is_some_and(|it| Some(it.version) == held);
-        if let Some(number) = self.partings.first_from(id, held.unwrap_or_default()) {
+        let objects = &self.view.objects;
+        let attached = objects.last_key(id).map(|key| objects.attached(key));
+        if let Some(number) = held.and_then(|it| self.partings.left_after(id, it)) {
             return number <= until && !is_newest;
+        } else if held < attached {
+            // The mirror knows nothing of that time, or no longer does.
+            return true;
         } else if until < u64::MAX && self.members[&id].has_handle() {
             return false;
         }

@@ -83,6 +83,17 @@ fn a_move_is_shown_early_only_if_it_has_waited_behind_a_refused_attachment() {
 }
 
 #[test]
+fn so_is_one_out_of_sight_that_has_waited_behind_an_attachment() {
+    let (mut stage, mut client) = yard([1, 300].map(east), Layer::PUBLIC);
+    let ((key, it), away) = (&stage.live[&CRATE], Source { region: None, ..stage.source });
+    stage.view.update(*key, it.version, &it.pose, None, away);
+    assert_eq!(steps_to_next_turn(&mut stage, &mut client), 5);
+    stage.put(CRATE, east(300));
+    assert_eq!(steps_to_next_turn(&mut stage, &mut client), 2);
+    assert_eq!(client.ids(), [AVATAR]);
+}
+
+#[test]
 fn early_turns_stay_within_a_low_budget() {
     const BUDGET_BYTES_PER_S: usize = 1000;
     let (mut stage, mut client) = yard([1, 2].map(east), Layer::PUBLIC);

@@ -2,7 +2,7 @@
 
 use meridian_feed::Scene;
 use meridian_protocol::frame::Event;
-use meridian_world::{Object, ObjectId};
+use meridian_world::{Object, ObjectId, Offset};
 
 use crate::{
     events::hang,
@@ -86,6 +86,47 @@ fn a_parent_waits_for_a_childs_news_for_three_seconds_though_no_region_has_stopp
     pass(&mut stage, &mut client, 5);
     assert_eq!(client.ids(), [AVATAR, BUS, SEAT, SHIP]);
     assert_current(&stage, &client, BUS);
+}
+
+/// The crate goes to the ship and comes back to another spot. The mirror may be told only how that has ended.
+fn go_and_come_back(stage: &mut Stage, is_skipped: bool) {
+    if !is_skipped {
+        hang(stage, CRATE, SHIP, 0);
+        return hang(stage, CRATE, BUS, 5);
+    }
+    let (key, it) = stage.live.get_mut(&CRATE).unwrap();
+    (it.version, it.pose.place) = (it.version.next().next(), Offset::new(5, 0, 0).into());
+    stage.versions.insert(CRATE, it.version);
+    stage.view.update(*key, it.version, &it.pose, Some(it.data.clone()), stage.source);
+    stage.tell_of_ties(CRATE);
+}
+
+#[test]
+fn a_parent_waits_for_a_child_that_has_left_and_is_back_but_not_for_one_that_has_only_shifted() {
+    let ways: [(fn(&mut Stage), bool); 3] = [
+        (|stage| go_and_come_back(stage, false), true),
+        (|stage| go_and_come_back(stage, true), true),
+        (|stage| hang(stage, CRATE, BUS, 5), false),
+    ];
+    for (change, must_wait) in ways {
+        let mut stage = Stage::new();
+        [AVATAR, BUS, SHIP].into_iter().for_each(|id| stage.put(id, east(0)));
+        hang(&mut stage, CRATE, BUS, 0);
+        let (mut client, bus) = (watch(&mut stage, AVATAR), stage.live[&BUS].1.clone());
+        change(&mut stage);
+        // Only these two are known to be current as of the client's floor.
+        stage.source.stamp = stage.source.stamp.next();
+        [AVATAR, BUS].into_iter().for_each(|id| stage.put(id, east(40)));
+        let floor = stage.source.stamp;
+        crate::late_children::reconnect(&mut stage, &mut client, floor);
+        pass(&mut stage, &mut client, 2);
+        assert_current(&stage, &client, AVATAR);
+        assert_eq!(client.set.get(bus.id) == Some(&bus), must_wait);
+
+        stage.tick_clock();
+        pass(&mut stage, &mut client, 1);
+        [BUS, CRATE].into_iter().for_each(|id| assert_current(&stage, &client, id));
+    }
 }
 
 #[test]
@@ -206,6 +247,27 @@ fn no_extra_frame_carries_a_child_when_two_groups_have_swapped_children() {
     assert_eq!(is_carried_between(load, change_places, emit_and_go), (false, 3));
 }
 
+#[test]
+fn nor_when_it_came_off_before_the_subscribers_new_mirror_knew_it() {
+    let mut old = Stage::new();
+    [AVATAR, BUS, SHIP].into_iter().for_each(|id| old.put(id, east(0)));
+    crate::subscriptions::subscribe(&mut old, [-9, 200]);
+    hang(&mut old, CRATE, BUS, 0);
+    let mut client = watch(&mut old, AVATAR);
+    let held = old.export(&client);
+    hang(&mut old, CRATE, SHIP, 0);
+
+    let mut new = old.twin();
+    (new.versions, new.created) = (old.versions.clone(), old.created.clone());
+    old.live.values().for_each(|(_, it)| new.insert(it.clone()));
+    new.put(BUS, east(40));
+    emit(&mut new, BUS, 10);
+    new.put(BUS, east(300));
+    hang(&mut new, CRATE, AVATAR, 0);
+    new.open(&mut client, &held);
+    assert_eq!(is_carried_in_next_turn(&mut new, &mut client), (false, 1));
+}
+
 fn emit(stage: &mut Stage, id: u64, stamp: u64) {
     stage.view.hear(ObjectId(id), stage.emission(id, stamp, None), false);
 }
@@ -228,12 +290,17 @@ fn is_carried_between(
     crate::subscriptions::subscribe(&mut stage, [-9, 200]);
     hang(&mut stage, CRATE, BUS, 0);
     prepare(&mut stage);
-    let (mut client, mut frames) = (watch(&mut stage, AVATAR), Vec::new());
+    let mut client = watch(&mut stage, AVATAR);
     leave(&mut stage);
     stage.put(BUS, east(40));
     emit(&mut stage, BUS, 10);
     stage.put(BUS, east(300));
     then(&mut stage);
+    is_carried_in_next_turn(&mut stage, &mut client)
+}
+
+fn is_carried_in_next_turn(stage: &mut Stage, client: &mut Client) -> (bool, usize) {
+    let mut frames = Vec::new();
     stage.view.step(&mut [&mut client.viewer]);
     stage.view.write_frame(&mut client.viewer, &mut stage.scratch, &mut frames);
     let (mut is_carried, mut heard) = (false, 0);
