@@ -19,4 +19,7 @@ Moves escape this, because a region can make any number of them in one commit.
 
 So each takes 10 to 25 ms. A viewer's tick and its round trip can take most of the 250 ms, so count on only two to four at once. After a fault, a backlog of over 150 on one object may outlast the 5 s.
 
+**Not all that looks so is the queue.** In `510408 --tumble` a queue took 160 ms, and the change behind it took the object out of sight. The viewer then waited out a whole tick, and was 2 ms late.
+An early turn went only to those who saw where the object had ended up. It now also goes to those who saw where it set out from.
+
 **Test.** `and_so_is_one_that_is_hung_on_them_a_hundred_times_at_once`, in `proof/simulator/src/simulation/stories/attachments.rs`, is expected to fail.

@@ -1,6 +1,6 @@
 # W31. A child is carried by its former parent
 
-**State:** fixed, but for two seeds at the end. The sections before those say how. The rest is the first, partial fix, whose files and tests have partly gone.
+**State:** fixed. The last three sections say how. The rest is the first, partial fix, whose files and tests have partly gone.
 
 **Found by** a model tester of attachments, on real processes. The journal had admitted it.
 
@@ -78,9 +78,18 @@ A landing is shown like an event's states, and only if the prelude would otherwi
 
 A leave and an enter would have saved every event, but the promise allows no such blink. So an event whose state still can't be shown is counted as dropped.
 
-## Still open
+## Since when it has been attached
 
-Of 500 fresh seeds from `730000 --tumble`, two have a child carried.
+Of 500 fresh seeds from `730000 --tumble`, two still had a child carried. Both lacked one fact: the version from which the mirror knows a child to have been on its parent without a break.
 
-- In 730039 a child leaves its parent and is back on it within 4 ms. A player then gets the parent's later state with the child's state from before. That parent does list the child, but the checker counts the pair as wrong. It fails at c9aa2778 too, where `77230570 --hostile` had the same story.
-- In 730094 a subscriber is shown a child carried, in a run of extra frames after two servers were paused for 3.7 s. We have not traced it.
+- **730039.** A child left its parent and was back on it within 4 ms, at another offset. In a player's new view the parent could be sent and the child had to wait for the floor. The parent listed the child, so it went on with the child's old state on it. `77230570 --hostile` had the same story at c9aa2778.
+- **730094.** A subscriber's view moved after a pause of 3.7 s. The new mirror's log had no record of the parting that followed the client's version. The prelude took the child's next logged parting for it, which came after the event.
+
+The mirror now keeps that version (`Objects::attached`). A new parent sets it, and so does a gap in the versions. A parent waits for a child that the client may have from before it, and a logged parting speaks only for the versions since it.
+That replaces the log's entries for gaps. A child with a gap is also restated at once, as one with a new parent is, so a low budget can't send the parent first.
+
+**Cost.** A mirror that has only just got a child takes its first version for that one. So the parent may wait needlessly for a child that has only shifted, until their region's feed passes the floor.
+
+**A false count.** In 840540 an event whose own state could not be shown was counted as dropped, and was then sent after a later state. Only what is not sent is now counted.
+
+**Not done.** The log is kept on a server with no subscriber too. One may move there at any time, and without the last second's landings it would lose events. It costs a few allocations for each change of parent, and none for a move.

@@ -43,8 +43,8 @@ pub(crate) struct Prelude<'a> {
     sent: HashMap<ObjectId, Version>,
     /// The version at which it has let each parent go.
     left: HashMap<ObjectId, Version>,
-    /// How many events it can't show, since their states would carry a former child on, or something must go on hanging from an earlier life.
-    dropped: usize,
+    /// The events whose own states it can't show, since those would carry a former child on, or something must go on hanging from an earlier life.
+    unshown: Vec<&'a Logged>,
     partings: PartingsByChild,
     reservations: Reservations,
     parts: Vec<Part<'a>>,
@@ -111,7 +111,7 @@ impl<'a> Prelude<'a> {
             staying,
             sent,
             left,
-            dropped: 0,
+            unshown: Vec::new(),
             partings: view.partings.by_child(),
             reservations,
             parts,
@@ -119,8 +119,9 @@ impl<'a> Prelude<'a> {
         }
     }
 
+    /// How many of those are not sent, since no later state of the emitter has been shown either.
     pub fn dropped(&self) -> usize {
-        self.dropped
+        self.unshown.iter().filter(|it| !self.has_state_of(it) && !self.has_sent(it)).count()
     }
 
     /// Whether an event may be sent, and the prelude has not done that.
@@ -211,7 +212,7 @@ impl<'a> Prelude<'a> {
         if self.news_of_former_children((logged, line), events.clone()).is_incomplete
             || !self.end_earlier_lives(&states, events.clone())
         {
-            self.dropped += usize::from(!logged.is_silent);
+            self.unshown.extend((!logged.is_silent).then_some(logged));
             return;
         }
         let news = self.news_of_former_children((logged, line), events.clone());
