@@ -63,3 +63,15 @@ The simulated concert on eight servers loses its patches as its last fans come, 
 In the last, 71% of fans still had another server than their neighbour, since a server that is short of room is passed over. So lots stay. None of this ran on real servers.
 
 Two things that the runs showed are still there. The owner ends with the most views, though its portion is a half, because it keeps those that came before each helper was enlisted. And after one kill, 31 of the owner's 44 views went to the one roomiest server.
+
+## Dense crowds keep their patches
+
+A crowd of 20,000 on eight servers never has room, so the rules above always dealt it by lot, where patches are worth the most. And the margin of 6 m made a steady stream of moves, which we think is why patches lost above.
+
+| change | its own gain, on another machine |
+| --- | --- |
+| A crowd that weighs 3,000,000 or more keeps its patches. They are cut by counts while it grows, a view opens in its patch unless that server is overloaded, and the margin is 16 m. | 2.8 cores in the concert |
+| The cuts count each member's other views. | Equal patches had left one front with twice the viewers of another. No gain in cores was measured for this alone. |
+
+With a tenth of the fans on the wrong server, two thirds of the gain was lost. So a dense crowd is evened out by cutting again, and not by passing views on.
+The simulator's crowds are thinned out a hundredfold, and never weigh enough to be dense. So only the balancer's own tests and real servers run these rules.

@@ -19,6 +19,8 @@ struct Town {
     viewers: Vec<(Place, ServerId)>,
     /// Viewers stand within a square of this side.
     spread_mm: u32,
+    /// What each view weighs.
+    weight: usize,
     moves: usize,
     /// Whether opening a view takes time too, so that a team is ready for more than has come.
     charges_arrivals: bool,
@@ -49,6 +51,7 @@ impl Town {
             cluster,
             viewers: Vec::new(),
             spread_mm: 200_000,
+            weight: 1,
             moves: 0,
             charges_arrivals: false,
             counted: 0,
@@ -82,14 +85,16 @@ impl Town {
                 let (region, at) = (region_at(place), at as usize);
                 let crowd = servers[at].routes.crowd(region);
                 let position = crowd.map(|it| it.position(place, next(&mut self.lot)));
-                countings[at].add(region, 1, self.charges_arrivals && index >= counted, position);
+                let is_new = self.charges_arrivals && index >= counted;
+                countings[at].add(region, self.weight, is_new, position);
             }
             let views = countings.iter_mut().zip(0..).map(|(it, phase)| it.finish(phase));
             let said = Vec::from_iter(servers.iter().map(|it| (it.me, it.presence().clone())));
             for (server, views) in servers.iter_mut().zip(views) {
                 let count: usize = views.values().map(|it| it.views).sum();
                 let frames = Load((count / VIEWS_PER_PERCENT) as u16);
-                let arrivals = Load(2 * views.values().map(|it| it.new_weight as u16).sum::<u16>());
+                let new_weight: usize = views.values().map(|it| it.new_weight).sum();
+                let arrivals = Load((2 * new_weight / self.weight) as u16);
                 let recent = self.departures.iter().rev().take_while(|it| *now - it.0 < FOLLOWING);
                 let sockets = count + 2 * recent.filter(|it| it.1 == server.me).count();
                 let front =
@@ -250,4 +255,47 @@ fn fans_that_pace_to_and_fro_stay_with_their_servers() {
     // Those who had strayed almost to the margin go in the first round.
     let moves = [pace(), pace()];
     assert!(moves[0] < 300 && moves[1] < 10, "{moves:?}");
+}
+
+/// Eight servers with no room for their 20,000 fans. Server 6 has 600 more viewers of its own than the others.
+fn packed_town() -> Town {
+    let mut town = Town { weight: 3 * OWN_WEIGHT / 2, charges_arrivals: true, ..Town::of(8) };
+    town.arrive(6, 600);
+    town.counted = town.viewers.len();
+    town.gather(&[(3, 20_000)]);
+    town
+}
+
+#[test]
+fn neighbours_in_a_dense_crowd_share_a_server_though_their_team_has_no_room() {
+    let mut town = packed_town();
+    town.viewers.drain(..600);
+    let percent = percent_apart(&town);
+    assert!(percent < 25, "{percent}% are apart from their neighbours");
+}
+
+#[test]
+fn a_dense_crowd_leaves_its_helpers_equally_many_views_with_their_own() {
+    let town = packed_town();
+    let held = |server| town.viewers.iter().filter(|it| it.1 == ServerId(server)).count();
+    let counts = [0, 1, 2, 4, 5, 6, 7].map(held);
+    assert!(5 * counts.iter().max().unwrap() < 6 * counts.iter().min().unwrap(), "{counts:?}");
+}
+
+#[test]
+fn fans_of_a_dense_crowd_stay_with_their_servers_until_they_are_well_outside_their_patches() {
+    let mut town = Town { weight: OWN_WEIGHT, charges_arrivals: true, ..Town::of(8) };
+    town.gather(&[(3, 3000)]);
+    let mut pace = |stride_mm: i32| {
+        town.moves = 0;
+        for stride_mm in [stride_mm, -stride_mm].repeat(5) {
+            town.viewers
+                .iter_mut()
+                .for_each(|(place, _)| place.y = place.y.strict_add_signed(stride_mm));
+            town.run(30);
+        }
+        town.moves
+    };
+    let moves = [pace(12_000), pace(12_000), pace(-27_000)];
+    assert!(moves[1] < 10 && moves[2] > 300, "{moves:?}");
 }
