@@ -343,6 +343,29 @@ fn an_eye_in_its_cells_margin_sees_what_is_beyond_it() {
     }
 }
 
+/// An object that creeps is registered again as late as can be.
+#[test]
+fn an_eye_at_the_end_of_its_cells_margin_sees_an_object_as_soon_as_that_creeps_into_sight() {
+    let mut scene = Scene::new(world("0.02", 1_000_000), None, 1);
+    let place = Place::new((3 << 16) - 1 + 3_100, 200_000, 0);
+    for gap_mm in (49_000..62_000).rev().step_by(100) {
+        scene.set(0, scene.moved(place, [gap_mm, 0, 0]), 1_000);
+        (scene.viewers[0].place, scene.viewers[0].home) = (place, Some([2, 3]));
+        scene.check(|_| true);
+    }
+    assert_eq!(scene.viewers[0].held.len(), 1);
+}
+
+/// A viewer that changes cell starts all its lists again, so one that dances on a border must not.
+#[test]
+fn a_viewer_keeps_its_cell_until_it_is_two_metres_outside_and_has_a_stride_to_spare() {
+    let index = Index::new(&world("0.02", 1_000_000));
+    let (home, outside) = ([2, 3], |mm: u32| Place::new((3 << 16) - 1 + mm, 200_000, 0));
+    assert_eq!(index.home_for(outside(2_000), Some(home)), home);
+    assert_eq!(index.home_for(outside(2_200), Some(home)), [3, 3]);
+    assert!(index.serves(home, outside(3_100)) && !index.serves(home, outside(3_200)));
+}
+
 #[derive(Clone, Debug)]
 enum Act {
     /// Puts an object near a viewer, from where it is only just visible or invisible.

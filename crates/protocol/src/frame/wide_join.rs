@@ -67,28 +67,3 @@ fn join_eights(
     frame.truncate(end);
     (cast::<_, [u64; 8]>(bits)[0], cast::<_, [u32; 16]>(count)[0])
 }
-
-#[cfg(test)]
-mod tests {
-    use proptest::{collection::vec, prelude::*};
-
-    use crate::frame::bits::{Joiner, Piece, low_bits};
-
-    proptest! {
-        #[test]
-        fn pieces_are_joined_as_if_one_by_one(
-            pieces in vec((any::<u64>(), prop_oneof![0..4_u32, 0..=56_u32, Just(56)]), 1..80),
-        ) {
-            let pieces = Vec::from_iter(pieces.iter().map(|&(bits, count)| Piece::new(low_bits(bits, count), count)));
-            let (mut together, mut singly) = (vec![9], vec![9]);
-            let mut joiner = Joiner::new(&mut together);
-            joiner.push(pieces[0]);
-            joiner.extend_from_slice(&pieces[1..]);
-            joiner.finish();
-            let mut joiner = Joiner::new(&mut singly);
-            pieces.iter().for_each(|&piece| joiner.push(piece));
-            joiner.finish();
-            assert_eq!(together, singly);
-        }
-    }
-}

@@ -3,6 +3,7 @@
 //! The stage checks that every state that is sent is the newest, so a predictor that had gone astray would show at once.
 
 use meridian_feed::Scene;
+use meridian_index::Instructions;
 use meridian_protocol::frame::Set;
 use meridian_view::{Scratch, Viewer};
 use meridian_world::{Place, Version};
@@ -142,6 +143,21 @@ fn a_crowds_distant_objects_come_by_lists_too_and_in_time_as_viewers_cross_cells
         }
     }
     square.settle();
+}
+
+/// The first row of a district to need a distant object's insertion leaves it for the others.
+#[test]
+fn rows_that_share_insertions_are_sent_the_newest_states_with_any_instructions() {
+    let bytes = [Instructions::Portable, Instructions::Avx2, Instructions::Avx512].map(|it| {
+        it.set_as_limit();
+        // It is wider than a cell, so a district has several rows.
+        let mut square = Square::new(40, 4_000, 130, 150);
+        let bytes = square.play(50, |_, _| true);
+        assert!(square.clients.iter().any(|client| client.viewer.is_throttled()));
+        square.settle();
+        bytes
+    });
+    assert!(bytes.iter().all(|it| (it / bytes[0] - 1.0).abs() < 0.01), "{bytes:?}");
 }
 
 #[test]
