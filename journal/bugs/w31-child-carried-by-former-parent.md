@@ -93,3 +93,9 @@ That replaces the log's entries for gaps. A child with a gap is also restated at
 **A false count.** In 840540 an event whose own state could not be shown was counted as dropped, and was then sent after a later state. Only what is not sent is now counted.
 
 **Not done.** The log is kept on a server with no subscriber too. One may move there at any time, and without the last second's landings it would lose events. It costs a few allocations for each change of parent, and none for a move.
+
+**A parent kept for nothing.** In 950877 an extra frame showed an emitter outside the area, and held all its children as the reason for that. One of them was there only for a grandchild that left in that frame. Former parents are now let go first.
+
+## Still open
+
+In `951623 --tumble`, with no fault, a subscriber has one event counted as dropped, since the prelude finds no order that shows its state. No wrong state is shown, but the checker counts it as `late`. c9aa2778 passes that seed, with its excuse for extra frames. It was 1 of 3,500 fresh seeds, and we have not traced it further.

@@ -219,11 +219,11 @@ impl<'a> Prelude<'a> {
         former_parents.extend(news.ids.iter().filter_map(|id| self.members.get(id)?.parent));
         self.send_line(&states, &news, &former_parents);
         self.send_news(&news, events.clone());
+        former_parents.into_iter().for_each(|id| self.let_go(id, events.clone()));
         if !self.from.reaches(&logged.event.pose) {
             // The emitter is shown only for what hangs from it, which must still do so after the frame.
             self.hold_in_frame(Vec::from_iter(self.children_of(logged.id)));
         }
-        former_parents.into_iter().for_each(|id| self.let_go(id, events.clone()));
     }
 
     /// A child that has landed outside the area leaves, though it may be back by the main frame.

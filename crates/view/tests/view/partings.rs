@@ -103,7 +103,8 @@ fn go_and_come_back(stage: &mut Stage, is_skipped: bool) {
 
 #[test]
 fn a_parent_waits_for_a_child_that_has_left_and_is_back_but_not_for_one_that_has_only_shifted() {
-    let ways: [(fn(&mut Stage), bool); 3] = [
+    type Change = fn(&mut Stage);
+    let ways: [(Change, bool); 3] = [
         (|stage| go_and_come_back(stage, false), true),
         (|stage| go_and_come_back(stage, true), true),
         (|stage| hang(stage, CRATE, BUS, 5), false),
