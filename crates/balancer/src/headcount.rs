@@ -16,6 +16,8 @@ pub struct Headcount {
     pub views: usize,
     /// Their weight.
     pub weight: usize,
+    /// That of those that have only just opened.
+    pub new_weight: usize,
     /// Where they stand, if the region is crowded: as in [`CrowdPart::marks`].
     pub marks: Option<[u32; CrowdPart::MARKS]>,
 }
@@ -29,10 +31,11 @@ pub struct Counting {
 
 impl Counting {
     /// Counts a view, which has a `position` on its region's curve if that is crowded.
-    pub fn add(&mut self, region: RegionId, weight: usize, position: Option<u32>) {
+    pub fn add(&mut self, region: RegionId, weight: usize, is_new: bool, position: Option<u32>) {
         let (count, positions) = self.regions.entry(region).or_default();
         count.views += 1;
         count.weight += weight;
+        count.new_weight += if is_new { weight } else { 0 };
         positions.extend(position);
     }
 

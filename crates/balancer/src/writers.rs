@@ -1,6 +1,6 @@
 //! Sending a client that only writes to another server, when writers have filled this one's front.
 
-use meridian_mesh::{Health, Load, Presence};
+use meridian_mesh::{Health, Presence};
 use meridian_world::{Moment, ServerId, timing};
 
 use crate::{
@@ -11,9 +11,6 @@ use crate::{
 /// Writers are why a front is busy if they bring at least one part in so many of its work.
 const WORK_OVER_WRITERS: u64 = 3;
 
-/// A front that is this busy is as good as full.
-const FULL_FRONT: Load = Load(85);
-
 #[derive(Default)]
 pub(crate) struct Writers {
     /// The changes that all clients bring: as last counted, and being counted.
@@ -23,8 +20,6 @@ pub(crate) struct Writers {
     for_viewers: u64,
     /// The share of the front's time that has been sent away since this moment, and still shows as busy.
     sent_away: (Moment, i16),
-    /// Since when the server's work has taken all of its time.
-    full_since: Option<Moment>,
 }
 
 impl Writers {
@@ -33,19 +28,11 @@ impl Writers {
         self.tally += changes;
     }
 
-    /// Ends the count. `own` is what the server says of itself.
-    pub fn review(&mut self, now: Moment, own: &Presence) {
+    /// Returns the changes that all clients have brought since the last review. The server has so many `views`.
+    pub fn review(&mut self, views: usize) -> u64 {
         self.changes = std::mem::take(&mut self.tally);
-        self.for_viewers = CHANGES_FOR_A_VIEWER as u64 * u64::from(own.views);
-        let is_full = own.load >= Load::FULL || own.front_busy >= FULL_FRONT;
-        self.full_since = is_full.then(|| self.full_since.unwrap_or(now));
-    }
-
-    /// Whether the server has been full for longer than a busy neighbour's hiccup lasts. Beside a
-    /// resting peer, being full is no hiccup.
-    pub fn is_server_full(&self, now: Moment, heard: &Heard) -> bool {
-        let is_one_resting = || heard.values().any(|it| it.health == Health::Slow);
-        self.full_since.is_some_and(|since| now - since >= timing::FULL_FOR || is_one_resting())
+        self.for_viewers = (CHANGES_FOR_A_VIEWER * views) as u64;
+        self.changes
     }
 
     /// Whether they bring much of the front's work. If not, one that leaves relieves it little, and all
@@ -89,6 +76,8 @@ impl Writers {
 
 #[cfg(test)]
 mod tests {
+    use meridian_mesh::Load;
+
     use super::*;
 
     /// A writer that moves sends its whole backlog again, and in a general squeeze every writer has one.

@@ -150,8 +150,6 @@ pub fn run(args: Args) -> Result<()> {
     let mut config = Config::new(id, incarnation, args.data, secret, peers, clients);
     config.routes = args.route.into_iter().collect();
     config.threads = args.threads;
-    let kernel = kernel_id().unwrap_or_else(|_| incarnation.to_string());
-    config.settings.machine = meridian_server::measure_machine(&kernel);
     config.settings.feed.fan_out = args.feed_fan_out.into();
     config.settings.view.spends_budgets = args.spend_budgets;
     config.settings.view.less_detail = args.less_detail;

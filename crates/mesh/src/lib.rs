@@ -24,4 +24,4 @@ pub use mesh::{LinkEvent, Mail, Mesh};
 pub use outlier::{Outlier, Waiting};
 pub use pacemaker::Pacemaker;
 pub use packet::{Envelope, Packet, Payload};
-pub use presence::{CrowdPart, Health, Machine, Patch, Presence, WallClock};
+pub use presence::{CrowdPart, Division, Health, Patch, Presence, WallClock};

@@ -50,12 +50,7 @@ struct Cluster {
 
 impl Cluster {
     fn new(map: Arc<Map>) -> Self {
-        let start = |&id: &ServerId| {
-            let mut balancer = Balancer::new(id, map.clone());
-            balancer.set_machine(Machine::with_seats(id, 1000));
-            balancer
-        };
-        let servers = map.members.keys().map(start).collect();
+        let servers = map.members.keys().map(|&id| Balancer::new(id, map.clone())).collect();
         let mut cluster = Self {
             servers,
             now: Moment(0),
@@ -191,14 +186,14 @@ fn servers_that_were_drained_are_not_missed() {
 fn a_cluster_is_full_once_no_server_has_room_and_many_steps_overrun() {
     // For each server: the shares of its time for frames and for arrivals, and of its steps that overrun.
     let is_full_with = |views: usize, servers: [[u16; 3]; 3]| {
-        let weight = (views * crate::OWN_WEIGHT) as u64;
+        let own_weight = (views * crate::OWN_WEIGHT) as u64;
         let said = |(server, shares): (u32, [u16; 3])| {
             let [frames, arrivals, overruns] = shares.map(Load);
             let busy = Busy { frames, arrivals, overruns, ..Busy::default() };
             let mut balancer = Balancer::new(ServerId(server), placed([0, 1, 2]));
             balancer.note_step(Moment(0), frames, busy, false);
             let said = balancer.presence().clone();
-            (ServerId(server), Presence { health: Health::Healthy, weight, ..said })
+            (ServerId(server), Presence { health: Health::Healthy, own_weight, ..said })
         };
         let mut balancer = Balancer::new(ServerId(4), placed([0, 1, 2]));
         balancer.set_peers((0..).zip(servers).map(said).collect());
