@@ -223,7 +223,7 @@ impl LocalCluster {
         self.status().is_ok_and(|status| status.remainder(&names).is_empty())
     }
 
-    /// Fails, once, for a server that has ended without being told to.
+    /// Fails, once, for a server that has ended without being told to, or not cleanly.
     pub fn check(&mut self) -> anyhow::Result<()> {
         self.servers.iter_mut().try_for_each(Server::check)
     }
@@ -260,6 +260,11 @@ impl LocalCluster {
     /// Sends a server SIGTERM. Once it has handed over and ended, [`Self::check`] clears its pid.
     pub fn terminate(&mut self, server: usize) {
         self.servers[server].signal(Signal::TERM);
+    }
+
+    /// Lets this server's process say, as it stops, that regions can't run without it. [`Self::check`] otherwise fails for that.
+    pub fn allow_last_copies(&mut self, server: usize) {
+        self.servers[server].may_leave_last_copies = true;
     }
 
     /// Freezes a server.

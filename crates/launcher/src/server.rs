@@ -26,6 +26,8 @@ pub(crate) struct Server {
     pub admin_port: Port,
     pub peer_port: Port,
     pub exit_code: Option<i32>,
+    /// Whether its present process may end with [`LEFT_LAST_COPIES`].
+    pub may_leave_last_copies: bool,
     process: Option<Process>,
     last_signal: Option<Signal>,
 }
@@ -42,6 +44,7 @@ impl Server {
             peer_port: Port::given_or_free(plan.peer_port)?,
             plan,
             exit_code: None,
+            may_leave_last_copies: false,
             process: None,
             last_signal: None,
         })
@@ -70,7 +73,7 @@ impl Server {
     }
 
     pub fn kill(&mut self) {
-        (self.process, self.last_signal) = (None, None);
+        (self.process, self.last_signal, self.may_leave_last_copies) = (None, None, false);
     }
 
     pub fn signal(&mut self, signal: Signal) {
@@ -89,13 +92,15 @@ impl Server {
         self.process.is_some() && self.last_signal.is_none_or(|signal| signal == Signal::CONT)
     }
 
-    /// Notices if it has ended, and fails unless it was told to and did so in order.
+    /// Notices if it has ended, and fails unless it was told to and did so as expected.
     pub fn check(&mut self) -> anyhow::Result<()> {
         let Some(status) = self.process.as_mut().and_then(Process::exit) else { return Ok(()) };
         let was_told = self.last_signal == Some(Signal::TERM);
+        let is_excused =
+            self.may_leave_last_copies && status.code() == Some(LEFT_LAST_COPIES.into());
         self.kill();
         self.exit_code = status.code();
-        if !(was_told && (status.success() || self.exit_code == Some(LEFT_LAST_COPIES.into()))) {
+        if !(was_told && (status.success() || is_excused)) {
             bail!("{} ended ({status}); {}", self.name, last_words(&self.log));
         }
         Ok(())

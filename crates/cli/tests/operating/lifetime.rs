@@ -93,6 +93,7 @@ fn a_server_may_be_restarted_just_after_another_has_died() {
     let mut stage = Stage::new(3);
     let version = Traffic::start(&stage).stop(&stage);
     stage.cluster.kill(0);
+    stage.cluster.allow_last_copies(1);
     stage.stop(1);
     stage.cluster.restart(1).unwrap();
     let client = stage.connect();

@@ -119,6 +119,7 @@ fn a_json_log_has_one_object_to_a_line() {
     let args = vec!["--log-format=json".to_owned()];
     let server = stage.cluster.add(ServerPlan { args, ..ServerPlan::default() }).unwrap();
     stage.settle();
+    stage.cluster.allow_last_copies(server);
     stage.stop(server);
     let log = fs::read_to_string(stage.cluster.log_file(server)).unwrap();
     let lines: Vec<serde_json::Value> =

@@ -59,6 +59,7 @@ fn while_a_domain_is_down_a_restarted_server_is_ready_and_a_new_one_says_why_it_
     assert!(!is_ready(&stage, new));
     eventually("the reason", || stage.run("status").unwrap().contains("server-3 is new"));
 
+    stage.cluster.allow_last_copies(2);
     stage.stop(2);
     stage.cluster.restart(2).unwrap();
     eventually("the old servers", || is_ready(&stage, 1) && is_ready(&stage, 2));
@@ -71,9 +72,24 @@ fn a_stop_that_leaves_regions_without_a_majority_is_not_reported_as_clean() {
     let mut stage = Stage::new(3);
     stage.settle();
     stage.destroy(0);
+    stage.cluster.allow_last_copies(1);
     let (code, log) = stop(&mut stage, 1);
     assert_says(&log, "9 regions have too few other copies");
     assert_eq!(code, Some(3));
+}
+
+#[test]
+fn a_stop_that_leaves_last_copies_fails_a_launched_cluster_that_does_not_expect_it() {
+    let mut stage = Stage::new(3);
+    stage.settle();
+    stage.destroy(0);
+    stage.cluster.terminate(1);
+    let mut outcome = Ok(());
+    eventually("its end", || {
+        outcome = stage.cluster.check();
+        stage.cluster.pids()[1].is_none()
+    });
+    assert_says(&outcome.unwrap_err().to_string(), "exit status: 3");
 }
 
 #[test]

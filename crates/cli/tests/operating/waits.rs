@@ -114,6 +114,7 @@ fn a_server_that_is_asked_to_stop_does_not_wait_to_hand_regions_to_a_dead_one() 
     let servers = stage.cluster.map().unwrap().placement.remove(0);
     let [owner, successor] = [0, 1].map(|rank| servers[rank].0 as usize);
     stage.cluster.kill(successor);
+    stage.cluster.allow_last_copies(owner);
     stage.stop(owner);
     let log = fs::read_to_string(stage.folder.path().join(format!("server-{owner}.log"))).unwrap();
     assert_says(&log, "since the servers that should take the rest are silent");
