@@ -46,7 +46,8 @@ export class Player {
   #seat;
   /** While it carries a cup: the cup's id, and the term of its control. */
   #cup;
-  #isClaiming = false;
+  /** While a claim is unanswered: the pose in which it was made, as JSON. */
+  #claimedFrom;
 
   constructor(servers, id) {
     this.id = id;
@@ -72,8 +73,8 @@ export class Player {
    * reload. A closing page can await nothing, so all three requests go together.
    */
   leave() {
-    // A release needs the claim's answer. So the next login is here, where it sees that cup and frees it.
-    if (this.#isClaiming) sessionStorage.spot = JSON.stringify(this.pose);
+    // A release needs the claim's answer. So the next login is there, where it sees that cup and frees it.
+    if (this.#claimedFrom) sessionStorage.spot = this.#claimedFrom;
     const cup = this.#cup;
     const requests = cup ? [this.#setDown(cup), this.client.release(cup.id, cup.term)] : [];
     return Promise.allSettled([...requests, this.client.logOut()]);
@@ -176,8 +177,8 @@ export class Player {
 
   /** If two players grab one cup, one claim succeeds, and the other is refused. */
   async #pickUp(id) {
-    this.#isClaiming = true;
-    const claim = this.client.claim(id).finally(() => (this.#isClaiming = false));
+    this.#claimedFrom = JSON.stringify(this.pose);
+    const claim = this.client.claim(id).finally(() => (this.#claimedFrom = undefined));
     const term = await claim.catch((error) => {
       if (!error.refusal) throw error;
     });

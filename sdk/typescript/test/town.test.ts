@@ -282,7 +282,7 @@ test("a reload leaves a held cup on the ground, free for all", PATIENCE, async (
   assert.deepEqual(errors, []);
 });
 
-test("a reload frees a cup whose claim had yet to be answered", PATIENCE, async (t) => {
+test("a reload frees a cup whose claim was unanswered, from afar", PATIENCE, async (t) => {
   const { page, errors, cup } = await reachForCup(t);
   await page.evaluate(`import("/examples/town/main.js").then(({ player: { client } }) => {
     const claim = client.claim.bind(client);
@@ -290,6 +290,9 @@ test("a reload frees a cup whose claim had yet to be answered", PATIENCE, async 
   })`);
   await page.keyboard.press("e");
   while (!(await cup()).control?.holder) await sleep(50, 0, t);
+  await page.evaluate(
+    `import("/examples/town/main.js").then(({ player }) => player.teleport({ x: 100, y: 900 }))`,
+  );
 
   await page.reload();
   while ((await cup()).control?.holder) await sleep(50, 0, t);
