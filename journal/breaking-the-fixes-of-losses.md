@@ -2,7 +2,7 @@
 
 A model that wrote none of these fixes tried to break them, on real processes and going by the guides. The program was built from 6a9281d3, and the controls ran c9aa2778.
 
-**It found no loss and no wrong answer.** It found one stop that needs an operator, one test check that has become weaker, and three small faults. None was fixed here.
+**It found no loss.** It found one stop that needs an operator, one test check that had become weaker, two ways in which the town could still lock a cup, and three small faults. The check and one of those ways are fixed.
 
 ## The soak of exports (L200)
 
@@ -51,9 +51,27 @@ The systemd unit was only read, and checked with `systemd-analyze verify`. No re
 
 The changelog was compared with these fixes' changes to the guides and flags. Each break that was found has its upgrade step.
 
+## Two later fixes
+
+These ran on 4d393e22.
+
+**W47's forgotten pauses held.** Four viewers waited while the site was put back and then restarted 14, 15 or 16 more times, which is about as many pauses as a region keeps. Another site had been restarted 18 times before the copy. All 16 sessions were closed.
+With nothing put back, all 8 sessions resumed: after 8 restarts, and after 2 that followed 18 earlier ones.
+
+**W202's unanswered claim had two gaps.** The town's own `Player` ran in Node, and reloaded during a claim in five ways, four times each. Before the fix all 20 cups stayed locked.
+
+| the reload | cups locked with the fix, in two runs | after the change below, in one run |
+| --- | --- | --- |
+| plain, after two presses of the key, or repeated after 300 ms | 0 of 24 | 0 of 12 |
+| after a teleport | 4 of 8 | 0 of 4 |
+| repeated within 10 ms | 0 of 8 | 1 of 4 |
+
+The page noted where it stood at the reload. It now notes where it made the claim. The browser's test now teleports too, and on the old page it was still waiting for the cup after 60 s.
+The last row is not fixed: the second page uses the note up before it has seen the cup.
+
 ## What it found
 
-**A newcomer's crash can stop regions whose two old servers never failed.** It is the same at c9aa2778, and [the limits](../docs/concepts/limits.md) allow it. But it lies on the path that [the guide](../docs/operating/operations.md#deleting-a-disk) gives to an orchestrator that can't drain.
+**[A newcomer's crash can stop regions](bugs/h207-newcomer-takes-the-last-live-copies.md) whose two old servers never failed.** It is the same at c9aa2778, and [the limits](../docs/concepts/limits.md) allow it. But it lies on the path that [the guide](../docs/operating/operations.md#deleting-a-disk) gives to an orchestrator that can't drain.
 
 1. Stop one of three servers without a drain, and delete its disk.
 2. Start a fourth. Within 5 s it has taken copies from the two *live* servers, though the stopped one's are not rebuilt for 30 s. In 8 of 16 regions, the only voters are now the newcomer and one old server.
@@ -71,7 +89,7 @@ Three small faults:
 
 | change | as strict? |
 | --- | --- |
-| The launcher's `check` accepts exit status 3 from a server that it told to stop. | **No.** It accepts 3 from any such stop, also in a whole cluster, where 3 would be a false alarm. Only `replacement.rs` asserts 0 there. It should accept 3 only where a test has taken another server away. No false 3 was seen above. |
+| The launcher's `check` accepts exit status 3 from a server that it told to stop. | **No, and now narrowed.** It accepted 3 from any such stop, also in a whole cluster, where 3 would be a false alarm. Now a test must call `allow_last_copies` first. Five do: four have killed another server, and one has only two. The bench never does. |
 | `item.rs`: the lookalike is no longer a known failure. | Stricter. It keeps two cases and turns the third round, and a second test shows that the helper can answer yes. |
 | The directory's tests call `restore_as_told`. | Yes. No seed or final check has changed, and two places now also assert the refusal. The helper waits 5 virtual seconds more, so each seed plays other draws than before. |
 | The test of a restore from older copies. | Stricter: the same case, and a long drill. |
