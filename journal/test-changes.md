@@ -1196,13 +1196,14 @@ These are the changes to existing tests since 884e1b1f. Each verdict is that of 
 
 ## With the last losses and wrong answers
 
-Two promises changed on purpose, for W31 and W47, and their tests changed with them. The checker's changes for parcels are in [T200](bugs/t200-checker-overlooks-a-moved-slow-part.md).
+Two promises changed on purpose, for W31 and W47, and their tests changed with them. Model testers read these changes, and narrowed four: see [their](breaking-the-fixes-of-losses.md) verdicts. The checker's changes for parcels are in [T200](bugs/t200-checker-overlooks-a-moved-slow-part.md).
 
 - `backup/src/item.rs`: `a_lookalike_that_an_earlier_release_imported_is_left_alone_however_often_it_has_changed` is no longer expected to fail, and covers versions 1 to 3. It replaces `what_has_had_no_version_since_the_file_has_not_been_carried_off`, whose first two cases it keeps and whose third asserted the guess that L60 deletes.
 - directory `member/tests`: `drills.rs` (3 places), `faults.rs`, `operators.rs` and `orders.rs` restored over a ledger. They now call `restore_as_told`, which first empties the directory if the status asks for a restore, as the guide says. That adds 1 to 6 virtual seconds, and so shifts what the random plays draw. `NotLost` became `NotEmpty`.
 - `a_directory_is_not_restored_from_older_copies...` became `a_directory_that_has_a_ledger_is_not_restored_from_a_drill_however_long_that_has_run`: the same case, plus a long drill.
 - cli `operating/waits.rs`, the test of a halted server whose program was deleted: it now also asserts the refusal, and empties the directory before the restore.
-- The launcher's `check` accepts exit status 3 from a server that it told to stop, as well as 0. Tests that stop a server just after killing another get that status now. `replacement.rs` asserts 0 for a stop in a whole cluster, and 3 for the other.
+- The launcher's `check` accepts exit status 3 only after `allow_last_copies`. Five tests call that: four stop a server after killing another, and one has only two servers.
+- Tokens that never ended, in two tests and the simulator, end at `Claims::LATEST_S`.
 - simulator, `take_end`: `BAD_TICKET` "put back" is no longer a complaint if a recovery was forced in that run, or a region has just been stopped for that client. This is the decided change of promise, and it is weaker than before. Such a client plays no further. After any other failover or restart it is still a complaint.
 - region `rulings.rs`, `a_resent_request_spreads...`: a stale copy after an hour gets `Ruled(false)`, not `Unavailable`, since the repeal is still known. Neither takes it.
 - region `recovered_rulings.rs`, `told_bans`: counts the bans in force, since pages now have old repeals too.
