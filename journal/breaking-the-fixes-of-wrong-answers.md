@@ -22,7 +22,7 @@ The two that failed have their stories in [W47](bugs/w47-resumed-session-keeps-u
 
 **Wrong guesses.**
 
-- W31's first script showed nothing at c9aa2778 either. A crate that is detached into a stopped region is answered at once, and one that is sent to a parent of unknown whereabouts never sets out. The parent had to be created just before the stop.
+- W31's first script showed nothing at c9aa2778 either. A crate that is detached into a stopped region is answered at once, and one that is sent to a parent of unknown whereabouts never sets out. The parent had to be created just before the stop. Its early runs also wanted objects in the sets that it may itself have moved out of sight.
 - Once the region runs again, crates were shown on buses that had moved, in 11 of 25 runs. In the ten that were traced, that lasted about 20 ms and ended with the crate's answer, and none was on a bus that had been deleted. So the crate was back on its bus until its change was tried again, which the guide allows.
 - W200's fix lets a seller tell that the hidden car was deleted, since an unseen parent now gets `FORBIDDEN`. But a deletion that expects a wrong version told her so already.
 
@@ -44,13 +44,13 @@ Each run had five servers, 100 or 120 viewers and all features. "Stacks" adds cr
 | processes | held | held, held* |
 | partitions | held | held, held* |
 | `split45` | held | held; 18 late* |
-| storms of 25 s | held | held; 4, 7, 25* and 3* late |
+| storms of 25 s | held | held; 4, 7, 25* and 2* late |
 | two servers down or split off, for 20 s | | held three times |
 | clocks | 3 late* | 16 late |
 | an overload of 20 s | | 137 pauses of near objects, of up to 17.6 s |
 | none | held twice | 30 late* |
 
-**No run of the 23 had a wrong answer, or a carried child.** "Late" counts `late`, `leaked`, `stale` and one `missed_event`. The pauses are [D3](bugs/d3-overload-freezes-near-objects.md).
+**No run of the 24 had a wrong answer, or a carried child.** "Late" counts `late`, `leaked` and `stale`. In one storm a subscriber was also told of dropped events, which the guide now allows where a state would carry a child. The record does not show whether that was why. The pauses are [D3](bugs/d3-overload-freezes-near-objects.md).
 
 The exception was counted exactly in the later runs only, where it excused ten leaves. Eight came 3 s or more after the parting, and two sooner, in a storm. None was needed for a single machine's failure.
 
