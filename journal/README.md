@@ -183,4 +183,6 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Full windows](full-windows.md) | Each kind of request at its largest, against a region of 70,000 objects. |
 | [Narrower excuses](narrower-excuses.md) | What the checker no longer lets through, and where it accepts more. |
 | [Breaking the fixes](breaking-the-fixes.md) | New cases that were aimed at each fix. |
+| [Breaking the fixes of losses](breaking-the-fixes-of-losses.md) | A soak of 300 exports under faults, and attempts on eleven other fixes. |
+| [Breaking the fixes of wrong answers](breaking-the-fixes-of-wrong-answers.md) | A second reading of the changed checks, an outside check, and an attempt on each fix. |
 | [Breaking views and leases](breaking-views-and-leases.md) | New cases for leases, stamps, lost children and respawns, and verdicts on the changed checkers. |

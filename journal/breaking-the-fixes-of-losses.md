@@ -67,7 +67,7 @@ With nothing put back, all 8 sessions resumed: after 8 restarts, and after 2 tha
 | repeated within 10 ms | 0 of 8 | 1 of 4 |
 
 The page noted where it stood at the reload. It now notes where it made the claim. The browser's test now teleports too, and on the old page it was still waiting for the cup after 60 s.
-The last row is not fixed: the second page uses the note up before it has seen the cup.
+In the last row the second page used the note up before it had seen the cup. [That was mended later](bugs/w202-reload-leaves-a-cup-locked.md).
 
 ## What it found
 

@@ -1196,7 +1196,7 @@ These are the changes to existing tests since 884e1b1f. Each verdict is that of 
 
 ## With the last losses and wrong answers
 
-Two promises changed on purpose, for W31 and W47, and their tests changed with them. Model testers read these changes, and narrowed four: see [their](breaking-the-fixes-of-losses.md) verdicts. The checker's changes for parcels are in [T200](bugs/t200-checker-overlooks-a-moved-slow-part.md).
+Two promises changed on purpose, for W31 and W47, and their tests changed with them. Model testers read these changes, and narrowed four: see their verdicts on [the losses](breaking-the-fixes-of-losses.md) and [the wrong answers](breaking-the-fixes-of-wrong-answers.md). The checker's changes for parcels are in [T200](bugs/t200-checker-overlooks-a-moved-slow-part.md).
 
 - `backup/src/item.rs`: `a_lookalike_that_an_earlier_release_imported_is_left_alone_however_often_it_has_changed` is no longer expected to fail, and covers versions 1 to 3. It replaces `what_has_had_no_version_since_the_file_has_not_been_carried_off`, whose first two cases it keeps and whose third asserted the guess that L60 deletes.
 - directory `member/tests`: `drills.rs` (3 places), `faults.rs`, `operators.rs` and `orders.rs` restored over a ledger. They now call `restore_as_told`, which first empties the directory if the status asks for a restore, as the guide says. That adds 1 to 6 virtual seconds, and so shifts what the random plays draw. `NotLost` became `NotEmpty`.

@@ -52,7 +52,6 @@ export class Player {
   constructor(servers, id) {
     this.id = id;
     Object.assign(this.pose, JSON.parse(sessionStorage.spot ?? "{}"));
-    delete sessionStorage.spot;
     this.name = `${NAMES[id % NAMES.length]} ${id % 100}`;
     const properties = { [NAME]: toBytes(this.name) };
     const avatar = { id: this.id, place: toPlace(this.pose), sizeMm: 1800, properties };
@@ -66,6 +65,8 @@ export class Player {
       if (parent === id) this.#cup = { id: cup, term: control.term };
       else this.client.release(cup, control.term).catch(console.warn);
     });
+    // Only a frame shows that cup, so the spot is kept through any reload before one.
+    this.client.on("frame", () => this.#claimedFrom || delete sessionStorage.spot);
   }
 
   /**

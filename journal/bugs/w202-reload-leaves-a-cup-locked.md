@@ -10,7 +10,7 @@ That last rule would not do alone: a login is at the start, and sees cups only w
 Ending control at the logout itself would need a change in every region that has something of that player's, for a promise that the guide doesn't make.
 
 A reload could still lock a cup if it came before the claim's answer, since a release must name the term. The page now notes where it made the claim, and the next one logs in there and so sees the cup. Noting where it stood at the reload was not enough, since it may have teleported meanwhile.
-A second reload before that next page has seen the cup can still lock it, since the note is used only once.
+A second reload before that next page had seen the cup still locked it, since the note was used only once. The note now stays until a frame has come.
 On another's parcel the cup can't be put down. It is freed, but stays at the height of a hand.
 
 **"The service has stopped".** A second browser logs in with the service's camera, which ends the first one's session with `SUPERSEDED`. That was shown as a failure, in raw words,

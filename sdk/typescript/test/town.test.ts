@@ -282,7 +282,7 @@ test("a reload leaves a held cup on the ground, free for all", PATIENCE, async (
   assert.deepEqual(errors, []);
 });
 
-test("a reload frees a cup whose claim was unanswered, from afar", PATIENCE, async (t) => {
+test("reloads free a cup whose claim was unanswered, from afar", PATIENCE, async (t) => {
   const { page, errors, cup } = await reachForCup(t);
   await page.evaluate(`import("/examples/town/main.js").then(({ player: { client } }) => {
     const claim = client.claim.bind(client);
@@ -294,6 +294,16 @@ test("a reload frees a cup whose claim was unanswered, from afar", PATIENCE, asy
     `import("/examples/town/main.js").then(({ player }) => player.teleport({ x: 100, y: 900 }))`,
   );
 
+  // The first reload's page never gets as far as a connection.
+  await page.addInitScript(`if (!sessionStorage.hasStalled) {
+    sessionStorage.hasStalled = true;
+    WebSocket.prototype.send = () => {};
+    window.stalled = new Promise((resolve) => {
+      window.WebSocket = new Proxy(WebSocket, { construct: (it, all) => (resolve(), new it(...all)) });
+    });
+  }`);
+  await page.reload();
+  await page.evaluate("window.stalled");
   await page.reload();
   while ((await cup()).control?.holder) await sleep(50, 0, t);
   assert.deepEqual(errors, []);
