@@ -78,7 +78,8 @@ pub struct Args {
     /// column of `meridian status`, and not its name. It can be repeated.
     #[arg(long, value_name = "ID=HOST:PORT", value_parser = parse_route)]
     route: Vec<(ServerId, String)>,
-    /// How many threads may write frames at once, and how many may serve sockets. 0 means one for each core, up to 4.
+    /// The most threads that may write frames at once, and the most that may serve sockets. 0 means one for each
+    /// core, up to 4. A server uses fewer while its cores are busy, so a shared machine needs no other value.
     #[arg(long, default_value_t = 0)]
     threads: usize,
     /// To how many servers this one writes a crowd's changes. Those pass them on to the rest.
