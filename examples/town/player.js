@@ -46,12 +46,12 @@ export class Player {
   #seat;
   /** While it carries a cup: the cup's id, and the term of its control. */
   #cup;
-  #isClaiming = false;
+  /** While a claim is unanswered: the pose in which it was made, as JSON. */
+  #claimedFrom;
 
   constructor(servers, id) {
     this.id = id;
     Object.assign(this.pose, JSON.parse(sessionStorage.spot ?? "{}"));
-    delete sessionStorage.spot;
     this.name = `${NAMES[id % NAMES.length]} ${id % 100}`;
     const properties = { [NAME]: toBytes(this.name) };
     const avatar = { id: this.id, place: toPlace(this.pose), sizeMm: 1800, properties };
@@ -65,6 +65,8 @@ export class Player {
       if (parent === id) this.#cup = { id: cup, term: control.term };
       else this.client.release(cup, control.term).catch(console.warn);
     });
+    // Only a frame shows that cup, so the spot is kept through any reload before one.
+    this.client.on("frame", () => this.#claimedFrom || delete sessionStorage.spot);
   }
 
   /**
@@ -72,8 +74,8 @@ export class Player {
    * reload. A closing page can await nothing, so all three requests go together.
    */
   leave() {
-    // A release needs the claim's answer. So the next login is here, where it sees that cup and frees it.
-    if (this.#isClaiming) sessionStorage.spot = JSON.stringify(this.pose);
+    // A release needs the claim's answer. So the next login is there, where it sees that cup and frees it.
+    if (this.#claimedFrom) sessionStorage.spot = this.#claimedFrom;
     const cup = this.#cup;
     const requests = cup ? [this.#setDown(cup), this.client.release(cup.id, cup.term)] : [];
     return Promise.allSettled([...requests, this.client.logOut()]);
@@ -176,8 +178,8 @@ export class Player {
 
   /** If two players grab one cup, one claim succeeds, and the other is refused. */
   async #pickUp(id) {
-    this.#isClaiming = true;
-    const claim = this.client.claim(id).finally(() => (this.#isClaiming = false));
+    this.#claimedFrom = JSON.stringify(this.pose);
+    const claim = this.client.claim(id).finally(() => (this.#claimedFrom = undefined));
     const term = await claim.catch((error) => {
       if (!error.refusal) throw error;
     });
