@@ -80,6 +80,9 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Hiccups and late steps](late-steps.md) | Two faults were fixed, but distant players have lost 10 ms of slack. | measured |
 | [A rush of logins](rush-of-logins.md) | Handshakes take spare time, and don't count as load. | measured |
 | [The shell around the views](the-shell.md) | Local views are polled on news, and step when their feeds have come. | measured, one run each |
+| [Landing the crowd](landing-the-crowd.md) | Which of the crowd's prototypes went in, and where the concert's time goes. | measured, mostly in single runs |
+| [No cliff](no-cliff.md) | Pools borrow threads only from spare cores. | argued; the choice is measured |
+| [One planner](one-planner.md) | A planner for crowds from counts: why it is not in yet, and what is left. | simulated |
 | [Patches](patches.md) | A crowd is cut along a curve, and only a crowd gets helpers. | measured against lots, in runs that were all late |
 | [Needless helpers](needless-helpers.md) | A server asks for help by its count of viewers. | traced |
 | [Rationing](rationing.md) | In a crowd, distant objects go by lots in turn, not by priority. | measured |
