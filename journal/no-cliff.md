@@ -37,4 +37,4 @@ The other options were weighed, and not run:
 A viewer is due every fifth step, and a late step serves all whose turns have passed. So a step of 60 ms has three steps' frames to write, and the frames a second stay the same until a step is longer than a tick.
 Views that are 10% short therefore take ever longer steps, until one lasts about 110 ms. The last frames of such a step show a mirror that is 110 ms old, to viewers who have waited as long again.
 
-The mend would be to serve only two or three beats' viewers in a step, the longest-waiting first, and to take in the feeds again before the rest. It is not built. `View::step` must know its viewers before any frame is written, so the cut has to go by a count, and a viewer that is put off may no longer share its row's lists.
+[Handing frames over as they are written](hand-over.md) would spare the first of them that wait. The mend would be to serve only two or three beats' viewers in a step, the longest-waiting first, and to take in the feeds again before the rest. It is not built. `View::step` must know its viewers before any frame is written, so the cut has to go by a count, and a viewer that is put off may no longer share its row's lists.
