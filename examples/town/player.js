@@ -48,6 +48,8 @@ export class Player {
   #cup;
   /** While a claim is unanswered: the pose in which it was made, as JSON. */
   #claimedFrom;
+  /** A closing page may still hear from its server, but can ask nothing more. */
+  #hasLeft = false;
 
   constructor(servers, id) {
     this.id = id;
@@ -61,12 +63,14 @@ export class Player {
     this.#interpolator = new Interpolator(this.client);
     // If a reload's last requests didn't get through, the avatar may still have control of a cup.
     this.client.on("enter", ({ id: cup, parent, control }) => {
-      if (control?.holder !== id) return;
+      if (this.#hasLeft || control?.holder !== id) return;
       if (parent === id) this.#cup = { id: cup, term: control.term };
       else this.client.release(cup, control.term).catch(console.warn);
     });
     // Only a frame shows that cup, so the spot is kept through any reload before one.
-    this.client.on("frame", () => this.#claimedFrom || delete sessionStorage.spot);
+    this.client.on("frame", () => {
+      if (!this.#hasLeft && !this.#claimedFrom) delete sessionStorage.spot;
+    });
   }
 
   /**
@@ -74,6 +78,7 @@ export class Player {
    * reload. A closing page can await nothing, so all three requests go together.
    */
   leave() {
+    this.#hasLeft = true;
     // A release needs the claim's answer. So the next login is there, where it sees that cup and frees it.
     if (this.#claimedFrom) sessionStorage.spot = this.#claimedFrom;
     const cup = this.#cup;
@@ -184,6 +189,7 @@ export class Player {
       if (!error.refusal) throw error;
     });
     if (!term) return "Somebody else got to that cup first.";
+    if (this.#hasLeft) return;
     this.#cup = { id, term };
     const inHand = { parent: this.id, offset: toPlace(HAND), rotation: toRotation(1) };
     await this.client.update(id, inHand, { term });

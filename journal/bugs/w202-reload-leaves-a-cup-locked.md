@@ -18,3 +18,5 @@ and the trams stood still once the second browser left. Now the first stands by,
 
 **The id.** The inspector took the first run of digits, so "8,000,001" was 8. `readId` reads the whole field, with digits in groups of three, or refuses it in words.
 "8.000" is refused, since a point may mark a fraction. The two fields for ids are the only places where the pages take a number.
+
+**A page that still hears from its server after it has left** used its note up, or put the cup in hand behind its logout. In a harness that allows that for 100 ms, 64 of 464 cups were locked or floating, and none of 208 once the page ignored such news. No test in a browser shows it.

@@ -99,3 +99,8 @@ That replaces the log's entries for gaps. A child with a gap is also restated at
 ## Still open
 
 In `951623 --tumble`, with no fault, a subscriber has one event counted as dropped, since the prelude finds no order that shows its state. No wrong state is shown, but the checker counts it as `late`. c9aa2778 passes that seed, with its excuse for extra frames. It was 1 of 3,500 fresh seeds, and we have not traced it further.
+
+## In an overload
+
+At first any 3 s without news lost a child. A tester read that an overload would then make it blink, which the promise doesn't allow. The 3 s now begin only once most servers are no longer overloaded (`no_child_is_given_up_until_three_seconds_after_an_overload_of_the_cluster`).
+The parent stands still meanwhile. One server that is silent for 3 s can't be told from a failed one, and counts as that.

@@ -78,6 +78,9 @@ impl MirrorState {
         }
         self.last_step = (now, clock);
         self.view.set_cut_off(self.mirror.lacks_only_stopped_regions(now));
+        if self.is_cluster_overloaded() {
+            self.view.note_overloaded_cluster();
+        }
     }
 
     /// Whether the last step is still under way, so that a new view can join it.

@@ -9,7 +9,7 @@ use meridian_world::ObjectId;
 use super::{Admission, Gate};
 use crate::{Known, Step};
 
-/// 3 s. A child is lost after so long without news, whatever keeps that away.
+/// 3 s. A child is lost after so long without news, counted from the end of any overload of most servers.
 const LOST_AFTER_STEPS: Step = 150;
 /// Or after so long, if a region has been stopped for 3 s already and all others are heard. That is time enough for a read.
 const LOST_IN_A_STOP_AFTER_STEPS: Step = 25;
@@ -36,7 +36,11 @@ impl Admission {
 
     /// Whether this child, or something that the client has it hanging from, has waited in vain under a parent that has gone on.
     fn is_lost(&mut self, first: ObjectId, eye: &Eye, looked: Step, gate: &mut Gate) -> bool {
-        let patience = if gate.is_cut_off { LOST_IN_A_STOP_AFTER_STEPS } else { LOST_AFTER_STEPS };
+        let patience = match gate.overloaded_at {
+            _ if gate.is_cut_off => LOST_IN_A_STOP_AFTER_STEPS,
+            Some(then) if gate.now < then + LOST_AFTER_STEPS => return false,
+            _ => LOST_AFTER_STEPS,
+        };
         let (mut child, mut is_overdue) = (first, false);
         for parent in Vec::from_iter(self.groups.iter().flat_map(|groups| groups.above(first))) {
             is_overdue |= self.wait_of(child, gate.now) >= patience;

@@ -88,6 +88,19 @@ fn a_parent_waits_for_a_childs_news_for_three_seconds_though_no_region_has_stopp
     assert_current(&stage, &client, BUS);
 }
 
+#[test]
+fn no_child_is_given_up_until_three_seconds_after_an_overload_of_the_cluster() {
+    let (mut stage, mut client, bus) = scene(BUS, false);
+    for _ in 0..60 {
+        stage.view.note_overloaded_cluster();
+        pass(&mut stage, &mut client, 5);
+    }
+    pass(&mut stage, &mut client, 130);
+    assert_eq!((client.ids().len(), client.set.get(bus.id)), (5, Some(&bus)));
+    pass(&mut stage, &mut client, 25);
+    assert_eq!(client.ids(), [AVATAR, BUS, SEAT, SHIP]);
+}
+
 /// The crate goes to the ship and comes back to another spot. The mirror may be told only how that has ended.
 fn go_and_come_back(stage: &mut Stage, is_skipped: bool) {
     if !is_skipped {
