@@ -4,9 +4,9 @@
 //! the fields that the rules of groups look at. Stand-ins are put in the forest for the length of one
 //! step, so those rules treat them as they would the real objects. They are never published or served.
 
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::collections::{BTreeSet, BinaryHeap};
 
-use meridian_world::{Data, Extras, Land, Layer, ObjectId, Outfit, Properties, Stamp, Version};
+use meridian_world::{Data, Extras, Layer, ObjectId, Outfit, Properties, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -35,14 +35,12 @@ pub struct Absence {
     pub began: Stamp,
     pub began_at: Uptime,
     #[serde(with = "since_6")]
-    sole_layer: Retired<Option<Layer>>,
+    pub sole_layer: Retired<Option<Layer>>,
     /// The stand-ins that still hang from the parent.
     pub hanging: Option<Group>,
     /// Those that have been detached or deleted meanwhile.
     pub parted: Vec<Group>,
 }
-
-
 
 /// An absence whose stand-ins are in the forest.
 struct Placed {
@@ -62,14 +60,6 @@ impl Absence {
     /// Whether the child would still hang from its parent, if it came back now.
     pub(crate) fn is_hanging(&self) -> bool {
         self.hanging.is_some()
-    }
-
-    /// Whether all that has left would come back just as it was.
-    pub(crate) fn is_intact(&self) -> bool {
-        let is_untouched = |(_, stand_in): &(ObjectId, Record)| {
-            stand_in.version == Version(0) && stand_in.absences().all(|(_, it)| it.is_intact())
-        };
-        self.parted.is_empty() && self.hanging.iter().any(|it| it.0.iter().all(is_untouched))
     }
 
     /// Whether `id` would hang from its parent again, directly or not.
@@ -92,13 +82,6 @@ impl Absence {
         for (id, stand_in) in self.hanging.into_iter().chain(self.parted).flat_map(|it| it.0) {
             catch_up(&mut forest[id], stand_in, rules);
         }
-    }
-
-    /// Whether one that has come from another server is safe to work with on `land`.
-    pub(crate) fn fits(&self, land: &Land) -> bool {
-        let fits = |it: &Group, parent| it.anchor().is_none() && it.is_tree_under(parent, land);
-        self.hanging.iter().all(|it| self.parent().is_some() && fits(it, self.parent()))
-            && self.parted.iter().all(|it| fits(it, None))
     }
 
     /// Whom its stand-ins take for their parent.

@@ -9,7 +9,7 @@ use meridian_world::{ObjectId, RegionId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Command, absence::Ticket,
+    absence::Ticket,
     commit::{Before, Commit},
     format7::{FormerChildren, Retired},
 };
@@ -25,7 +25,6 @@ pub struct Absentee {
     /// Where the parent was found to lack that word.
     pub(crate) region: RegionId,
 }
-
 
 /// The question whether a child's excursion is over, or the answer that it is.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -60,8 +59,10 @@ impl AbsenceCheck {
     /// Does whatever of the check can be done in this region.
     pub(crate) fn step(self, commit: &mut Commit) {
         let Self { parent, ticket, is_over, .. } = self;
-        if commit.whereto(if is_over { parent } else { ticket.child }).is_some() { return; }
-if !is_over {
+        if commit.whereto(if is_over { parent } else { ticket.child }).is_some() {
+            return;
+        }
+        if !is_over {
             Self::answer(parent, ticket).step(commit);
         } else if commit.forest.has(parent) {
             self.end_absence(commit);
@@ -78,5 +79,4 @@ if !is_over {
             before.into_iter().for_each(|before| commit.publish_groups(before));
         }
     }
-
 }

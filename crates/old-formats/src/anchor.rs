@@ -1,6 +1,6 @@
 //! What an object takes along of its ancestors, when it sets out on an [excursion](crate::excursion).
 
-use meridian_world::{Bounds, Land, Layer, MAX_GROUP_DEPTH, Pose, RegionId, Stamp, Transform};
+use meridian_world::{Bounds, Layer, Pose, RegionId, Stamp, Transform};
 use serde::{Deserialize, Serialize};
 
 use crate::absence::Ticket;
@@ -28,14 +28,5 @@ impl Anchor {
     /// Where its parent was, and which way that faced.
     pub(crate) fn transform(&self) -> Transform {
         self.below_root.iter().fold(Transform::of_root(&self.root), |above, it| above.of_child(it))
-    }
-
-    /// Whether one that has come from another server is safe to work with on `land`.
-    pub(crate) fn fits(&self, land: &Land) -> bool {
-        land.has(self.region)
-            && land.contains(self.bounds.place)
-            && self.root.fits(land)
-            && self.below_root.len() < MAX_GROUP_DEPTH
-            && self.below_root.iter().all(Pose::fits_a_child)
     }
 }

@@ -49,7 +49,6 @@ impl Arrivals<'_, '_> {
         for handoff in handoffs {
             self.take(handoff, &heading);
         }
-        
     }
 
     /// Takes one handoff, which has come in `shipment`.
@@ -70,13 +69,12 @@ impl Arrivals<'_, '_> {
                 login.silence.arrive(uptime, transit_ms, unbroken_ms);
             }
         }
-        
+
         match handoff {
             Handoff::Record { id, record, .. } if self.commit.forest.has(id) => {
                 self.meet_duplicates(Group::of_one(id, *record));
             }
             Handoff::Record { id, record, .. } => {
-                
                 self.put([(id, *record)]);
             }
             Handoff::Group { group, visit: Some(visit), .. } if self.is_new(&group) => {
@@ -101,14 +99,12 @@ impl Arrivals<'_, '_> {
                 }
             }
             if self.is_new(&group) {
-                
                 self.take_from_anywhere(group);
             } else {
                 self.meet_duplicates(group);
             }
         }
     }
-
 
     fn is_new(&self, group: &Group) -> bool {
         !group.ids().any(|id| self.commit.forest.has(id))
@@ -144,7 +140,6 @@ impl Arrivals<'_, '_> {
             return self.take_from_anywhere(group);
         }
         self.put(group.0);
-        
     }
 
     /// Takes a group that may belong in any region, and sends it there. Even one object goes as a
@@ -181,7 +176,6 @@ impl Arrivals<'_, '_> {
     }
 
     fn set_aside(&mut self, id: ObjectId, record: Record) {
-        
         self.duplicates.0.push((id, record));
     }
 }

@@ -5,10 +5,10 @@
 //! a *visit*. The change is made or refused as that is admitted, and in the same entry each group is
 //! sent on to where it belongs. If the child has a parent already, its visit is an [`excursion`].
 
-use meridian_world::{ObjectId, Outcome, Refusal, RegionId};
+use meridian_world::{ObjectId, Refusal, RegionId};
 
 use crate::{
-    Lead, serving::Fate,
+    Lead,
     absence::{self, Absent},
     commit::{Before, Commit, Unpublished},
     excursion,
@@ -18,7 +18,9 @@ use crate::{
     permit::Permit,
     plan,
     request::Attempt,
-    rights, stranding, trespass,
+    rights,
+    serving::Fate,
+    stranding, trespass,
 };
 
 /// Serves a new change that [concerns a group](crate::record::Record::concerns_group), or that may
@@ -26,7 +28,8 @@ use crate::{
 pub(crate) fn serve(commit: &mut Commit, attempt: Attempt) -> Fate {
     let id = attempt.id();
     // The batch's earlier changes may just have sent it away.
-    if commit.whereto(id).is_some() { return Fate::Settled;
+    if commit.whereto(id).is_some() {
+        return Fate::Settled;
     }
     let (forest, site) = commit.site();
     let distant_judge = trespass::distant_judge(attempt, forest, site);
@@ -72,7 +75,9 @@ pub(crate) fn serve(commit: &mut Commit, attempt: Attempt) -> Fate {
         }
     };
     let mut before = Before::default();
-    make(commit, attempt, permit, &mut before); commit.publish_groups(before); Fate::Settled
+    make(commit, attempt, permit, &mut before);
+    commit.publish_groups(before);
+    Fate::Settled
 }
 
 /// Sends a change's object on a visit to `target`.
@@ -85,7 +90,10 @@ fn set_out(commit: &mut Commit, attempt: Attempt, target: RegionId) -> Fate {
     let purpose = purpose(commit, attempt);
     let is_in_the_way = |it: &mut Box<(ObjectId, _)>| Some(it.0) == purpose;
     if let Some(links) = &mut commit.forest[id].links
-        && links.obstacle.take_if(is_in_the_way).is_some() { links.other_obstacles = Box::default(); return Fate::Deferred;
+        && links.obstacle.take_if(is_in_the_way).is_some()
+    {
+        links.other_obstacles = Box::default();
+        return Fate::Deferred;
     }
     if attempt.edit().parent().is_some() && hold::awaits_a_visitor(commit, id, target) {
         return Fate::Deferred;
@@ -235,7 +243,8 @@ fn make(
     commit: &mut Commit,
     attempt: Attempt,
     permit: Result<Permit, Refusal>,
-    before: &mut Before) {
+    before: &mut Before,
+) {
     let (id, mut alone) = (attempt.id(), None);
     if let Some(parent) = attempt.edit().parent().filter(|&it| commit.forest.has(it)) {
         hold::dismiss(commit.forest, parent);
@@ -248,8 +257,7 @@ fn make(
         let stays = permit.parent().is_some() && permit.parent() == record.parent();
         if before.is_empty() && stays && !permit.leaves_riders_behind() {
             // The usual case, a step on a deck or a door that opens, looks at no other object.
-            alone =
-                Some(Unpublished::of(id, record));
+            alone = Some(Unpublished::of(id, record));
         } else {
             [id].into_iter().chain(permit.parent()).for_each(|it| before.note(commit.forest, it));
         }

@@ -38,11 +38,6 @@ impl<'a> BatchReader<'a> {
         Some(Self { heading, items_left, unpacker: Unpacker::default(), rest })
     }
 
-    /// No more requests than this are left, once the first few have been read.
-    pub(crate) fn most_left(&self) -> usize {
-        self.items_left.min(self.rest.len()) + self.unpacker.rows_left()
-    }
-
     /// Puts the next few requests in place of the last, and says whether there were any.
     pub(crate) fn read(&mut self, requests: &mut Vec<Request>) -> Result<bool, Garbled> {
         requests.clear();

@@ -13,64 +13,10 @@ const LEAST_ROW_BITS: usize = 8;
 #[derive(Deserialize)]
 pub struct Packed<'a>(&'a [u8]);
 
-impl<'a> Packed<'a> {
-    pub(crate) fn new(bytes: &'a [u8]) -> Self {
-        Self(bytes)
-    }
-}
-
 impl Serialize for Packed<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.serialize_bytes(self.0)
     }
-}
-
-/// The bytes of a [`Packed`] table, or none if there are no rows.
-pub(crate) fn pack<const N: usize>(rows: impl Iterator<Item = [u64; N]> + Clone) -> Vec<u8> {
-    const { assert!(N <= u32::BITS as usize) };
-    let (mut least, mut most, mut count) = ([u64::MAX; N], [0; N], 0);
-    for row in rows.clone() {
-        for at in 0..N {
-            (least[at], most[at]) = (least[at].min(row[at]), most[at].max(row[at]));
-        }
-        count += 1;
-    }
-    if count == 0 {
-        return Vec::new();
-    }
-    let mut layout = Layout::of(least);
-    let mut bytes = Vec::new();
-    let present = || (0..N).filter(|&at| most[at] > 0);
-    let varying = || (0..N).filter(|&at| most[at] > least[at]);
-    let masks: [u32; 2] = [present().map(|at| 1 << at).sum(), varying().map(|at| 1 << at).sum()];
-    crate::append(&masks, &mut bytes);
-    present().for_each(|at| crate::append(&least[at], &mut bytes));
-    for at in varying() {
-        let width = (most[at] - least[at]).ilog2() as u8 + 1;
-        layout.add_column(at, width);
-        bytes.push(width);
-    }
-    let row_bits = layout.row_bits();
-    let len = bytes.len() + (count * row_bits).div_ceil(8);
-    bytes.reserve(len + size_of::<u64>() - bytes.len());
-    let (mut word, mut filled) = (0_u128, 0);
-    let mut put = |number: u64, width: usize| {
-        word |= u128::from(number) << filled;
-        filled += width;
-        if filled >= 64 {
-            bytes.extend_from_slice(&(word as u64).to_le_bytes());
-            (word, filled) = (word >> 64, filled - 64);
-        }
-    };
-    for row in rows {
-        for &Column { at, width, .. } in layout.columns() {
-            put(row[at] - least[at], width);
-        }
-        put(0, row_bits - layout.used_bits);
-    }
-    bytes.extend_from_slice(&(word as u64).to_le_bytes());
-    bytes.truncate(len);
-    bytes
 }
 
 /// Reads the rows of a [`Packed`] table in order.
@@ -136,9 +82,8 @@ struct Layout<const N: usize> {
 #[derive(Clone, Copy, Default)]
 struct Column {
     at: usize,
-    /// In bits, as is the width.
+    /// In bits.
     offset: usize,
-    width: usize,
     mask: u64,
 }
 
@@ -149,7 +94,7 @@ impl<const N: usize> Layout<N> {
 
     fn add_column(&mut self, at: usize, width: u8) {
         let (width, mask) = (usize::from(width), u64::MAX >> (64 - width));
-        self.columns[self.count] = Column { at, offset: self.used_bits, width, mask };
+        self.columns[self.count] = Column { at, offset: self.used_bits, mask };
         (self.count, self.used_bits) = (self.count + 1, self.used_bits + width);
     }
 
@@ -161,4 +106,3 @@ impl<const N: usize> Layout<N> {
         self.used_bits.max(LEAST_ROW_BITS)
     }
 }
-

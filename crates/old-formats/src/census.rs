@@ -169,7 +169,10 @@ pub struct Claims {
 }
 
 impl Claims {
-    pub(crate) fn new(held: impl Iterator<Item = ObjectId>, away: impl Iterator<Item = ObjectId>) -> Self {
+    pub(crate) fn new(
+        held: impl Iterator<Item = ObjectId>,
+        away: impl Iterator<Item = ObjectId>,
+    ) -> Self {
         Self { held: held.collect(), away: away.collect(), at_odds_with: None }
     }
 }
@@ -259,11 +262,6 @@ impl Census {
         is_sound
     }
 
-    /// A region whose claims this census could not believe.
-    pub(crate) fn at_odds_with(&self) -> Option<RegionId> {
-        self.count.as_ref()?.claims.as_ref()?.at_odds_with
-    }
-
     /// Takes a region's offers. That is the last that the census needs from it.
     pub(crate) fn hear(&mut self, region: RegionId, offers: Vec<Offer>) {
         let Some(count) = &mut self.count else { return };
@@ -308,11 +306,6 @@ impl Census {
         }
         self.affected = Affected { gone: unclaimed.into_iter().collect(), ..affected };
         verdicts
-    }
-
-    /// The outcome of the last census that ended here.
-    pub(crate) fn affected(&self) -> &Affected {
-        &self.affected
     }
 }
 

@@ -1,28 +1,12 @@
 //! What a region's log holds.
 
-use meridian_world::{CutId, Land, ObjectId, RegionId, ServerId, Stamp, TimeOfDay};
-use serde::{Deserialize, Serialize};
+use meridian_world::{CutId, ObjectId, RegionId, ServerId, Stamp, TimeOfDay};
+use serde::Deserialize;
 
-use crate::{
-    AbsenceCheck, HolderCheck, Request, Roll, Shipment, Tally,
-    batch_reader::BatchReader,
-    format::{MARK, Stored},
-    format3,
-    handoff::MAX_HANDOFFS,
-    packing::Garbled,
-};
-
-/// A little more than a plain move takes.
-const USUAL_REQUEST_BYTES: usize = 24;
+use crate::{AbsenceCheck, HolderCheck, Request, Roll, Shipment, Tally, format3};
 
 /// How postcard numbers three kinds of [`Command`].
 pub(crate) const SERVE: u8 = 0;
-const ADMIT: u8 = 1;
-const CONFIRM: u8 = 12;
-/// Far more than crosses one border in a step, but for a crowd or an import.
-const SMALL_SHIPMENT_BYTES: usize = 16 << 10;
-
-
 
 /// One thing for a region to do. Any of them may be done twice, or late, without harm.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Deserialize)]
@@ -95,15 +79,14 @@ pub enum Command {
     TakeOver,
 }
 
-impl Command {
-
-
-
-}
-
 /// What was done about a cut. Marks are no part of a region's state.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Deserialize)]
-pub enum CutStep { Mark, Seal(u64), Renew, Release }
+pub enum CutStep {
+    Mark,
+    Seal(u64),
+    Renew,
+    Release,
+}
 
 /// Requests from one gateway, served back to back and answered together.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Deserialize)]
@@ -120,13 +103,6 @@ pub struct Batch {
 }
 
 impl Batch {
-    /// How a batch that is `sent` says that no copy of a change left its client before `born`.
-    ///
-    /// Every copy must give the region the same stamp, so each is rounded down by itself.
-    pub(crate) fn age_ms(sent: Stamp, born: Stamp) -> u64 {
-        (sent.0 / 1000).saturating_sub(born.0 / 1000)
-    }
-
     /// Undoes [`Self::age_ms`].
     pub(crate) fn born(sent: Stamp, age_ms: u64) -> Stamp {
         Stamp((sent.0 / 1000).saturating_sub(age_ms) * 1000)

@@ -2,9 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use meridian_world::{
-    Bounds, Land, Layer, ObjectId, Outcome, Pose, Refusal, RegionId, Stamp, Version,
-};
+use meridian_world::{Bounds, Land, ObjectId, Outcome, Pose, Refusal, RegionId, Stamp, Version};
 
 use crate::{
     absence,
@@ -37,7 +35,6 @@ pub struct Commit<'a> {
     pub horizon: &'a mut Horizon,
     pub passers: &'a mut Passers,
     pub rulebook: &'a mut Rulebook,
-    
 }
 
 /// Changes to one object that have been made, and that nobody has been told of yet.
@@ -62,7 +59,7 @@ pub struct Before(BTreeMap<ObjectId, Earlier>);
 struct Earlier {
     version: Version,
     /// Its group's.
-bounds: Option<Bounds>,
+    bounds: Option<Bounds>,
 }
 
 impl Before {
@@ -72,7 +69,6 @@ impl Before {
         before.note(forest, id);
         before
     }
-
 
     pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
@@ -85,8 +81,8 @@ impl Before {
         }
         let root = forest.root_of(id);
         let (bounds, _) = root.record.outline();
-let members = forest.downward(root.id);
-self.0.extend(members.map(|it| (it.id, Earlier { version: it.record.version, bounds })));
+        let members = forest.downward(root.id);
+        self.0.extend(members.map(|it| (it.id, Earlier { version: it.record.version, bounds })));
     }
 }
 
@@ -212,10 +208,14 @@ impl Commit<'_> {
     /// group now belongs elsewhere, that is handed off.
     pub(crate) fn publish(&mut self, changes: &Unpublished) {
         let Unpublished { id, before, was_root } = *changes;
- let (record, target) = (&self.forest[id], self.residence(id));
- if record.parent().is_some() { self.forest.widen_for(id); } else if target != self.here && was_root {
- self.send_group(id, before.map(|pose| record.bounds_at(pose)), target, None);
- } else if target != self.here { self.send_record(id, before.map(Bounds::from), target); }
+        let (record, target) = (&self.forest[id], self.residence(id));
+        if record.parent().is_some() {
+            self.forest.widen_for(id);
+        } else if target != self.here && was_root {
+            self.send_group(id, before.map(|pose| record.bounds_at(pose)), target, None);
+        } else if target != self.here {
+            self.send_record(id, before.map(Bounds::from), target);
+        }
     }
 
     /// Publishes every object in `before`, and hands off each group that now belongs elsewhere.
@@ -304,5 +304,3 @@ impl Commit<'_> {
         self.exchange.hand_off(target, handoff, self.rules);
     }
 }
-
-

@@ -53,7 +53,11 @@ impl Doubtful {
     }
 
     /// Forgets the verdicts of any earlier census, and returns the offers for each home.
-    pub(crate) fn offer_all(&mut self, land: &Land, rules: Rules) -> BTreeMap<RegionId, Vec<Offer>> {
+    pub(crate) fn offer_all(
+        &mut self,
+        land: &Land,
+        rules: Rules,
+    ) -> BTreeMap<RegionId, Vec<Offer>> {
         let mut offers = BTreeMap::<_, Vec<_>>::new();
         for offer in (0..self.groups.len()).flat_map(|index| self.offers_of(index, rules)) {
             offers.entry(land.home_of(offer.id)).or_default().push(offer);
@@ -87,10 +91,6 @@ impl Doubtful {
         if self.awaited.remove(&home) {
             self.chosen.extend(verdict);
         }
-    }
-
-    pub(crate) fn groups(&self) -> impl Iterator<Item = &Group> {
-        self.groups.iter().map(|(group, _)| group)
     }
 
     pub(crate) fn awaited(&self) -> &BTreeSet<RegionId> {

@@ -4,8 +4,8 @@
 //! the emitter as it was then. So the event carries all that a view must know of that moment.
 
 use meridian_world::{
-    Blob, Bounds, Emission, EventOrder, Land, Layer, MAX_DATA_BYTES, Object, ObjectId, Place, Pose,
-    Stamp, Threshold, Version,
+    Blob, Bounds, Emission, EventOrder, Land, Layer, Object, ObjectId, Place, Pose, Stamp,
+    Threshold, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -84,7 +84,7 @@ impl Emitted {
         land: &Land,
     ) -> Option<Self> {
         let (world, root) = (forest.world_pose(id, land)?, forest.root_of(id).record);
-let (bounds, layer) = (root.bounds()?, root.layer());
+        let (bounds, layer) = (root.bounds()?, root.layer());
         let mut event = Self {
             order: forest[id].events.next_order(stamp),
             pose: world,
@@ -150,15 +150,5 @@ let (bounds, layer) = (root.bounds()?, root.layer());
         let distance_squared = from.distance_squared(to);
         let is_within = |radius_mm| distance_squared <= u64::from(radius_mm).pow(2);
         self.radius_mm.is_none_or(is_within).then_some(distance_squared)
-    }
-
-    /// About how much memory it takes, beyond its own size.
-    pub(crate) fn bytes(&self) -> usize {
-        self.payload.len() + self.origin.line.bytes() + size_of_val(&self.origin.riders[..])
-    }
-
-    /// Whether it can have happened on `land`.
-    pub(crate) fn fits(&self, land: &Land) -> bool {
-        self.pose.fits(land) && self.payload.len() <= MAX_DATA_BYTES && self.origin.line.fits(land)
     }
 }

@@ -3,11 +3,12 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use meridian_world::{LOSSES_IN_LINEAGE, Land, Object, ObjectId, RegionId, Stamp, Version};
+use meridian_world::{LOSSES_IN_LINEAGE, Land, ObjectId, RegionId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Affected, Shipment, Tally, census::{Census, Claims, News, Origin},
+    Shipment, Tally,
+    census::{Census, Claims, News, Origin},
     doubtful::Doubtful,
     forest::Forest,
     format::Rules,
@@ -56,10 +57,6 @@ impl Exchange {
         Self { outbox, inbox, whereabouts, census, ..self }
     }
 
-    pub(crate) fn outbox(&self) -> &Outbox {
-        &self.outbox
-    }
-
     pub(crate) fn inbox(&self) -> &Inbox {
         &self.inbox
     }
@@ -67,7 +64,6 @@ impl Exchange {
     pub(crate) fn whereabouts(&self) -> &Whereabouts {
         &self.whereabouts
     }
-
 
     /// Where to look for a record that isn't here, or `None` if there is none anywhere.
     ///
@@ -89,7 +85,6 @@ impl Exchange {
         let hint = self.whereabouts.hint(id).filter(|_| self.land.home_of(id) != self.here);
         hint.map(|hint| hint.region)
     }
-
 
     /// The one moment at which ownership moves.
     pub(crate) fn hand_off(&mut self, target: RegionId, handoff: Handoff, rules: Rules) {
@@ -158,19 +153,6 @@ impl Exchange {
         }
     }
 
-    /// What this region has had to do with the `other`.
-    pub(crate) fn tally_for(&self, other: RegionId) -> Tally {
-        let epoch = self.inbox.epoch();
-        Tally {
-            from: self.here,
-            epoch,
-            lineage: (epoch == self.census.newest_epoch()).then(|| self.census.lineage_of(other)),
-            admitted: self.inbox.admitted(other),
-            checksum: self.inbox.checksum(other),
-            confirmed: self.outbox.confirmed(other),
-        }
-    }
-
     pub(crate) fn is_at_odds_with(&self, tally: &Tally) -> bool {
         tally.is_at_odds_with(self.lineage(), &self.inbox, &self.outbox)
     }
@@ -194,11 +176,6 @@ impl Exchange {
         }
     }
 
-    /// Whether [`Self::report`] would do anything.
-    pub(crate) fn wants_report(&self) -> bool {
-        self.homes_to_report_to().next().is_some() || self.census.news() != News::None
-    }
-
     /// Tells homes where their records went, and begins a census if one is due.
     pub(crate) fn report(&mut self, forest: &mut Forest, rulebook: &Rulebook, rules: Rules) {
         if self.census.count_report() {
@@ -216,18 +193,12 @@ impl Exchange {
     fn homes_to_report_to(&self) -> impl Iterator<Item = RegionId> {
         self.whereabouts.homes_to_tell().filter(|&home| !self.outbox.has_hints_for(home))
     }
-
-
 }
 
 /// The steps of a [census](crate::census).
 impl Exchange {
     pub(crate) fn census(&self) -> &Census {
         &self.census
-    }
-
-    pub(crate) fn doubtful(&self) -> &Doubtful {
-        &self.doubtful
     }
 
     /// The lineage in which this region was last recovered by force, or 0.
@@ -254,11 +225,6 @@ impl Exchange {
     /// Whether this region was recovered, and has yet to hear of the others' parcels and bans.
     pub(crate) fn may_lack_rulings(&self) -> bool {
         self.census.is_incomplete() && self.census.has_had_losses(self.here)
-    }
-
-    /// False while a census has yet to say which of its records are its own.
-    pub(crate) fn is_sure_of_its_records(&self) -> bool {
-        !self.is_missing_records() && self.doubtful.groups().next().is_none()
     }
 
     /// Takes word that this region's own log was recovered by force.
@@ -358,7 +324,8 @@ impl Exchange {
 
     /// At the home: gives the verdicts, if every region has now been heard from.
     pub(crate) fn end_census_if_due(&mut self, forest: &Forest, horizon: &Horizon) {
-        if !self.census.is_due_to_end() { return;
+        if !self.census.is_due_to_end() {
+            return;
         }
         let unclaimed = self.whereabouts.take_unclaimed();
         let is_held = |id| forest.has(id) || self.whereabouts.hint(id).is_some();
@@ -373,7 +340,6 @@ impl Exchange {
                 self.outbox.post(region, Handoff::Note(Note::Verdict(verdict)));
             }
         }
-        
     }
 
     /// The doubtful groups that are this region's to serve again, once all verdicts have come.

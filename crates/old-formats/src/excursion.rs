@@ -16,7 +16,7 @@
 use meridian_world::{MAX_GROUP_DEPTH, MAX_GROUP_RADIUS_MM, ObjectId, timing};
 
 use crate::{
-    AbsenceCheck, absence::{Absence, Ticket},
+    absence::{Absence, Ticket},
     anchor::Anchor,
     attaching,
     commit::{Before, Commit},
@@ -77,18 +77,12 @@ pub(crate) fn arrive(commit: &mut Commit, id: ObjectId, visit: Option<&Visit>) {
     } else if commit.forest[id].anchor().is_some() {
         commit.send_away(before, id, back, None);
     } else {
-        
         commit.publish_groups(before);
     }
 }
 
 /// Hangs a child on its `parent` again, unless it has come off or been deleted in its absence.
-fn come_back(
-    commit: &mut Commit,
-    parent: ObjectId,
-    ticket: Ticket,
-    before: &mut Before,
-) {
+fn come_back(commit: &mut Commit, parent: ObjectId, ticket: Ticket, before: &mut Before) {
     let ((forest, site), child) = (commit.site(), ticket.child);
     if forest.get(parent).is_some_and(|it| it.has_load()) {
         before.note(forest, parent);

@@ -10,20 +10,17 @@
 
 use std::collections::BTreeMap;
 
-use meridian_world::{ObjectId, RegionId, Stamp, Tenure};
+use meridian_world::{ObjectId, Stamp, Tenure};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Command, WriterId, absence,
+    WriterId, absence,
     commit::{Before, Commit, Unpublished},
-    forest::Forest,
     hold,
     record::Record,
     stranding,
 };
 
-/// A roll call follows an avatar through so many regions. The next one starts nearer to it.
-const HOPS: u8 = 16;
 /// A handoff that takes longer than this has waited for a stopped region.
 const LONGEST_TRANSIT_MS: u32 = 250;
 
@@ -44,10 +41,6 @@ impl Uptime {
 
     pub(crate) fn ms_since(self, then: Self) -> u32 {
         self.total_ms.wrapping_sub(then.total_ms)
-    }
-
-    pub(crate) fn unbroken_ms(self) -> u32 {
-        self.unbroken_ms
     }
 
     /// How much of a handoff's way counts, if it `departed` from a region that has been running for
@@ -139,16 +132,17 @@ pub struct Roll {
 }
 
 impl Roll {
-    /// Those of the `avatars` that turn out to have been away for `grace_ms` are to be deleted.
-    pub(crate) fn new(avatars: Vec<(ObjectId, Attendance)>, grace_ms: u32) -> Self {
-        Self { avatars, grace_ms, hops_left: HOPS }
-    }
-
     /// Counts it against the avatars that are here.
     pub(crate) fn count(self, commit: &mut Commit) {
         for (id, attendance) in self.avatars {
- if let Some(login) = commit.forest.get_mut(id).and_then(Record::login_mut) && login.silence.count(attendance, commit.uptime) >= self.grace_ms
- && !hold::is_anchored(commit, id) && !stranding::delays_expiry(commit, id) { expire(commit, id); } }
+            if let Some(login) = commit.forest.get_mut(id).and_then(Record::login_mut)
+                && login.silence.count(attendance, commit.uptime) >= self.grace_ms
+                && !hold::is_anchored(commit, id)
+                && !stranding::delays_expiry(commit, id)
+            {
+                expire(commit, id);
+            }
+        }
     }
 }
 
@@ -189,27 +183,7 @@ impl Passers {
         self.held.remove(&id);
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
-        self.avatars.is_empty() && self.held.is_empty()
-    }
-
     pub(crate) fn into_held(self) -> impl Iterator<Item = (ObjectId, Tenure)> {
         self.held.into_iter()
-    }
-
-    /// Those of these avatars, and of those in `forest`, that have been silent for `least_ms`.
-    pub(crate) fn silent_with(
-        &self,
-        forest: &Forest,
-        now: Uptime,
-        least_ms: u32,
-    ) -> Vec<(ObjectId, WriterId)> {
-        let logins = forest.iter().filter_map(|(id, it)| Some((id, it.login()?)));
-        let here = logins.map(|(id, it)| (id, (it.writer, it.silence.length_ms(now))));
-        let all = here.chain(self.avatars.iter().map(|(id, it)| (*id, *it)));
-        let silent = all.filter(|(_, (_, silent_ms))| *silent_ms >= least_ms);
-        let mut silent = Vec::from_iter(silent.map(|(id, (writer, _))| (id, writer)));
-        silent.sort_unstable();
-        silent
     }
 }

@@ -7,8 +7,8 @@
 use std::ops::{Index, IndexMut};
 
 use meridian_world::{
-    Area, HashMap, Land, Layer, Layers, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, Movement, ObjectId, Place, Pose,
-    RegionId, Stamp, Transform, Version,
+    Area, HashMap, Land, Layer, Layers, MAX_GROUP_DEPTH, Movement, ObjectId, Place, Pose, Stamp,
+    Transform, Version,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -20,7 +20,6 @@ use crate::{
     group::Group,
     horizon::Horizon,
     record::{Body, Record},
-    
     rights,
     trespass::Ground,
 };
@@ -64,8 +63,6 @@ impl Forest {
         self.0.iter().map(|(id, record)| (*id, record))
     }
 
-
-
     /// The object, its parent, and so on up to its root.
     pub(crate) fn upward(&self, id: ObjectId) -> impl Iterator<Item = Member<'_>> {
         let first = Member { id, record: &self[id], depth: 0, path_mm: 0 };
@@ -97,7 +94,6 @@ impl Forest {
                 Some(Member { id, record, depth, path_mm: *path_mm + record.offset_mm() })
             })?;
             if let children @ [_, ..] = above.record.children() {
-                
                 levels.push((children, above.path_mm));
             }
             Some(above)
@@ -180,9 +176,6 @@ impl Forest {
             && self.root_of(id).record.pose().is_some_and(|it| area.contains(it.place))
     }
 
-
-
-
     /// The layer on which the object is seen, which is its root's.
     pub(crate) fn seen_layer(&self, id: ObjectId) -> Layer {
         let top = self.root_of(id).record;
@@ -260,10 +253,7 @@ impl Forest {
     }
 }
 
-impl Forest {
-}
-
-
+impl Forest {}
 
 /// Altering.
 impl Forest {
@@ -274,9 +264,6 @@ impl Forest {
     pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = (ObjectId, &mut Record)> {
         self.0.iter_mut().map(|(id, record)| (*id, record))
     }
-
-
-
 
     /// The record of an id. This is the only way in which a new one begins, and the caller must be
     /// the id's home if there is none. No earlier life of the id got beyond `floor`.

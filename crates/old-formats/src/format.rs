@@ -63,7 +63,8 @@ pub(crate) enum Rules {
     Format8,
     Format9,
     Format10,
-    Format11, Format12,
+    Format11,
+    Format12,
 }
 
 impl Rules {

@@ -3,7 +3,6 @@
 //! Nothing here may change, mistakes included. To learn how avatars expire from format 4 on, read
 //! [`expiry`](crate::expiry).
 
-
 use meridian_world::{HashMap, ObjectId};
 use serde::{Deserialize, Serialize};
 

@@ -57,7 +57,12 @@ pub struct Limit {
 impl Limit {
     /// `None` if there is no top speed of either kind. A gateway that has no cap sends no clock, so the region's
     /// stamp then stands in for it, and any number of teleports is allowed unless the rule forbids them.
-    pub(crate) fn of(pace: Option<Pace>, movement: Movement, stamp: Stamp, rules: Rules) -> Option<Self> {
+    pub(crate) fn of(
+        pace: Option<Pace>,
+        movement: Movement,
+        stamp: Stamp,
+        rules: Rules,
+    ) -> Option<Self> {
         let Some(top_speed) = movement.top_speed_mm_per_s else {
             return pace.map(|pace| Self { pace, movement, is_by_rule_alone: false });
         };
@@ -210,4 +215,3 @@ impl From<format2::Gait> for Gait {
         Self { last_place: Some(place), walked_until, teleported_at, ..Self::default() }
     }
 }
-

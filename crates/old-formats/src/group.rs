@@ -2,14 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use meridian_world::{
-    Bounds, HashMap, Land, Layer, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, ObjectId, Transform,
-};
+use meridian_world::ObjectId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    MAX_PLAYER_RECEIPTS, anchor::Anchor, format::Rules,
-    receipts::FEW_RECEIPTS, record::Record,
+    MAX_PLAYER_RECEIPTS, anchor::Anchor, format::Rules, receipts::FEW_RECEIPTS, record::Record,
 };
 
 /// A root, and all that hangs from it. Each object is followed at once by its own descendants.
@@ -34,32 +31,6 @@ impl Group {
 
     pub(crate) fn anchor(&self) -> Option<&Anchor> {
         self.0.first()?.1.anchor()
-    }
-
-
-    /// Whether it is one whole tree of sound records.
-    pub(crate) fn fits(&self, land: &Land) -> bool {
-        self.is_tree_under(self.anchor().and_then(|_| self.0[0].1.parent()), land)
-            && self.anchor().is_none_or(|it| it.ticket.child == self.root())
-    }
-
-    /// The same for one whose first object must name this `parent`.
-    pub(crate) fn is_tree_under(&self, parent: Option<ObjectId>, land: &Land) -> bool {
-        let records = HashMap::from_iter(self.0.iter().map(|(id, record)| (*id, record)));
-        let mut expected = Vec::from_iter(self.0.first().map(|(root, _)| (*root, parent, 0)));
-        let is_in_place = |(id, record): &(ObjectId, Record)| {
-            let Some((next, parent, depth)) = expected.pop() else { return false };
-            expected.extend(record.children().iter().rev().map(|&it| (it, Some(*id), depth + 1)));
-            (next, parent) == (*id, record.parent())
-                && depth <= MAX_GROUP_DEPTH
-                && (depth == 0 || record.anchor().is_none())
-                && record.fits(land)
-        };
-        (1..=MAX_GROUP_OBJECTS).contains(&records.len())
-            && records.len() == self.0.len()
-            && self.0.iter().all(is_in_place)
-            && expected.is_empty()
-            && parent.is_none_or(|it| !records.contains_key(&it))
     }
 
     /// Holds each object, together with all that a player has hung on it, to [`MAX_PLAYER_RECEIPTS`]
@@ -115,4 +86,3 @@ impl Group {
         }
     }
 }
-

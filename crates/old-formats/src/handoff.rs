@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meridian_world::{Bounds, Change, Land, Layers, ObjectId, RegionId, Ruling, Stamp};
+use meridian_world::{Bounds, Layers, ObjectId, RegionId, Ruling, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -14,9 +14,6 @@ use crate::{
     request::Attempt,
     whereabouts::Hint,
 };
-
-/// More than any channel will ever carry, and far from overflowing.
-pub(crate) const MAX_HANDOFFS: u64 = 1 << 62;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Handoff {
@@ -103,53 +100,8 @@ impl Handoff {
         stir(stir(checksum, id.0), self.departed().0)
     }
 
-    /// Where its objects were before they were sent.
-    pub(crate) fn came_from(&self) -> Option<Bounds> {
-        match self {
-            Self::Record { came_from, .. } | Self::Group { came_from, .. } => *came_from,
-            Self::Note(_) => None,
-        }
-    }
-
-
     pub(crate) fn is_an_excursion(&self) -> bool {
         matches!(self, Self::Group { group, .. } if group.anchor().is_some())
-    }
-
-    /// How many records it carries, counting a note as one.
-    pub(crate) fn weight(&self) -> usize {
-        if let Self::Group { group, .. } = self { group.0.len() } else { 1 }
-    }
-
-    /// The size of its records' data, properties and events.
-    pub(crate) fn carried_bytes(&self) -> usize {
-        match self {
-            Self::Record { record, .. } | Self::Note(Note::Doubtful { record, .. }) => {
-                record.carried_bytes()
-            }
-            Self::Group { group, .. } => group.0.iter().map(|(_, it)| it.carried_bytes()).sum(),
-            Self::Note(Note::Ruling(_, ruling)) => ruling.size_bytes(),
-            Self::Note(_) => 0,
-        }
-    }
-
-    fn fits(&self, land: &Land) -> bool {
-        if self.came_from().is_some_and(|it| !land.contains(it.place)) {
-            return false;
-        }
-        match self {
-            Self::Record { record, .. } | Self::Note(Note::Doubtful { record, .. }) => {
-                record.fits(land) && !record.is_in_group()
-            }
-            Self::Group { group, visit, .. } => {
-                group.fits(land) && visit.as_ref().is_none_or(|visit| visit.fits(group, land))
-            }
-            Self::Note(Note::Hints(hints) | Note::Claims { held: hints, .. }) => {
-                hints.iter().all(|(_, hint)| land.has(hint.region))
-            }
-            Self::Note(Note::Ruling(_, ruling)) => ruling.validate(land).is_ok(),
-            Self::Note(Note::Verdict(_) | Note::ParcelsInUse) => true,
-        }
     }
 }
 
@@ -206,17 +158,6 @@ impl Visit {
     pub(crate) fn next_hop(&self) -> Option<Self> {
         Some(Self { hops_left: self.hops_left.checked_sub(1)?, ..self.clone() })
     }
-
-    fn fits(&self, group: &Group, land: &Land) -> bool {
-        let Change { id, edit, .. } = &self.submission.change;
-        let is_an_excursion =
-            || *id == group.root() && (edit.parent().is_some() || edit.place().is_some());
-        self.submission.fits(land)
-            && !matches!(self.submission.asker, Asker::Avatar(_))
-            && self.replaced.as_ref().is_none_or(|it| it.is_before(self.submission.sequence))
-            && group.ids().any(|it| it == *id)
-            && (group.anchor().is_none() || is_an_excursion())
-    }
 }
 
 /// A run of handoffs from one outbox.
@@ -237,25 +178,8 @@ pub struct Shipment {
 }
 
 impl Shipment {
-    /// The size of its records' data, properties and events.
-    pub(crate) fn carried_bytes(&self) -> usize {
-        self.handoffs.iter().map(Handoff::carried_bytes).sum()
-    }
-
     /// The sequence number after this shipment's last.
     pub(crate) fn end(&self) -> u64 {
         self.first + self.handoffs.len() as u64
-    }
-
-    /// Whether a change waits for it to be admitted.
-    pub(crate) fn has_visit(&self) -> bool {
-        let has_visit = |it: &Handoff| matches!(it, Handoff::Group { visit: Some(_), .. });
-        self.handoffs.iter().any(|it| has_visit(it) || it.is_an_excursion())
-    }
-
-    pub(crate) fn fits(&self, land: &Land) -> bool {
-        land.has(self.source)
-            && self.first.max(self.lineage) < MAX_HANDOFFS
-            && self.handoffs.iter().all(|handoff| handoff.fits(land))
     }
 }

@@ -9,7 +9,7 @@ use meridian_world::{Edit, ObjectId, RegionId, Stamp, timing};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AbsenceCheck, absence::{self, Ticket},
+    absence::{self, Ticket},
     commit::Commit,
     expiry::Uptime,
     forest::Forest,
@@ -49,11 +49,7 @@ pub(crate) fn summon(commit: &mut Commit, parent: ObjectId, for_ms: u32) {
 /// Whether an object must put off its visit to `target`, since its group has been summoned.
 ///
 /// Groups in a ring would wait for each other. So only a visit to a region with a higher number waits.
-pub(crate) fn awaits_a_visitor(
-    commit: &Commit,
-    id: ObjectId,
-    target: RegionId,
-) -> bool {
+pub(crate) fn awaits_a_visitor(commit: &Commit, id: ObjectId, target: RegionId) -> bool {
     let stay = commit.forest.root_of(id).record.links.as_ref().and_then(|it| it.stay);
     commit.rules.are_since_12()
         && commit.here < target
@@ -130,9 +126,8 @@ pub(crate) fn wait_for(
     for (parent, ticket) in absent {
         let Some(absence) = commit.forest[parent].absence(ticket) else { continue };
         let ends = after(absence.began, timing::EXCURSION_HOLD);
-        
+
         waits |= commit.stamp <= ends;
-        
     }
     waits
 }

@@ -11,7 +11,7 @@ use meridian_world::{ObjectId, RegionId, Tenure, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Command, absence,
+    absence,
     commit::{Before, Commit},
     hold, passage,
     record::Record,
@@ -51,14 +51,15 @@ impl HolderCheck {
         }
     }
 
-    pub(crate) fn origin(&self) -> RegionId {
-        self.origin
-    }
-
     /// Does whatever of the check can be done in this region.
     pub(crate) fn step(self, commit: &mut Commit) {
-        let is_gone = || commit.whereto(self.avatar).is_none() && !commit.forest.get(self.avatar).is_some_and(Record::is_avatar);
- if self.is_gone || self.origin == commit.here && is_gone() { self.end_tenures(commit); }
+        let is_gone = || {
+            commit.whereto(self.avatar).is_none()
+                && !commit.forest.get(self.avatar).is_some_and(Record::is_avatar)
+        };
+        if self.is_gone || self.origin == commit.here && is_gone() {
+            self.end_tenures(commit);
+        }
     }
 
     fn end_tenures(self, commit: &mut Commit) {
@@ -66,7 +67,7 @@ impl HolderCheck {
             let tenure = Tenure { avatar: self.avatar, term };
             let is_held = commit.forest.get(id).and_then(Record::tenure) == Some(tenure);
             let is_anchored = is_held && hold::is_anchored(commit, id);
-if is_held && !is_anchored && !stranding::delays_fall(commit, id) {
+            if is_held && !is_anchored && !stranding::delays_fall(commit, id) {
                 let before = Before::of(commit.forest, id);
                 if commit.forest.comes_off_for(id, None) {
                     let (forest, site) = commit.site();
@@ -77,5 +78,4 @@ if is_held && !is_anchored && !stranding::delays_fall(commit, id) {
             }
         }
     }
-
 }

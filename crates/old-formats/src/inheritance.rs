@@ -116,15 +116,14 @@ impl Inheritance {
         unprotected.after(&Patch { data, place, ..self.protected.to_patch() })
     }
 
-    /// The same, as scans and cuts list it.
-    pub(crate) fn listed(&self) -> SavedAvatar {
-        let whole = self.whole();
-        SavedAvatar { lasting: Lasting::of(&whole, &self.pending), ..whole }
-    }
-
     /// The same, in which the `earlier` one's pending values are laid over a backup's. The login that gets them is past
     /// all that the backup had, which was `saved_at` that date.
-    pub(crate) fn with_pending(self, of_backup: SavedAvatar, saved_at: Stamp, earlier: &Self) -> Self {
+    pub(crate) fn with_pending(
+        self,
+        of_backup: SavedAvatar,
+        saved_at: Stamp,
+        earlier: &Self,
+    ) -> Self {
         Self { pending: overlaid(&of_backup, &earlier.pending, saved_at), ..self }
     }
 
@@ -145,17 +144,13 @@ impl Inheritance {
         self.protected != SavedAvatar::default() || self.pending.gives_anything()
     }
 
-    pub(crate) fn carried_bytes(&self) -> usize {
-        self.protected.carried_bytes() + self.pending.carried_bytes()
-    }
-
-    /// Whether one that has come from another server is safe to work with on `land`.
-    pub(crate) fn fits(&self, land: &Land) -> bool {
-        self.protected.place.iter().chain(&self.pending.place).all(|&place| land.contains(place))
-    }
-
     /// Gives it to the `state` that a login makes. A service's login gets only what it doesn't name itself.
-    pub(crate) fn pass_to(&self, state: &mut State, login: Attempt, rules: Rules) -> Result<(), Refusal> {
+    pub(crate) fn pass_to(
+        &self,
+        state: &mut State,
+        login: Attempt,
+        rules: Rules,
+    ) -> Result<(), Refusal> {
         if *self == Self::default() {
             return Ok(());
         }

@@ -68,11 +68,40 @@ mod serving;
 mod short_move;
 mod stranding;
 mod tally;
+#[cfg(test)]
+mod tests;
 mod toll;
 mod trespass;
 mod whereabouts;
-#[cfg(test)]
-mod tests;
 
-pub use self::{absence::Absence, arrival::Duplicates, doubtful::Doubtful, exchange::Exchange, group::Group, handoff::{Handoff, Note}, marks::Marks, outbox::Outbox, record::{Body, Links, Login, Record}, region::Region, salvage::Gaps};
-use self::{absence_check::{AbsenceCheck, Absentee}, census::Affected, command::{Batch, Command}, emitted::{Emitted, Origin}, encoding::append, expiry::Roll, gait::Pace, handoff::Shipment, holder_check::HolderCheck, horizon::{COLLECTION_INTERVAL, RETRY_LIMIT}, line::Line, merged::Replaced, receipts::MAX_PLAYER_RECEIPTS, request::{Asker, Lead, Operation, Player, Request, Submission, WriterId}, rulebook::{RulingCopy, RulingStep}, tally::Tally};
+pub use self::{
+    absence::Absence,
+    arrival::Duplicates,
+    doubtful::Doubtful,
+    exchange::Exchange,
+    group::Group,
+    handoff::{Handoff, Note},
+    marks::Marks,
+    outbox::Outbox,
+    record::{Body, Links, Login, Record},
+    region::Region,
+    salvage::Gaps,
+};
+use self::{
+    absence_check::{AbsenceCheck, Absentee},
+    census::Affected,
+    command::{Batch, Command},
+    emitted::{Emitted, Origin},
+    encoding::append,
+    expiry::Roll,
+    gait::Pace,
+    handoff::Shipment,
+    holder_check::HolderCheck,
+    horizon::{COLLECTION_INTERVAL, RETRY_LIMIT},
+    line::Line,
+    merged::Replaced,
+    receipts::MAX_PLAYER_RECEIPTS,
+    request::{Asker, Lead, Operation, Player, Request, Submission, WriterId},
+    rulebook::{RulingCopy, RulingStep},
+    tally::Tally,
+};

@@ -9,19 +9,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use meridian_world::{Land, ObjectId, RegionId, Stamp};
+use meridian_world::RegionId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Shipment, format::since_6,
+    Shipment,
+    format::since_6,
     handoff::{Handoff, Note},
 };
-
-/// Keeps a backlog from becoming one huge log entry at the target.
-const MAX_SHIPMENT_RECORDS: usize = 4096;
-/// A longer backlog is not searched for one record.
-const MAX_SEARCHED_RECORDS: usize = 256;
-
 
 /// Handoffs that their targets have not yet confirmed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,22 +102,6 @@ impl Outbox {
         done
     }
 
-    pub(crate) fn targets_from(&self, first: RegionId) -> impl Iterator<Item = RegionId> {
-        self.waiting.range(first..).map(|(target, _)| *target)
-    }
-
-    pub(crate) fn census_notes(&self) -> usize {
-        self.census_notes
-    }
-
-    /// False only if `target` has confirmed every handoff of the id's record.
-    pub(crate) fn may_hold(&self, target: RegionId, id: ObjectId) -> bool {
-        let Some(waiting) = self.waiting.get(&target) else { return false };
-        let mut records = waiting.iter().flat_map(Handoff::records).enumerate();
-        waiting.len() > MAX_SEARCHED_RECORDS
-            || records.any(|(nth, (held, _))| held == id || nth == MAX_SEARCHED_RECORDS)
-    }
-
     /// The handoffs that `target` has yet to confirm.
     pub(crate) fn waiting_for(&self, target: RegionId) -> impl Iterator<Item = &Handoff> {
         self.waiting.get(&target).into_iter().flatten()
@@ -131,35 +110,6 @@ impl Outbox {
     pub(crate) fn has_hints_for(&self, target: RegionId) -> bool {
         self.waiting_for(target).any(|handoff| matches!(handoff, Handoff::Note(Note::Hints(_))))
     }
-
-    /// The waiting handoffs for `target` from number `from` on, after the number of the first.
-    /// They end with the one that uses up `room_bytes`.
-    pub(crate) fn waiting_from(
-        &self,
-        target: RegionId,
-        from: u64,
-        room_bytes: usize,
-    ) -> Option<(u64, Vec<Handoff>)> {
-        let confirmed = self.confirmed(target);
-        let first = from.max(confirmed);
-        let waiting = self.waiting.get(&target)?.iter().skip((first - confirmed) as usize);
-        let (mut records, mut bytes) = (0, 0);
-        let has_room = |handoff: &&Handoff| {
-            let fits = bytes < room_bytes || handoff.carried_bytes() == 0;
-            (records, bytes) = (records + handoff.weight(), bytes + handoff.carried_bytes());
-            fits && records <= MAX_SHIPMENT_RECORDS
-        };
-        let handoffs: Vec<_> = waiting.take_while(has_room).cloned().collect();
-        (!handoffs.is_empty()).then_some((first, handoffs))
-    }
-
-    /// Every waiting handoff, after its target and its number.
-    pub(crate) fn numbered(&self) -> impl Iterator<Item = (RegionId, u64, &Handoff)> {
-        self.waiting.iter().flat_map(|(&target, queue)| {
-            queue.iter().zip(self.confirmed(target)..).map(move |(it, number)| (target, number, it))
-        })
-    }
-
 }
 
 fn is_of_census(handoff: &Handoff) -> bool {
@@ -190,16 +140,6 @@ impl Inbox {
         self.admitted.get(&source).copied().unwrap_or(self.epoch)
     }
 
-    /// The same for each source that has sent anything.
-    pub(crate) fn all_admitted(&self) -> impl Iterator<Item = (RegionId, u64)> {
-        self.admitted.iter().map(|(&source, &next)| (source, next))
-    }
-
-    /// Of all the handoffs that have been admitted from `source`.
-    pub(crate) fn checksum(&self, source: RegionId) -> u64 {
-        self.checksums.with(source, [])
-    }
-
     pub(crate) fn epoch(&self) -> u64 {
         self.epoch
     }
@@ -207,7 +147,8 @@ impl Inbox {
     /// Counts and returns the handoffs of `shipment` that are next in line.
     pub(crate) fn admit(&mut self, mut shipment: Shipment) -> Vec<Handoff> {
         let expected = self.admitted(shipment.source);
-        if shipment.first > expected || shipment.end() <= expected { Vec::new()
+        if shipment.first > expected || shipment.end() <= expected {
+            Vec::new()
         } else {
             self.admitted.insert(shipment.source, shipment.end());
             let new = shipment.handoffs.split_off((expected - shipment.first) as usize);
@@ -215,5 +156,4 @@ impl Inbox {
             new
         }
     }
-
 }

@@ -6,14 +6,13 @@
 use std::{borrow::Cow, fmt};
 
 use serde::{
-    Deserialize, Deserializer, Serialize, Serializer,
+    Deserialize, Deserializer, Serialize,
     de::{Error, SeqAccess, Visitor},
 };
-use smallvec::SmallVec;
 
 use crate::{
     Operation, Replaced, Request, WriterId,
-    bit_table::{self, Packed, Rows},
+    bit_table::{Packed, Rows},
     short_move::{self, COLUMNS, Mover, OldMove},
 };
 
@@ -49,7 +48,11 @@ pub struct Unpacker<'a> {
 
 impl<'a> Unpacker<'a> {
     /// Takes the next item, once the last is [done](Self::is_in_a_run).
-    pub(crate) fn take(&mut self, item: Item<'a>, requests: &mut Vec<Request>) -> Result<(), Garbled> {
+    pub(crate) fn take(
+        &mut self,
+        item: Item<'a>,
+        requests: &mut Vec<Request>,
+    ) -> Result<(), Garbled> {
         let writer = self.writer.ok_or(Garbled);
         match item {
             Item::Writer(named) => self.writer = Some(named),
@@ -84,15 +87,11 @@ impl<'a> Unpacker<'a> {
         requests.extend((0..count.min(most)).map(|_| short_move::request_of(rows.take(), service)));
         self.run = (count > most).then(|| (mover, count - most));
     }
-
-    /// How many rows its tables have left.
-    pub(crate) fn rows_left(&self) -> usize {
-        self.tables.iter().flatten().map(Rows::len).sum()
-    }
 }
 
-
-pub(crate) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Request>, D::Error> {
+pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<Request>, D::Error> {
     deserializer.deserialize_seq(Items)
 }
 
@@ -116,4 +115,3 @@ impl<'de> Visitor<'de> for Items {
         Ok(requests)
     }
 }
-

@@ -7,7 +7,7 @@
 //! A part has a share in that passage. But one that a service has slowed or sold since has a passage of its own. If the
 //! thing is put back, such a part comes off first.
 
-use meridian_world::{Account, Land, ObjectId, Place, Pose, Rotation, Transform};
+use meridian_world::{Account, ObjectId, Place, Pose, Rotation, Transform};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -37,7 +37,11 @@ pub struct Spot {
 }
 
 impl Passage {
-    pub(crate) fn new(account: Option<&Account>, avatar: Option<ObjectId>, origin: Spot) -> Box<Self> {
+    pub(crate) fn new(
+        account: Option<&Account>,
+        avatar: Option<ObjectId>,
+        origin: Spot,
+    ) -> Box<Self> {
         Box::new(Self { account: account.cloned(), avatar, origin })
     }
 
@@ -53,12 +57,24 @@ impl Passage {
     }
 
     /// Whether its player may leave `id` there.
-    pub(crate) fn may_end(&self, id: ObjectId, at: &Transform, forest: &Forest, site: Site) -> bool {
+    pub(crate) fn may_end(
+        &self,
+        id: ObjectId,
+        at: &Transform,
+        forest: &Forest,
+        site: Site,
+    ) -> bool {
         !trespasses(id, at, self.account.as_ref(), forest, site)
     }
 
     /// Whether `id` is where its `buyer` may leave it, and its player may not.
-    pub(crate) fn delivers(&self, id: ObjectId, buyer: &Account, forest: &Forest, site: Site) -> bool {
+    pub(crate) fn delivers(
+        &self,
+        id: ObjectId,
+        buyer: &Account,
+        forest: &Forest,
+        site: Site,
+    ) -> bool {
         forest.transform(id).is_some_and(|at| {
             !self.may_end(id, &at, forest, site) && !trespasses(id, &at, Some(buyer), forest, site)
         })
@@ -71,11 +87,6 @@ impl Passage {
             forest.spot(id, site.ground()) == Some(sold_at)
                 && self.delivers(id, owner, forest, site)
         })
-    }
-
-    /// Whether one that has come from another server is safe to work with on `land`.
-    pub(crate) fn fits(&self, land: &Land) -> bool {
-        land.contains(self.origin.place)
     }
 }
 

@@ -30,15 +30,4 @@ impl Pauses {
         }
         self.ends.push_back(ends);
     }
-
-    /// Whether the region has been recovered by force since its last collection.
-    pub(crate) fn is_just_recovered(&self) -> bool {
-        self.is_just_recovered
-    }
-
-    /// Whether `stamp` lies in one, so that the region has no entry with it.
-    pub(crate) fn cover(&self, stamp: Stamp) -> bool {
-        self.ends.iter().any(|&[before, after]| before < stamp && stamp < after)
-    }
 }
-

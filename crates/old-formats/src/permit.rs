@@ -39,7 +39,11 @@ pub struct Permit<'a> {
 impl<'a> Permit<'a> {
     /// Judges a change, and alters nothing. Its record must be in `forest`. So must any parent that
     /// it names, unless the record doesn't [admit](plan::admits) it.
-    pub(crate) fn grant(attempt: Attempt<'a>, forest: &Forest, site: Site) -> Result<Self, Refusal> {
+    pub(crate) fn grant(
+        attempt: Attempt<'a>,
+        forest: &Forest,
+        site: Site,
+    ) -> Result<Self, Refusal> {
         let rules = site.rules;
         let record = &forest[attempt.id()];
         plan::admits(record, attempt, rules)?;
@@ -141,11 +145,6 @@ impl<'a> Permit<'a> {
     /// Whether it takes riders off the object.
     pub(crate) fn leaves_riders_behind(&self) -> bool {
         matches!(&self.plan, Plan::Put(state) if !state.left_behind.is_empty())
-    }
-
-    /// Whether the object's data will be set.
-    pub(crate) fn sets_data(&self) -> bool {
-        matches!(self.plan, Plan::Put(State { data: Some(_), .. }))
     }
 
     /// Makes the change, and returns the object's version. Nothing may have altered `forest` since

@@ -101,7 +101,12 @@ struct Unpacked {
 }
 
 impl Receipt {
-    pub(crate) fn new(author: impl Into<Author>, sequence: u64, outcome: Outcome, stamp: Stamp) -> Self {
+    pub(crate) fn new(
+        author: impl Into<Author>,
+        sequence: u64,
+        outcome: Outcome,
+        stamp: Stamp,
+    ) -> Self {
         let Author { writer, player } = author.into();
         let (version, refusal) = (outcome.unwrap_or_default(), outcome.err());
         Self { writer, sequence, version, refusal, stamp, streak: 0, replaced: None, player }
@@ -185,7 +190,12 @@ impl Receipts {
     /// The answer to a change that must not be made now, or `None` for a new change.
     ///
     /// If any copy of the change was ever made, that was at a stamp above `born`.
-    pub(crate) fn recall(&self, author: impl Into<Author>, sequence: u64, born: Stamp) -> Option<Outcome> {
+    pub(crate) fn recall(
+        &self,
+        author: impl Into<Author>,
+        sequence: u64,
+        born: Stamp,
+    ) -> Option<Outcome> {
         self.recall_with(author.into(), sequence, born, &mut Unpacked::default())
     }
 
@@ -193,7 +203,12 @@ impl Receipts {
     ///
     /// Such moves are sent again when their region is overloaded, so this must not cost more for
     /// each of them as their number grows.
-    pub(crate) fn recall_each(&self, author: Author, moves: &Replaced, born: Stamp) -> Vec<Outcome> {
+    pub(crate) fn recall_each(
+        &self,
+        author: Author,
+        moves: &Replaced,
+        born: Stamp,
+    ) -> Vec<Outcome> {
         let mut unpacked = Unpacked::default();
         let recall = |sequence| self.recall_with(author, sequence, born, &mut unpacked);
         moves.sequences().map_while(recall).collect()
@@ -231,11 +246,6 @@ impl Receipts {
 
     pub(crate) fn knows(&self, writer: WriterId) -> bool {
         self.kept.first_from(writer, 0).is_some()
-    }
-
-    #[cfg(test)]
-    pub(crate) fn len(&self) -> usize {
-        self.kept.len()
     }
 
     /// Keeps `receipt`, and drops its writer's from before `oldest_retry`.

@@ -136,4 +136,3 @@ fn count_of(run: &[Emitted]) -> Emitted {
     let stands_for = run.iter().map(|it| it.stands_for.max(1)).fold(0, u32::saturating_add);
     Emitted { stands_for, ..run[run.len() - 1].as_count() }
 }
-

@@ -4,13 +4,12 @@ use std::collections::BTreeMap;
 
 use meridian_world::{
     Account, Attachment, Bounds, Control, ControlChange, Data, Edit, Land, Layer, Object, ObjectId,
-    Offset, Place, Pose, Provenance, Refusal, RegionId, Rotation, SavedAvatar, SavedRule,
-    SharedRules, Stamp, Tenure, Version,
+    Offset, Place, Pose, Refusal, RegionId, Rotation, SharedRules, Stamp, Tenure, Version,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Absentee, Emitted, Player, WriterId,
+    Absentee, Player, WriterId,
     absence::{Absence, Ticket},
     anchor::Anchor,
     cargo::Cargo,
@@ -204,40 +203,6 @@ impl Record {
         self.body.as_ref().map_or(const { &SharedRules::NONE }, |body| &body.data.extras().rules)
     }
 
-    /// What is saved for its player's next login, if it is an avatar that the player has logged out of.
-    pub(crate) fn saved_rule(&self, id: ObjectId) -> Option<SavedRule> {
-        self.saved.inheritance().map(|_| SavedRule::Avatar(id, self.listed()))
-    }
-
-    /// The same for a backup, which also needs to know what the player has had.
-    pub(crate) fn backed_up_rule(&self, id: ObjectId) -> Option<SavedRule> {
-        let delivered = self.saved.delivered();
-        (self.saved.inheritance().is_some() || delivered > Stamp(0)).then(|| {
-            let mut listed = self.listed();
-            listed.lasting.delivered = delivered;
-            SavedRule::Avatar(id, listed)
-        })
-    }
-
-    /// What a backup needs of its past.
-    pub(crate) fn provenance(&self, id: ObjectId) -> Provenance {
-        let Some(links) = &self.links else { return Provenance::default() };
-        // No import brings a holder back.
-        let is_by_a_borrower = links.hung_by_holder.as_ref().is_some_and(|it| !it.owns(id, self));
-        let is_hung_by_player = self.is_hung_by_player() && !is_by_a_borrower;
-        Provenance { fell_from: links.fell_from.clone(), is_hung_by_player }
-    }
-
-    fn listed(&self) -> SavedAvatar {
-        let saved_place = self.saved.inheritance().and_then(Inheritance::place);
-        let mut listed = Inheritance::of(self, self.pose(), Rules::Format12).listed();
-        if self.parent().is_some() {
-            // A service has seated it, so its own place is only an offset.
-            listed.place = saved_place;
-        }
-        listed
-    }
-
     /// The holder and its term, if the object has a holder.
     pub(crate) fn tenure(&self) -> Option<Tenure> {
         let Control { holder, term, .. } = self.control();
@@ -265,7 +230,6 @@ impl Record {
         self.links.iter().flat_map(|links| &links.absences)
     }
 
-
     pub(crate) fn absence(&self, ticket: Ticket) -> Option<&Absence> {
         self.links.as_ref()?.absences.get(&ticket)
     }
@@ -288,17 +252,6 @@ impl Record {
 
     pub(crate) fn children(&self) -> &[ObjectId] {
         self.links.as_ref().map_or(&[], |links| &links.children)
-    }
-
-    /// The size of all that can make it large: its data, properties and outfit, live or saved, and its events.
-    pub(crate) fn carried_bytes(&self) -> usize {
-        let own = self.body.as_ref().map_or(0, |it| {
-            it.data.len()
-                + it.data.extras().properties.bytes()
-                + it.data.extras().outfit.size_bytes()
-        });
-        let saved = self.saved.inheritance().map_or(0, Inheritance::carried_bytes);
-        own + saved + self.events.all().iter().map(Emitted::bytes).sum::<usize>()
     }
 
     pub(crate) fn links_mut(&mut self) -> &mut Links {
@@ -344,25 +297,6 @@ impl Record {
         let (size_mm, radius_mm) = below.map_or((0, 0), |it| (it.size_mm, it.radius_mm));
         Bounds { place: pose.place, size_mm: size_mm.max(pose.size_mm), radius_mm }
     }
-
-    /// Whether a record that has come from another server is safe to work with on `land`.
-    pub(crate) fn fits(&self, land: &Land) -> bool {
-        let are_sound = |links: &Links| {
-            (self.body.is_some() || !self.has_load())
-                && links.handoffs < 1 << 62
-                && links.anchor.iter().all(|it| self.parent().is_some() && it.fits(land))
-                && links.obstacle.iter().all(|it| land.has(it.1.region))
-                && links.other_obstacles.iter().all(|it| land.has(it.region))
-                && links.passage.iter().all(|it| it.fits(land))
-                && links.absences.values().all(|it| it.fits(land))
-        };
-        self.body.iter().all(|body| body.pose.fits_with(&body.data, land))
-            && self.links.as_deref().is_none_or(are_sound)
-            && self.events.all().iter().all(|event| event.fits(land))
-            && self.saved.inheritance().is_none_or(|it| it.fits(land))
-            && self.gait.iter().flat_map(|it| it.last_place).all(|place| land.contains(place))
-    }
-
 
     pub(crate) fn take_version(&mut self) -> Version {
         self.version = self.version.next();

@@ -6,9 +6,18 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AbsenceCheck, Command, HolderCheck, Tally, append,
     arrival::{Arrivals, Duplicates},
-    batch_reader::BatchReader, commit::Commit, exchange::Exchange, expiry::{Passers, Uptime}, forest::Forest,
+    batch_reader::BatchReader,
+    commit::Commit,
+    exchange::Exchange,
+    expiry::{Passers, Uptime},
+    forest::Forest,
     format::{MARK, OldRegion, Rules, Stored, before_4, since_4, since_10, since_12},
-    format1, format2, horizon::Horizon, pauses::Pauses, rulebook::{Rulebook, steps}, salvage::Gaps, serving,
+    format1, format2,
+    horizon::Horizon,
+    pauses::Pauses,
+    rulebook::{Rulebook, steps},
+    salvage::Gaps,
+    serving,
 };
 
 /// One replica's copy of a region whose log has had only entries of formats 1 to 12.
@@ -53,7 +62,6 @@ impl Region {
         }
     }
 
-
     /// Whether `entry` is in a format that can follow this state. In a whole log, each is.
     pub fn can_apply(&self, entry: &[u8]) -> bool {
         match open(entry) {
@@ -95,7 +103,6 @@ impl Region {
         (rules, before): (Rules, Stamp),
         commands: &'a [u8],
         gaps: Option<&mut Gaps>,
-        
     ) -> &'a [u8] {
         let commit = &mut Commit {
             rules,
@@ -108,7 +115,6 @@ impl Region {
             rulebook: &mut self.rulebook,
             exchange: &mut self.exchange,
             horizon: &mut self.horizon,
-            
         };
         let duplicates = &mut self.duplicates;
         let rest = if let Some(mut batch) = BatchReader::open(commands) {
@@ -134,7 +140,6 @@ impl Region {
         rest
     }
 
-
     fn upgrade(&mut self, old: OldRegion) {
         (self.forest, self.exchange, self.horizon) = old.into_format2().upgrade();
     }
@@ -147,7 +152,9 @@ impl Region {
 
     /// The whole state, in format 12 unless it is still in format 1 or 2.
     pub fn snapshot(&self) -> Vec<u8> {
-        if let Some(old) = &self.older { return old.snapshot(); }
+        if let Some(old) = &self.older {
+            return old.snapshot();
+        }
         let mut bytes = MARK.to_vec();
         append(self, &mut bytes);
         bytes
@@ -179,7 +186,6 @@ impl Region {
         head.map_or(Stamp(0), |(_, _, stamp)| stamp)
     }
 
-
     /// How many records it has, and pointers to records that are elsewhere.
     pub fn id_count(&self) -> usize {
         let count = || self.forest.iter().len() + self.exchange.whereabouts().len();
@@ -192,7 +198,9 @@ impl Region {
     }
 
     /// The ids for which this region has met a second record, each with the object that it set aside.
-    pub fn duplicates(&self) -> impl Iterator<Item = (ObjectId, Option<Object>)> { self.duplicates.iter() }
+    pub fn duplicates(&self) -> impl Iterator<Item = (ObjectId, Option<Object>)> {
+        self.duplicates.iter()
+    }
 }
 
 /// An entry's stamp and commands, if it is in one of these formats.
@@ -220,7 +228,8 @@ fn carry_out(command: Command, commit: &mut Commit, duplicates: &mut Duplicates)
             call.count(commit);
             HolderCheck::start_all(commit);
         }
-        Command::Elapse { ms, was_broken } => commit.uptime.advance(ms, was_broken), Command::Cut(..) | Command::TakeOver => {}
+        Command::Elapse { ms, was_broken } => commit.uptime.advance(ms, was_broken),
+        Command::Cut(..) | Command::TakeOver => {}
         Command::RollCall { roll, checks_holders } => {
             roll.count(commit);
             if checks_holders {
@@ -239,8 +248,6 @@ fn carry_out(command: Command, commit: &mut Commit, duplicates: &mut Duplicates)
             commit.forest.collect(commit.horizon, commit.stamp, commit.rules);
             commit.rulebook.collect(commit.horizon.stamp(), commit.rules);
             steps::begin_rounds(commit);
-            
         }
     }
 }
-

@@ -1,8 +1,8 @@
 //! What a writer asks of a region.
 
 use meridian_world::{
-    Account, Change, CutRequest, Edit, Land, Layers, ObjectId, Patch, Proviso, Refusal, RegionId,
-    Ruling, Stamp, Threshold,
+    Account, Change, CutRequest, Edit, Layers, ObjectId, Proviso, Refusal, RegionId, Stamp,
+    Threshold,
 };
 use serde::{Deserialize, Serialize};
 
@@ -18,11 +18,6 @@ use crate::{
 pub struct WriterId(pub u64);
 
 impl WriterId {
-    /// From a `random` number, whose lowest bit gives way to whether the session is a player's.
-    pub(crate) const fn new(random: u64, is_player: bool) -> Self {
-        Self(random & !1 | is_player as u64)
-    }
-
     /// Whether it is held to [`MAX_PLAYER_RECEIPTS`](crate::MAX_PLAYER_RECEIPTS).
     pub(crate) fn is_player(self) -> bool {
         self.0 & 1 == 1
@@ -48,20 +43,6 @@ impl Request {
     /// A request that stands for nothing but itself.
     pub(crate) fn new(writer: WriterId, operation: Operation) -> Self {
         Self { writer, operation, replaced: None }
-    }
-
-    pub(crate) fn fits(&self, land: &Land) -> bool {
-        match (&self.operation, &self.replaced) {
-            (Operation::Change(it), replaced) => {
-                it.fits(land) && replaced.as_ref().is_none_or(|moves| moves.is_before(it.sequence))
-            }
-            (Operation::Rule(copy), None) => copy.ruling.validate(land).is_ok(),
-            (Operation::StepRuling(step), None) => match &**step {
-                RulingStep::Decide(_, ruling, _) => ruling.validate(land).is_ok(),
-                RulingStep::Announce | RulingStep::Settle(..) => true,
-            },
-            (_, replaced) => replaced.is_none(),
-        }
     }
 }
 
@@ -103,18 +84,6 @@ pub enum Operation {
 }
 
 impl Operation {
-    /// The parcel or ban that it would put in force.
-    pub(crate) fn ruling(&self) -> Option<&Ruling> {
-        match self {
-            Self::Rule(copy) => Some(&copy.ruling),
-            Self::StepRuling(step) => match &**step {
-                RulingStep::Decide(_, ruling, _) => Some(ruling),
-                RulingStep::Announce | RulingStep::Settle(..) => None,
-            },
-            _ => None,
-        }
-    }
-
     /// The one object that it is about, if there is one.
     pub(crate) fn object(&self) -> Option<ObjectId> {
         match self {
@@ -166,61 +135,6 @@ impl Submission {
             asker: Asker::Service,
             proviso: None,
         }
-    }
-
-    /// About how much it carries besides its few fixed fields.
-    pub(crate) fn carried_bytes(&self) -> usize {
-        self.change.edit.carried_bytes() + self.proviso.as_deref().map_or(0, Proviso::size_bytes)
-    }
-
-    /// The same change from `player`, in the short form if that says enough.
-    pub(crate) fn by(self, player: Player) -> Self {
-        let is_short = self.is_avatars_move() && player.avatar == Some(self.change.id);
-        let asker = if is_short { Asker::Avatar(player.pace) } else { Some(player).into() };
-        Self { asker, ..self }
-    }
-
-    /// Whether the writer is a player.
-    pub(crate) fn is_players(&self) -> bool {
-        !matches!(self.asker, Asker::Service)
-    }
-
-    /// The caps on how far it may move things, if its writer has any.
-    pub(crate) fn pace(&self) -> Option<Pace> {
-        match &self.asker {
-            Asker::Service => None,
-            Asker::Player(player) => player.pace,
-            Asker::Avatar(pace) => *pace,
-        }
-    }
-
-    /// Notes in a capped player's change how long it has been at its gateway, whose clock reads so.
-    pub(crate) fn note_wait(&mut self, running_stamp: Stamp) {
-        let pace = match &mut self.asker {
-            Asker::Service => return,
-            Asker::Player(player) => &mut player.pace,
-            Asker::Avatar(pace) => pace,
-        };
-        if let Some(pace) = pace {
-            pace.waited_us = running_stamp.0.saturating_sub(pace.at.0);
-        }
-    }
-
-    /// Its patch, if that sets the place and perhaps the rest of the pose, with no conditions.
-    pub(crate) fn plain_move(&self) -> Option<&Patch> {
-        self.change.plain_move()
-    }
-
-    fn is_avatars_move(&self) -> bool {
-        self.as_avatar && self.plain_move().is_some()
-    }
-
-    pub(crate) fn fits(&self, land: &Land) -> bool {
-        let is_astray =
-            matches!(self.lead, Lead::In(region) | Lead::InOrBeyond(region) if !land.has(region));
-        let says_enough = !matches!(self.asker, Asker::Avatar(_)) || self.is_avatars_move();
-        let is_suited = self.proviso.iter().all(|it| it.suits(&self.change.edit));
-        self.change.validate(land).is_ok() && !is_astray && says_enough && is_suited
     }
 }
 

@@ -17,16 +17,14 @@ pub(crate) mod steps;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use meridian_world::{Account, Area, Ban, Land, RegionId, Ruling, SavedRule, Stamp, TimeOfDay};
+use meridian_world::{Account, Area, Land, Ruling, Stamp, TimeOfDay};
 use serde::{Deserialize, Serialize};
-
 
 pub(crate) use self::parcels::Parcels;
 use self::{bans::Bans, docket::Docket};
 use crate::{
-    WriterId, append,
+    WriterId,
     format::{Rules, since_12},
-    
 };
 
 /// When a ruling was stamped, and by whom.
@@ -78,7 +76,6 @@ pub enum RulingStep {
     Settle(RulingSubject, Stamp),
 }
 
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rulebook {
     parcels: Parcels,
@@ -94,7 +91,6 @@ impl Rulebook {
     pub(crate) fn parcels(&self) -> &Parcels {
         &self.parcels
     }
-
 
     /// As its arbiter, makes a writer's numbered `request`, or answers it from its receipt.
     pub(crate) fn decide(
@@ -114,18 +110,18 @@ impl Rulebook {
             || self.docket.has_made(&key, request.1)
             || self.was_replaced_before_12(request, ruling)
         {
-            if let Some(standing) = self.docket.unsettled_on(&key.1).cloned() { self.issue(standing, now); } return;
+            if let Some(standing) = self.docket.unsettled_on(&key.1).cloned() {
+                self.issue(standing, now);
+            }
+            return;
         } else if may_be_overtaken || self.docket.may_have_forgotten(request.0, request.1) {
             return;
         }
         let copy = self.issue(ruling.clone(), now);
         self.docket.record(request, ruling, copy.stamp);
-        if ruling.other_keepers(land).next().is_none() { self.settle(&key.1, copy.stamp); }
-    }
-
-    /// No ruling so far has a higher stamp, if the region's is `now`.
-    pub(crate) fn ruled_until(&self, now: Stamp) -> Stamp {
-        now.max(self.horizon).max(self.bans.newest()).max(self.parcels.newest())
+        if ruling.other_keepers(land).next().is_none() {
+            self.settle(&key.1, copy.stamp);
+        }
     }
 
     /// See [`RulingStep::Settle`].
@@ -189,23 +185,10 @@ impl Rulebook {
         self.parcels.begin_use();
     }
 
-
-    /// The rulings that the region `here` answers for. Each has one such region. A region has no time of
-    /// day, so some of the bans may be over.
-    pub(crate) fn listed(&self, here: RegionId, land: &Land) -> Vec<SavedRule> {
-        let parcels = self.parcels.starting_in(land.area_of(here)).map(Ruling::Parcel);
-        let bans = self.bans.unlifted().filter(|_| here == Ban::FIRST_KEEPER);
-        parcels.chain(bans.map(Ruling::Ban)).map(SavedRule::Ruling).collect()
-    }
-
     /// Every ruling that it keeps, repeals too.
     pub(crate) fn all(&self) -> impl Iterator<Item = (Stamp, Ruling)> {
         let parcels = self.parcels.all().map(|(stamp, it)| (stamp, Ruling::Parcel(it)));
         parcels.chain(self.bans.all().map(|(stamp, it)| (stamp, Ruling::Ban(it))))
-    }
-
-    pub(crate) fn has_bans(&self) -> bool {
-        !self.bans.is_empty()
     }
 
     pub(crate) fn age_bans(&mut self, now: TimeOfDay) {

@@ -2,7 +2,9 @@
 
 use meridian_world::{HashSet, RegionId};
 
-use crate::{Shipment, arrival::Arrivals, commit::Commit, forest::Forest, handoff::Handoff, outbox::Inbox};
+use crate::{
+    Shipment, arrival::Arrivals, commit::Commit, forest::Forest, handoff::Handoff, outbox::Inbox,
+};
 
 /// Stands in for the inbox while a log that lacks some entries is replayed. The inbox would wait for ever for
 /// the handoffs that were in those.
@@ -11,7 +13,7 @@ pub struct Gaps {
     /// The region's own, as it was before the first shipment.
     pub inbox: Option<Inbox>,
     /// The handoffs that have been taken, by source and number.
-pub taken: HashSet<(RegionId, u64)>,
+    pub taken: HashSet<(RegionId, u64)>,
 }
 
 impl Gaps {
@@ -46,5 +48,3 @@ fn drop_older_records(handoff: &Handoff, Commit { forest, land, .. }: &mut Commi
         }
     }
 }
-
-

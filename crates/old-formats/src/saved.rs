@@ -108,7 +108,11 @@ impl Saved {
     }
 
     /// Fails if that is no longer known.
-    pub(crate) fn has_repeal_since(&self, lifted: Restriction, read_at: Stamp) -> Result<bool, Refusal> {
+    pub(crate) fn has_repeal_since(
+        &self,
+        lifted: Restriction,
+        read_at: Stamp,
+    ) -> Result<bool, Refusal> {
         self.0.as_ref().map_or(Ok(false), |it| it.repeals.has_since(lifted, read_at))
     }
 

@@ -3,8 +3,8 @@
 use meridian_world::{Edit, Emission, ObjectId, Outcome, Refusal};
 
 use crate::{
-    Asker, Batch, Command, Emitted, Operation, Origin, Player,
-    Request, Submission, WriterId, absence, attaching,
+    Asker, Batch, Emitted, Operation, Origin, Player, Request, Submission, WriterId, absence,
+    attaching,
     batch_reader::{BatchReader, Heading},
     commit::{Commit, Unpublished},
     hold, proviso,
@@ -17,14 +17,16 @@ use crate::{
 
 /// Serves a batch that is about one object, unless that was sent on after the object.
 pub(crate) fn pursue(commit: &mut Commit, batch: Batch, hops_left: u8) {
-    if hops_left == 0 || batch.quarry().and_then(|id| commit.whereto(id)).is_none() { serve(commit, batch); }
+    if hops_left == 0 || batch.quarry().and_then(|id| commit.whereto(id)).is_none() {
+        serve(commit, batch);
+    }
 }
 
 pub(crate) fn serve(commit: &mut Commit, batch: Batch) {
     let Batch { gateway, number, sent, requests } = batch;
     let mut serving = Serving::new(commit, Heading { gateway, number, sent });
     requests.iter().for_each(|request| serving.take(request));
-serving.publish();
+    serving.publish();
 }
 
 /// The same for a batch that has yet to be unpacked.
@@ -33,28 +35,34 @@ pub(crate) fn serve_packed(commit: &mut Commit, batch: &mut BatchReader) {
     let mut requests = Vec::new();
     let rules = serving.commit.rules;
     while rules.read(|| batch.read(&mut requests)).expect("an entry holds commands") {
-        requests.iter().for_each(|request| serving.take(request)); }
-serving.publish();
+        requests.iter().for_each(|request| serving.take(request));
+    }
+    serving.publish();
 }
 
-struct Serving<'a, 'b> { commit: &'a mut Commit<'b>, heading: Heading,
+struct Serving<'a, 'b> {
+    commit: &'a mut Commit<'b>,
+    heading: Heading,
     /// Changes to one object that follow each other are published as one. So an object that
     /// crosses borders faster than it can be handed off goes straight to where it ends up.
     unpublished: Option<Unpublished>,
     /// The writer and the object of the last change that was [deferred](Fate::Deferred).
- deferred: Option<(WriterId, ObjectId)>, }
+    deferred: Option<(WriterId, ObjectId)>,
+}
 
- /// What has become of a change.
- #[derive(PartialEq)]
- pub(crate) enum Fate {
- /// It is made, refused or sent on.
- Settled,
- /// It must be sent again. Its writer's later requests for the same object may not overtake it.
- Deferred, }
+/// What has become of a change.
+#[derive(PartialEq)]
+pub(crate) enum Fate {
+    /// It is made, refused or sent on.
+    Settled,
+    /// It must be sent again. Its writer's later requests for the same object may not overtake it.
+    Deferred,
+}
 
- impl<'a, 'b> Serving<'a, 'b> { fn new(commit: &'a mut Commit<'b>, heading: Heading) -> Self { Self { commit, heading, unpublished: None, deferred: None } }
-
-
+impl<'a, 'b> Serving<'a, 'b> {
+    fn new(commit: &'a mut Commit<'b>, heading: Heading) -> Self {
+        Self { commit, heading, unpublished: None, deferred: None }
+    }
 
     fn publish(&mut self) {
         self.unpublished.iter().for_each(|run| self.commit.publish(run));
@@ -66,20 +74,37 @@ struct Serving<'a, 'b> { commit: &'a mut Commit<'b>, heading: Heading,
         if self.unpublished.as_ref().is_some_and(|run| Some(run.id) != id) {
             self.publish();
         }
-        if id.is_some_and(|id| self.deferred == Some((writer, id)) || self.commit.whereto(id).is_some()) { return; }
- match &request.operation {
- Operation::Change(submission) => self.change_with_replaced(request, submission),
- &Operation::Touch(id) => if let Some(record) = self.commit.forest.get_mut(id) { _ = record.touch(writer, self.commit.uptime); },
- &Operation::Summon { id, for_ms } => {
- // Its last moves may be about to take it away.
- self.publish();
- if self.commit.whereto(id).is_none() { hold::summon(self.commit, id, for_ms); } }
- Operation::Rule(copy) => steps::heeding_first_parcel(self.commit, |commit| steps::keep(commit, writer, copy)),
- Operation::StepRuling(step) => steps::heeding_first_parcel(self.commit, |commit| steps::take(commit, writer, step)),
- // The others only read.
- _ => {} } }
+        if id.is_some_and(|id| {
+            self.deferred == Some((writer, id)) || self.commit.whereto(id).is_some()
+        }) {
+            return;
+        }
+        match &request.operation {
+            Operation::Change(submission) => self.change_with_replaced(request, submission),
+            &Operation::Touch(id) => {
+                if let Some(record) = self.commit.forest.get_mut(id) {
+                    _ = record.touch(writer, self.commit.uptime);
+                }
+            }
+            &Operation::Summon { id, for_ms } => {
+                // Its last moves may be about to take it away.
+                self.publish();
+                if self.commit.whereto(id).is_none() {
+                    hold::summon(self.commit, id, for_ms);
+                }
+            }
+            Operation::Rule(copy) => {
+                steps::heeding_first_parcel(self.commit, |commit| steps::keep(commit, writer, copy))
+            }
+            Operation::StepRuling(step) => {
+                steps::heeding_first_parcel(self.commit, |commit| steps::take(commit, writer, step))
+            }
+            // The others only read.
+            _ => {}
+        }
+    }
 
- /// Another copy may have had some of the moves made that a request stands for. They are always
+    /// Another copy may have had some of the moves made that a request stands for. They are always
     /// the first few.
     fn change_with_replaced(&mut self, request: &Request, submission: &Submission) {
         let (writer, born) = (request.writer, Batch::born(self.heading.sent, submission.age_ms));
@@ -108,7 +133,12 @@ struct Serving<'a, 'b> { commit: &'a mut Commit<'b>, heading: Heading,
 
     fn change(&mut self, attempt: Attempt) {
         let (id, edit) = (attempt.id(), attempt.edit());
-        if self.fence(attempt).is_some() || self.commit.recall(attempt).is_some() { return; } else if hold::delays(self.commit, id, edit) { self.deferred = Some((attempt.writer, id)); return; }
+        if self.fence(attempt).is_some() || self.commit.recall(attempt).is_some() {
+            return;
+        } else if hold::delays(self.commit, id, edit) {
+            self.deferred = Some((attempt.writer, id));
+            return;
+        }
         let (forest, site) = self.commit.site();
         let is_judged_here = trespass::distant_judge(attempt, forest, site).is_none();
         let record = &self.commit.forest[id];
@@ -119,14 +149,17 @@ struct Serving<'a, 'b> { commit: &'a mut Commit<'b>, heading: Heading,
             && !self.may_reach_the_absent(attempt, record);
         let Some(outcome) = is_alone.then(|| self.commit.make_alone(attempt)).flatten() else {
             self.publish();
-            if attaching::serve(self.commit, attempt) == Fate::Deferred { self.deferred = Some((attempt.writer, id)); } return;
+            if attaching::serve(self.commit, attempt) == Fate::Deferred {
+                self.deferred = Some((attempt.writer, id));
+            }
+            return;
         };
         match (outcome, edit) {
             (Err(_), _) => {}
             (Ok(_), Edit::Emit(emission)) => self.emit(id, emission),
-            (Ok(_), _) => _ = self.unpublished.get_or_insert(first), }
+            (Ok(_), _) => _ = self.unpublished.get_or_insert(first),
+        }
     }
-
 
     /// A player's change is judged by all that hangs from its object, including what is away just now. So is
     /// any change that may [strand](stranding) the object.
@@ -179,7 +212,7 @@ struct Serving<'a, 'b> { commit: &'a mut Commit<'b>, heading: Heading,
     fn emit(&mut self, id: ObjectId, emission: &Emission) {
         let Commit { forest, land, stamp, rules, .. } = &mut *self.commit;
         let Some(mut event) = Emitted::new(id, emission, *stamp, forest, land) else { return };
-        
+
         if !rules.are_since_5() {
             event.origin = Origin::default();
         } else if !rules.are_since_12() {

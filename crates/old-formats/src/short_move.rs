@@ -22,57 +22,6 @@ pub enum Mover {
     Avatar,
 }
 
-impl Mover {
-    /// Whose move it is, if the request has a short form.
-    pub(crate) fn of(request: &Request) -> Option<Self> {
-        let Operation::Change(it @ Submission { veto: None, lead: Lead::Unknown, .. }) =
-            &request.operation
-        else {
-            return None;
-        };
-        it.plain_move()?;
-        match it.asker {
-            Asker::Service => Some(Self::Service),
-            Asker::Avatar(_) => Some(Self::Avatar),
-            Asker::Player(_) => None,
-        }
-    }
-}
-
-/// The row of a request that [has one](Mover::of).
-pub(crate) fn row_of(request: &Request) -> Row {
-    let Operation::Change(it) = &request.operation else { unreachable!("it is a move") };
-    let Edit::Update(patch) = &it.change.edit else { unreachable!("it is a move") };
-    let Place { x, y, z } = patch.place.unwrap_or_default();
-    let Rotation { yaw, pitch, roll } = patch.rotation.unwrap_or_default();
-    let (writer, pace) = match &it.asker {
-        Asker::Avatar(pace) => (request.writer.0, pace.as_ref()),
-        _ => (0, None),
-    };
-    let of_pace = |field: fn(&Pace) -> u64| pace.map_or(0, field);
-    [
-        it.change.id.0,
-        x.into(),
-        y.into(),
-        z.into(),
-        yaw.into(),
-        it.sequence,
-        it.retry_depth,
-        it.age_ms,
-        u64::from(it.as_avatar) * AS_AVATAR + u64::from(patch.rotation.is_some()) * HAS_ROTATION,
-        pitch.into(),
-        roll.into(),
-        patch.size_mm.map_or(0, |size_mm| u64::from(size_mm) + 1),
-        writer,
-        of_pace(|it| it.at.0),
-        of_pace(|it| it.waited_us),
-        of_pace(|it| it.held_up_ms.into()),
-        of_pace(|it| it.speed_mm_per_s.get().into()),
-        of_pace(|it| it.teleport_gap_s.into()),
-        of_pace(|it| u64::from(it.teleport_burst.get()) - 1),
-    ]
-}
-
 /// Undoes [`row_of`]. A `service` is named apart from its rows.
 pub(crate) fn request_of(row: Row, service: Option<WriterId>) -> Request {
     let [id, x, y, z, yaw, sequence, retry_depth, age_ms, flags, pitch, roll, size, rest @ ..] =

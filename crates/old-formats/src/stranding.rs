@@ -9,13 +9,14 @@ use std::time::Duration;
 use meridian_world::{ObjectId, timing};
 
 use crate::{
-    Absentee, serving::Fate,
+    Absentee,
     absence::Absent,
     commit::Commit,
     hold,
     permit::Permit,
     plan::{Plan, State},
     record::Record,
+    serving::Fate,
 };
 
 /// In format 6 a region asked after an absent child for so long beyond the usual hold, before it said that it was overdue.
@@ -46,10 +47,7 @@ pub(crate) fn awaited(commit: &Commit, id: ObjectId, permit: &Permit) -> Absent 
 }
 
 /// Asks after the `absent` children, and returns them if none is still worth waiting for.
-pub(crate) fn overdue(
-    commit: &mut Commit,
-    absent: Absent,
-) -> Option<Box<[Absentee]>> {
+pub(crate) fn overdue(commit: &mut Commit, absent: Absent) -> Option<Box<[Absentee]>> {
     let region = commit.here;
     let all =
         Vec::from_iter(absent.iter().map(|&(parent, ticket)| Absentee { parent, ticket, region }));
@@ -64,8 +62,10 @@ pub(crate) fn put_off(commit: &mut Commit, id: ObjectId, awaited: Absent) -> Fat
     let ends =
         absences.map(|it| hold::after(it.began, timing::EXCURSION_HOLD + LONG_INQUIRY)).min();
     let inquiry = if ends < Some(commit.stamp) { SHORT_INQUIRY } else { LONG_INQUIRY };
-    if overdue(commit, awaited).is_some() && !commit.rules.are_since_7() { hold::is_inquiring(commit, id, inquiry.as_millis() as u32); }
-Fate::Deferred
+    if overdue(commit, awaited).is_some() && !commit.rules.are_since_7() {
+        hold::is_inquiring(commit, id, inquiry.as_millis() as u32);
+    }
+    Fate::Deferred
 }
 
 /// Whether any of the `absent` children has set out so lately that its region can't count as stopped yet.

@@ -7,13 +7,10 @@
 //! A tally says only what its region has committed, and the other region judges it in its own log.
 //! So in a world that has lost nothing, no tally is ever at odds with it, however late it comes.
 
-use meridian_world::{Land, RegionId};
+use meridian_world::RegionId;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    handoff::MAX_HANDOFFS,
-    outbox::{Inbox, Outbox},
-};
+use crate::outbox::{Inbox, Outbox};
 
 /// What one region has had to do with another, in the epoch that it is in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -35,11 +32,6 @@ impl Tally {
     /// Whether the two regions have exchanged nothing.
     pub(crate) fn is_blank(&self) -> bool {
         self.admitted == self.epoch && self.confirmed == self.epoch
-    }
-
-    /// Whether it may be applied on `land`.
-    pub(crate) fn fits(&self, land: &Land) -> bool {
-        land.has(self.from) && self.admitted < MAX_HANDOFFS
     }
 
     /// Whether it tells of something that the other region, which has all these, should remember and doesn't.

@@ -59,6 +59,12 @@ fn each_entry_of_format_12_does_what_it_did_in_its_day() {
     replay(include_bytes!("../recorded/format12.bin"));
 }
 
+/// These are from c9aa2778's simulator: the smallest that between them had each field in each of its kinds.
+#[test]
+fn each_entry_that_the_simulator_of_format_12_recorded_does_what_it_did_in_its_day() {
+    replay(include_bytes!("../recorded/format12-simulated.bin"));
+}
+
 fn replay(recorded: &[u8]) {
     let recorded: Vec<[Vec<u8>; 3]> = postcard::from_bytes(recorded).unwrap();
     let restore = |snapshot: &[u8]| Region::decode(snapshot).unwrap();

@@ -51,11 +51,6 @@ impl Whereabouts {
         self.away.len()
     }
 
-    /// Gives back the memory of hints that have gone.
-    pub(crate) fn shrink(&mut self) {
-        self.away.shrink_to(2 * self.away.len());
-    }
-
     /// A `home` that is given is [told](Self::tell) without more ado.
     pub(crate) fn departed(&mut self, id: ObjectId, hint: Hint, home: Option<RegionId>) {
         self.away.insert(id, hint);

@@ -38,7 +38,8 @@ fn a_handoff_that_was_under_way_goes_on_after_the_upgrade() {
             unreported: Default::default(),
         },
     };
-    let region = crate::Region::decode(&postcard::to_stdvec(&old).unwrap()).unwrap().into_format12();
+    let region =
+        crate::Region::decode(&postcard::to_stdvec(&old).unwrap()).unwrap().into_format12();
 
     let outbox = &region.exchange.outbox;
     let departed = outbox.waiting[&NEIGHBOUR].iter().flat_map(crate::Handoff::records);
@@ -46,7 +47,8 @@ fn a_handoff_that_was_under_way_goes_on_after_the_upgrade() {
     assert_eq!(outbox.confirmed(NEIGHBOUR), 4);
     assert_eq!(region.exchange.inbox.admitted(NEIGHBOUR), 7);
     let trail = region.exchange.whereabouts.hint(CUP).map(|it| (it.region, it.version));
-    assert_eq!(trail, Some((NEIGHBOUR, Version(9)))); }
+    assert_eq!(trail, Some((NEIGHBOUR, Version(9))));
+}
 
 #[test]
 fn a_retry_is_still_recognised_after_the_upgrade() {

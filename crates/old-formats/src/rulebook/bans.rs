@@ -11,8 +11,6 @@ use crate::{
     format::{Rules, since_12},
 };
 
-/// Under 1.5 MB, however long their names and reasons.
-const PAGE_BANS: usize = 1024;
 /// A ban is forgotten only once it has been over at every reading of a week, so clocks that are wrong
 /// for less than that lose none.
 const READINGS_A_PERIOD: u64 = 7 * 24 * 3600 / COLLECTION_INTERVAL.as_secs();
@@ -46,7 +44,6 @@ struct Period {
     earliest: TimeOfDay,
 }
 
-
 impl Bans {
     pub(crate) fn rank_of(&self, account: &Account) -> Option<Rank> {
         self.positions.get(account).map(|position| self.rulings[position].0)
@@ -60,17 +57,8 @@ impl Bans {
         self.rulings.insert(position, (rank, ban.clone()));
     }
 
-
-    pub(crate) fn is_empty(&self) -> bool {
-        self.rulings.is_empty()
-    }
-
     pub(crate) fn all(&self) -> impl Iterator<Item = (Stamp, Ban)> {
         self.rulings.values().map(|(rank, ban)| (rank.0, ban.clone()))
-    }
-
-    pub(crate) fn unlifted(&self) -> impl Iterator<Item = Ban> {
-        self.rulings.values().map(|(_, ban)| ban).filter(|ban| ban.until_s > 0).cloned()
     }
 
     /// Forgets those that were lifted before `horizon`, and returns how many.
@@ -111,4 +99,3 @@ impl From<Stored> for Bans {
         Self { rulings, period, positions }
     }
 }
-

@@ -37,7 +37,12 @@ impl Docket {
         self.forgotten.get(&writer).is_some_and(|it| request <= it.request)
     }
 
-    pub(crate) fn record(&mut self, (writer, request): (WriterId, u64), ruling: &Ruling, made_at: Stamp) {
+    pub(crate) fn record(
+        &mut self,
+        (writer, request): (WriterId, u64),
+        ruling: &Ruling,
+        made_at: Stamp,
+    ) {
         self.receipts.insert((writer, ruling.into()), Receipt { request, made_at });
         self.unsettled.insert(ruling.into(), (made_at, ruling.clone()));
     }

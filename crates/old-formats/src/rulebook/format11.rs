@@ -18,7 +18,12 @@ pub struct Receipt {
 
 impl Rulebook {
     /// Takes a copy of a ruling at the stamp `now`. Returns false if another may outrank it.
-    pub(crate) fn take_before_12(&mut self, writer: WriterId, copy: &RulingCopy, now: Stamp) -> bool {
+    pub(crate) fn take_before_12(
+        &mut self,
+        writer: WriterId,
+        copy: &RulingCopy,
+        now: Stamp,
+    ) -> bool {
         let (subject, standing) = ((&copy.ruling).into(), self.rank_on(&copy.ruling));
         let (number, rank) = ((copy.request, copy.attempt), (copy.stamp, writer));
         let receipt = self.old_receipts.entry((writer, subject)).or_default();

@@ -1,8 +1,8 @@
 //! The parcels in and around one region.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
-use meridian_world::{Account, Area, Parcel, Place, Stamp};
+use meridian_world::{Account, Area, Parcel, Stamp};
 use rstar::{AABB, RTree, primitives::Rectangle};
 use serde::{Deserialize, Serialize};
 
@@ -36,17 +36,12 @@ impl Parcels {
         })
     }
 
-
     pub(super) fn begin_use(&mut self) {
         self.are_in_use = true;
     }
 
     pub(super) fn rank_of(&self, area: Area) -> Option<Rank> {
         self.rulings.get(&area).map(|(rank, _)| *rank)
-    }
-
-    pub(super) fn newest(&self) -> Stamp {
-        self.rulings.values().map(|((stamp, _), _)| *stamp).max().unwrap_or_default()
     }
 
     pub(super) fn set(&mut self, parcel: &Parcel, rank: Rank) {
@@ -59,13 +54,6 @@ impl Parcels {
         self.rulings
             .iter()
             .map(|(&area, (rank, all))| (rank.0, Parcel { area, accounts: all.clone() }))
-    }
-
-    /// Those whose lowest corner is in `area`.
-    pub(super) fn starting_in(&self, area: Area) -> impl Iterator<Item = Parcel> {
-        let starts = move |it: &Area| area.contains(Place::new(it.min[0], it.min[1], 0));
-        let rulings = self.rulings.iter().filter(move |(it, (_, all))| starts(it) && all.is_some());
-        rulings.map(|(&area, (_, accounts))| Parcel { area, accounts: accounts.clone() })
     }
 
     /// Forgets the areas that were freed before `horizon`, and returns how many.
