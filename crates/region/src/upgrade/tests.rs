@@ -34,6 +34,19 @@ fn upgraded(snapshot: &[u8]) -> Region {
     region
 }
 
+/// Writes what is between quotes in numbers, since it may have brackets.
+fn hide_strings(text: &str) -> String {
+    let text = text.replace(r"\\", "/").replace(r#"\""#, "'");
+    let parts = text.split('"').zip([false, true].into_iter().cycle());
+    parts
+        .map(
+            |(part, is_quoted)| {
+                if is_quoted { format!("{:?}", part.as_bytes()) } else { part.into() }
+            },
+        )
+        .collect()
+}
+
 /// Takes a field out of a `Debug` text, wherever it is, and returns its values.
 fn take_field(text: &mut String, name: &str) -> String {
     let mut values = String::new();
@@ -55,7 +68,7 @@ fn take_field(text: &mut String, name: &str) -> String {
 
 /// Every field by its name, but for the parcels' tree. The pointers to other regions are put in order.
 fn text_of(value: &impl Debug, dropped: &[&str]) -> (String, Vec<String>) {
-    let mut text = format!("{value:?}").replace("index: RTree", "tree: RTree");
+    let mut text = hide_strings(&format!("{value:?}")).replace("index: RTree", "tree: RTree");
     dropped.iter().chain(&["tree"]).for_each(|name| drop(take_field(&mut text, name)));
     let away = take_field(&mut text, "away").replace(['{', '}', ' ', ','], "");
     let mut away = Vec::from_iter(away.split("ObjectId").map(String::from));
