@@ -101,7 +101,12 @@ a census with no claims or histories (before 7 and 4), a doubtful record on its 
 
 **How it was checked.**
 
-@@RESULTS@@
+- c9aa2778's simulator recorded each entry with its region's snapshots: plain, with `--rules`, with `--hostile`, with `--tumble`, and with forced recoveries. The frozen crate gave the same state for all 1,029,846. 212,606 of them ended in the midst of a census.
+- 65,713 of those states were converted, and compared field by field. So is every recorded state of formats 2 to 12, in a test.
+- Three servers each of c9aa2778, 0.2.0 and 0.1.0 played `fleet` or `border` at `--side 2 --scale 0.06`, and were killed in mid-run. Each release and today's code opened a copy of the folders. Their exports of 2,673, 2,673 and 1,205 objects agreed in every field that the release wrote. `salvage --all` of the nine folders gave the same lines as c9aa2778's.
+- Formats 3 to 11 have only their recorded entries and folders. The retry limit and the ageing of bans are seldom or never reached in such short runs, and rest on that code being c9aa2778's.
+
+**What it costs.** `region/src` went from 17,200 lines to 14,100, and the frozen crate has about 12,700. A region that is still in the old form takes each snapshot in one step, and is converted in one step. Neither has been timed for a crowd.
 
 **The types of `world` are shared**, with what their methods do. `recorded/format12-simulated.bin` guards them. It has the smallest of the simulator's entries that between them show each field and variant of the state, and each pair of a field and its value's kind.
 

@@ -63,7 +63,6 @@ pub struct Record {
     /// The sessions that it has been taken from, oldest first: the last few, and all that still have receipts.
     /// They are told so even once it has gone.
     #[serde(with = "since_12")]
-    #[expect(clippy::box_collection, reason = "nearly every record has none")]
     pub superseded: Option<Box<Vec<WriterId>>>,
 }
 
