@@ -19,8 +19,34 @@ Nothing is handed over while most servers are overloaded, or while any frame wai
 
 ## Why it is not in
 
-- **`nor_while_they_have_a_thirtieth` fails.** Near objects pause for 5,277 ms, against a limit of 5,000. It passes at 9d3c2c9c, which lacks the change. It is not traced.
-- **A wrong guess:** that small parts cost a starved front more rounds and packets. With no hand-over on a starved server, the pause was the same to the microsecond. So look at the healthy servers, at the new order, or at the simulator's instalments.
+- **`nor_while_they_have_a_thirtieth` fails.** Near objects pause for 5,277 ms, against a limit of 5,000. It passes at 9d3c2c9c, which lacks the change.
+- **A wrong guess:** that small parts cost a starved front more rounds and packets. With no hand-over on a starved server, the pause was the same to the microsecond.
 - **The kept seeds have not been run to the end.** The change alters every seed in which work takes time.
 
 Of the other stories, only that of `drains.rs` changed. Its eight cities, which are known to miss deadlines (D24), missed none in the first run. With the patches of a dense crowd and the wrong guess as well, two missed again, so that was probably chance.
+
+## The trace
+
+Each part was switched off alone. These are the pauses of the story's three cities, in ms.
+
+| variant | pauses |
+| --- | --- |
+| the whole change | 4,050, 4,486, **5,276** |
+| without the new order | the same |
+| no frame handed over | 3,717, 3,964, 4,793 |
+| the simulator holds the parts until the step ends | 3,717, 3,964, 4,865 |
+| parts leave early only on the healthy servers | 4,029, 3,032, **5,064** |
+| only on the slow servers | 3,900, 3,522, **5,077** |
+| only before the fault | 4,183, 4,571, **5,408** |
+| only during the fault | 3,716, 3,857, 4,877 |
+
+So it is what happens before the fault that fails the story. Earlier frames probably just give each city another history, and the story has no margin for that. More cities of its kind show how little:
+
+| | first 16: over 5 s | first 64: over 5 s | mean | median | worst |
+| --- | --- | --- | --- | --- | --- |
+| no frame handed over | 7 | 24 | 5.2 s | 4.5 s | 20 s |
+| the whole change | 6 | 27 | 5.5 s | 4.7 s | 20 s |
+
+Over a third miss the limit either way, and in one city near objects stay stopped for 20 s. These runs don't rule out that the hand-over costs 0.3 s.
+
+**Rejected:** having the simulator hold the parts. The story then passes, but only because it no longer sees the change. The hand-over stays out until a region gets away from two very slow servers with real margin.

@@ -16,7 +16,8 @@ A pool woke as many threads as would end its batch on time, up to four. Shared w
 ## Threads
 
 A pool now goes by the idle time of its process's own cores, and by what is left of its quota (`server/src/spare_cores.rs`). On 32 cores it may have a second thread with half a core spare, a third with 8.5, and a fourth with 16.5. So the concert above should get two, and a server alone on four cores gets four.
-The steps were chosen to give that result, and were not searched for. A reading is two small files of `/proc` and the quota, at most ten times a second, and only when a batch wants a thread.
+The steps were chosen to give that result, and were not searched for. A reading is two small files of `/proc` and the quota, at most ten times a second, and only when a batch wants a thread. It took 0.1 to 0.2 ms on a busy machine of 32 cores.
+Run alone on four of those cores, the module allowed one thread beside busy work of its own priority, and two, in 22 windows of 24, beside work of the lowest.
 
 The other options were weighed, and not run:
 
