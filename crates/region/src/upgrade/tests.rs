@@ -23,6 +23,7 @@ const DROPPED: [&str; 9] = [
 const ADDED: [&str; 2] = [", has_lost_nothing: false", ", recovery: [Stamp(0), Stamp(0)]"];
 
 /// Each is a snapshot, an entry, and the snapshot after that.
+#[expect(clippy::disallowed_methods, reason = "the recorded files are another crate's")]
 fn recorded(name: &str) -> Vec<[Vec<u8>; 3]> {
     let path = format!("{}/../old-formats/recorded/{name}.bin", env!("CARGO_MANIFEST_DIR"));
     postcard::from_bytes(&std::fs::read(path).unwrap()).unwrap()
