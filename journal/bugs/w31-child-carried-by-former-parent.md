@@ -1,6 +1,6 @@
 # W31. A child is carried by its former parent
 
-**State:** fixed. The last three sections say how. The rest is the first, partial fix, whose files and tests have partly gone.
+**State:** no child is carried, but four seeds at the end fail in other ways. The three sections before those say how. The rest is the first, partial fix, whose files and tests have partly gone.
 
 **Found by** a model tester of attachments, on real processes. The journal had admitted it.
 
@@ -98,4 +98,9 @@ That replaces the log's entries for gaps. A child with a gap is also restated at
 
 ## Still open
 
-In `951623 --tumble`, with no fault, a subscriber has one event counted as dropped, since the prelude finds no order that shows its state. No wrong state is shown, but the checker counts it as `late`. c9aa2778 passes that seed, with its excuse for extra frames. It was 1 of 3,500 fresh seeds, and we have not traced it further.
+Of 5,500 fresh `--tumble` seeds, none carries a child. These four pass at c9aa2778, and have failed since the fixes under "The child leaves" and "Extra frames". None is traced to its cause.
+
+- **1061844, `flicker`.** A region is stopped for 9 s. As it comes back, a child and its parent leave a player's set, and enter 60 ms later at the same versions. We suspect the rule for lost children.
+- **951623, 1061302 and 1061703, `late`.** With no fault, a subscriber has one event counted as dropped, presumably since the prelude finds no order that shows its state.
+
+840675 and 1060854 miss deadlines, as they did before the last section's changes. 1060854 does at c9aa2778 too.
