@@ -42,25 +42,30 @@ impl Hand {
 pub(crate) struct Rota {
     hand: Hand,
     lots: [Step; LOTS as usize],
+    /// The least of those. Each frame asks for it twice.
+    oldest: Step,
     pub nearest: Step,
     largest: Step,
 }
 
 impl Rota {
     pub fn new(now: Step, config: &Config) -> Self {
-        Self { hand: Hand::at(now, config), lots: [0; _], nearest: 0, largest: 0 }
+        Self { hand: Hand::at(now, config), lots: [0; _], oldest: 0, nearest: 0, largest: 0 }
     }
 
     /// The step since which every lot has had a turn.
     pub fn oldest(&self) -> Step {
-        self.lots.into_iter().fold(Step::MAX, Step::min)
+        self.oldest
     }
 
     /// Moves the hand on by some `laps`, or else as far as an `offer` says. Returns the lots whose turn it is.
     ///
     /// When a crowd thins, the promise tightens at once. So that is also every lot whose last turn was before `overdue`.
     pub fn turn(&mut self, laps: f32, offer: Option<&Offer>, [overdue, now]: [Step; 2]) -> Lots {
-        let late = self.lots.iter().rfold(0, |all, &last| all << 1 | Lots::from(last < overdue));
+        let late = match self.oldest < overdue {
+            true => self.lots.iter().rfold(0, |all, &last| all << 1 | Lots::from(last < overdue)),
+            false => 0,
+        };
         let lots = match offer {
             Some(offer) => {
                 self.hand = offer.hand;
@@ -72,6 +77,7 @@ impl Rota {
             }
         };
         each_lot(lots).for_each(|lot| self.lots[usize::from(lot)] = now);
+        self.oldest = self.lots.iter().fold(Step::MAX, |least, &last| least.min(last));
         lots
     }
 

@@ -1,4 +1,7 @@
-//! Joins eight pieces at a time, on processors that can close the gaps between bytes.
+//! Joins eight pieces at a time, with AVX-512.
+//!
+//! The frame is made of 64-bit words. Each piece is rotated to where it comes in its word, and all are added up by
+//! exclusive or. That sum is noted wherever a word ends, so each word is the difference between two notes.
 
 use std::arch::x86_64::*;
 
@@ -14,56 +17,77 @@ pub(super) fn join(
     (bits, count): (u64, u32),
     pieces: &[[Piece; 8]],
 ) -> Option<(u64, u32)> {
-    let is_able = is_x86_feature_detected!("avx512vbmi2") && is_x86_feature_detected!("avx512bw");
-    #[expect(unsafe_code, reason = "a plain loop is slower: see journal/districts.md")]
-    // SAFETY: the processor has the features that it needs, and each of those implies the others.
+    let is_able = is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("popcnt");
+    #[expect(unsafe_code, reason = "a plain loop is slower: see journal/the-engines-cost.md")]
+    // SAFETY: the processor has the features that it needs.
     is_able.then(|| unsafe { join_eights(frame, (bits, count), pieces) })
 }
 
-#[target_feature(enable = "avx512f,avx512bw,avx512vbmi2,popcnt")]
+#[target_feature(enable = "avx512f,popcnt")]
 fn join_eights(
     frame: &mut Vec<u8>,
     (bits, count): (u64, u32),
     pieces: &[[Piece; 8]],
 ) -> (u64, u32) {
-    let mut end = frame.len();
-    frame.resize(end + 56 * pieces.len() + 8, 0);
-    let room = frame.as_mut_slice();
-    let [zero, seven, low_byte, nowhere] = [0, 7, 0xFF, u64::MAX].map(|it| cast([it; 8]));
-    // For each byte: its first bit in its lane, and where that lane's low byte is among sixteen.
-    let (byte_starts, low_bytes) =
-        (cast([[0_u8, 8, 16, 24, 32, 40, 48, 56]; 8]), cast([[[0_u8; 8], [8; 8]]; 4]));
-    let (mut bits, mut count): (__m512i, __m512i) = (cast([bits; 8]), cast([u64::from(count); 8]));
+    let start = frame.len();
+    frame.resize(start + 56 * pieces.len() + 64, 0);
+    let (words, _) = frame[start..].as_chunks_mut::<8>();
+    let [zero, within_word, word_bit] = [0_u64, 63, 64].map(|it| cast([it; 8]));
+    let mut ends = RunningSums::after(count.into());
+    let (mut sums, mut word_count) = (RunningSums::after(bits), 0);
     for &eight in pieces {
-        let lengths = _mm512_and_si512(cast(eight), low_byte);
-        let mut ends = _mm512_add_epi64(lengths, _mm512_alignr_epi64::<7>(lengths, zero));
-        ends = _mm512_add_epi64(ends, _mm512_alignr_epi64::<6>(ends, zero));
-        ends = _mm512_add_epi64(ends, _mm512_alignr_epi64::<4>(ends, zero));
-        ends = _mm512_add_epi64(ends, count);
-        // Each piece is put where it comes in its first byte. It then has some whole bytes, and a tail.
-        let skews = _mm512_and_si512(_mm512_sub_epi64(ends, lengths), seven);
-        let placed = _mm512_sllv_epi64(_mm512_srli_epi64::<8>(cast(eight)), skews);
-        let whole_bits = _mm512_andnot_si512(seven, _mm512_add_epi64(skews, lengths));
-        let mut tails = _mm512_srlv_epi64(placed, whole_bits);
-        // A tail takes in all earlier ones that are in the same byte.
-        let last_bytes = _mm512_srli_epi64::<3>(ends);
-        macro_rules! take_in {
-            ($($lanes_kept:literal),*) => {$(
-                let earlier = _mm512_alignr_epi64::<$lanes_kept>(last_bytes, nowhere);
-                let shared = _mm512_cmpeq_epi64_mask(earlier, last_bytes);
-                tails = _mm512_or_si512(tails, _mm512_maskz_alignr_epi64::<$lanes_kept>(shared, tails, zero));
-            )*};
-        }
-        take_in!(7, 6, 4);
-        tails = _mm512_mask_or_epi64(tails, _mm512_cmpeq_epi64_mask(last_bytes, zero), tails, bits);
-        let joined = _mm512_or_si512(placed, _mm512_alignr_epi64::<7>(tails, bits));
-        let whole = _mm512_cmplt_epu8_mask(byte_starts, _mm512_shuffle_epi8(whole_bits, low_bytes));
-        let bytes: [u8; 64] = cast(_mm512_mask_compress_epi8(joined, whole, joined));
-        room[end..end + 64].copy_from_slice(&bytes);
-        end += whole.count_ones() as usize;
-        bits = _mm512_permutexvar_epi64(seven, tails);
-        count = _mm512_and_si512(_mm512_permutexvar_epi64(seven, ends), seven);
+        // Only the low seven bits of a position are read, so a piece's own bits need not be masked off its count.
+        let ends = ends.add(cast(eight), |one, other| _mm512_add_epi64(one, other));
+        let starts = _mm512_sub_epi64(ends, cast(eight));
+        let own = _mm512_srli_epi64::<8>(cast(eight));
+        let rotated = _mm512_rolv_epi64(own, starts);
+        let sums = sums.add(rotated, |one, other| _mm512_xor_si512(one, other));
+        let fitting = _mm512_sllv_epi64(own, _mm512_and_si512(starts, within_word));
+        let notes = _mm512_xor_si512(sums, _mm512_xor_si512(rotated, fitting));
+        let ending = _mm512_test_epi64_mask(_mm512_xor_si512(starts, ends), word_bit);
+        let notes: [[u8; 8]; 8] = cast(_mm512_mask_compress_epi64(notes, ending, notes));
+        words[word_count..word_count + 8].copy_from_slice(&notes);
+        word_count += ending.count_ones() as usize;
     }
+    words[word_count] = sums.last().to_le_bytes();
+    let mut earlier = zero;
+    for eight in words[..(word_count + 1).next_multiple_of(8)].as_chunks_mut::<8>().0 {
+        let notes = cast(*eight);
+        *eight = cast(_mm512_xor_si512(notes, _mm512_alignr_epi64::<7>(notes, earlier)));
+        earlier = notes;
+    }
+    let count = ends.last() as u32 % 64;
+    let end = start + 8 * word_count + count as usize / 8;
+    let bits = frame[end].into();
     frame.truncate(end);
-    (cast::<_, [u64; 8]>(bits)[0], cast::<_, [u32; 16]>(count)[0])
+    (bits, count % 8)
+}
+
+/// Adds up a stream of numbers, eight at a time.
+struct RunningSums {
+    /// For each of the last eight numbers, the sums of the last one, two and four up to it.
+    windows: [__m512i; 3],
+    /// And the sum of all up to it.
+    totals: __m512i,
+}
+
+impl RunningSums {
+    fn after(first: u64) -> Self {
+        Self { windows: cast([[0_u64; 8]; 3]), totals: cast([first; 8]) }
+    }
+
+    /// Returns the sum up to each of these numbers, and with it.
+    #[inline]
+    #[target_feature(enable = "avx512f")]
+    fn add(&mut self, ones: __m512i, plus: impl Fn(__m512i, __m512i) -> __m512i) -> __m512i {
+        let twos = plus(ones, _mm512_alignr_epi64::<7>(ones, self.windows[0]));
+        let fours = plus(twos, _mm512_alignr_epi64::<6>(twos, self.windows[1]));
+        let eights = plus(fours, _mm512_alignr_epi64::<4>(fours, self.windows[2]));
+        *self = Self { windows: [ones, twos, fours], totals: plus(self.totals, eights) };
+        self.totals
+    }
+
+    fn last(&self) -> u64 {
+        cast::<_, [u64; 8]>(self.totals)[7]
+    }
 }
