@@ -80,6 +80,9 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Hiccups and late steps](late-steps.md) | Two faults were fixed, but distant players have lost 10 ms of slack. | measured |
 | [A rush of logins](rush-of-logins.md) | Handshakes take spare time, and don't count as load. | measured |
 | [The shell around the views](the-shell.md) | Local views are polled on news, and step when their feeds have come. | measured, one run each |
+| [Landing the crowd](landing-the-crowd.md) | Which of the crowd's prototypes went in, and where the concert's time goes. | measured, mostly in single runs |
+| [No cliff](no-cliff.md) | Pools borrow threads only from spare cores. | argued; the choice is measured |
+| [One planner](one-planner.md) | A planner for crowds from counts: why it is not in yet, and what is left. | simulated |
 | [Patches](patches.md) | A crowd is cut along a curve, and only a crowd gets helpers. | measured against lots, in runs that were all late |
 | [Needless helpers](needless-helpers.md) | A server asks for help by its count of viewers. | traced |
 | [Rationing](rationing.md) | In a crowd, distant objects go by lots in turn, not by priority. | measured |
@@ -183,4 +186,6 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Full windows](full-windows.md) | Each kind of request at its largest, against a region of 70,000 objects. |
 | [Narrower excuses](narrower-excuses.md) | What the checker no longer lets through, and where it accepts more. |
 | [Breaking the fixes](breaking-the-fixes.md) | New cases that were aimed at each fix. |
+| [Breaking the fixes of losses](breaking-the-fixes-of-losses.md) | A soak of 300 exports under faults, and attempts on eleven other fixes. |
+| [Breaking the fixes of wrong answers](breaking-the-fixes-of-wrong-answers.md) | A second reading of the changed checks, an outside check, and an attempt on each fix. |
 | [Breaking views and leases](breaking-views-and-leases.md) | New cases for leases, stamps, lost children and respawns, and verdicts on the changed checkers. |
