@@ -81,6 +81,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [A rush of logins](rush-of-logins.md) | Handshakes take spare time, and don't count as load. | measured |
 | [The shell around the views](the-shell.md) | Local views are polled on news, and step when their feeds have come. | measured, one run each |
 | [Landing the crowd](landing-the-crowd.md) | Which of the crowd's prototypes went in, and where the concert's time goes. | measured, mostly in single runs |
+| [The engine's cost](the-engines-cost.md) | Nine small changes take a tenth off a crowd's frame. The rest is spread thin. | measured, on a busy machine |
 | [No cliff](no-cliff.md) | Pools borrow threads only from spare cores. | argued; the choice is measured |
 | [Handing frames over](hand-over.md) | Frames that go to the front as they are written: why that is not in yet. | simulated |
 | [One planner](one-planner.md) | A planner for crowds from counts: why it is not in yet, and what is left. | simulated |

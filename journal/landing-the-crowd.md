@@ -22,7 +22,7 @@ Figures marked *Zen 3* are from those prototypes. The others are from a virtual 
 | change | its own gain | state |
 | --- | --- | --- |
 | [A dense crowd stays in even patches](patches.md#dense-crowds-keep-their-patches) | 2.8 cores on Zen 3. Here, every run with it moved under 50 connections a second | in |
-| The engine's nine patches | 11 to 15% of a frame on Zen 3 | in |
+| [Nine changes to the engine](the-engines-cost.md) | 11 to 15% of a frame on Zen 3, and 7 to 11% here | in |
 | [Pools borrow only spare cores](no-cliff.md) | See below | in |
 | rustls's copy of a record avoids a slow case of `memcpy` | 0.35 cores on Zen 3. Not measured here | in |
 | Our clients prefer AES-128, as browsers do | Not measured alone. Ciphers take 0.7 cores in all, for servers and bots | in |

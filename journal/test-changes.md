@@ -1217,10 +1217,13 @@ Two promises changed on purpose, for W31 and W47, and their tests changed with t
 - checker lives.rs, lost_children.rs and audit groups.rs: a carried child beside a stop is now WrongState; a lost child may leave ahead of its parent, or with one that is out of sight (`nor_ahead_of_its_parent` is deleted). The vacancy test now guards the leave. New: the failed-server case and its two bounds.
 - No simulator story or seed was changed. Eight --tumble seeds are added.
 
-## With the frozen formats
+## With the crowd's prototypes and the frozen formats
 
-Nobody but their author has read these.
+Nobody but their authors has read these.
 
+- `pieces_are_joined_as_if_one_by_one` also checks the portable join. The lanes' test lost `pick_floats`, which is deleted.
+- The view benchmark's witnesses don't hold a set to brute force while it is still entering in portions. Its states are still checked in every frame.
+- The pool's test of long pieces keeps both assertions, fixes the machine's spare cores, and adds the case of none.
 - The recorded entries of formats 2 to 12 moved, byte for byte, to `old-formats/recorded`, with their tests. The snapshot in their midst is now taken in format 12, as a replica would.
 - Format 1's handoff test reads the same five facts from the frozen state's fields. `region/src/upgrade/tests.rs` checks the step from there, field by field. Format 2's visitor test moved there unchanged.
 - `region/tests/effects.rs`: `OldConfirm` is gone, so `TakeOver` is the command that no server may send.
