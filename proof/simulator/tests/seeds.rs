@@ -172,7 +172,7 @@ fn the_first_seeds_with_quick_changes_of_parent_keep_every_promise_and_so_do_tho
     check_first(60, "0 --tumble");
     let seeds = [
         161, 618, 1360, 2155, 2921, 500051, 500075, 500088, 500089, 500115, 500182, 500314, 500355,
-        510408, 730039, 730094, 840540, 950877,
+        510408, 730039, 730094, 840540, 950877, 1061844,
     ];
     check_recipes(seeds.map(|seed| format!("{seed} --tumble").parse().unwrap()).into());
 }

@@ -15,13 +15,17 @@ pub(super) struct HeldGroups {
     parents: HashMap<ObjectId, ObjectId>,
     /// How long some of those had waited in earlier views.
     waits: HashMap<ObjectId, Step>,
+    /// When a read last found each of those in sight.
+    pub found_at: HashMap<ObjectId, Step>,
+    /// When a read of each of their parents was first answered.
+    pub answered_at: HashMap<ObjectId, Step>,
 }
 
 impl HeldGroups {
     pub fn new(held: &HeldSet) -> Option<Box<Self>> {
         let parents = HashMap::from_iter(held.parents.iter().copied());
         let waits = HashMap::from_iter(held.waits.iter().copied());
-        (!parents.is_empty()).then(|| Box::new(Self { parents, waits }))
+        (!parents.is_empty()).then(|| Box::new(Self { parents, waits, ..Self::default() }))
     }
 
     /// Each child, with its parent.

@@ -2,11 +2,15 @@
 //!
 //! Usually that news comes in a moment, and [the parent waits for it](super::former_parents). But a fault may keep it
 //! away for good. The child is then *lost*: it leaves with all that hangs from it, and enters again when the mirror can place it.
+//!
+//! As a fault ends, reads are answered before feeds are back, and in any order. A parent that they find out of sight
+//! may only be small. So a read that finds the child in sight counts as its news, and is given time to follow its parent's.
 
 use meridian_index::Eye;
+use meridian_protocol::frame::Carry;
 use meridian_world::ObjectId;
 
-use super::{Admission, Gate};
+use super::{Admission, Gate, READ_STEPS};
 use crate::{Known, Step};
 
 /// 3 s. A child is lost after so long without news, counted from the end of any overload of most servers.
@@ -27,11 +31,24 @@ impl Admission {
 
     /// Has this frame drop each brought child that is lost.
     pub(super) fn give_up_lost_children(&mut self, eye: &Eye, looked: Step, gate: &mut Gate) {
+        self.note_readings(gate);
         let mut lost = self.unnamed_children();
         lost.retain(|&at| {
             !self.brought[at].is_settled && self.is_lost(self.brought[at].id, eye, looked, gate)
         });
         lost.into_iter().for_each(|at| self.brought[at].is_lost = true);
+    }
+
+    fn note_readings(&mut self, gate: &Gate) {
+        let Some(groups) = &mut self.groups else { return };
+        for (child, parent) in Vec::from_iter(groups.parents()) {
+            if gate.readings.after(child, self.began).is_some_and(|it| gate.sees(it.found)) {
+                groups.found_at.insert(child, gate.now);
+            }
+            if gate.readings.after(parent, self.began).is_some() {
+                groups.answered_at.entry(parent).or_insert(gate.now);
+            }
+        }
     }
 
     /// Whether this child, or something that the client has it hanging from, has waited in vain under a parent that has gone on.
@@ -41,8 +58,12 @@ impl Admission {
             Some(then) if gate.now < then + LOST_AFTER_STEPS => return false,
             _ => LOST_AFTER_STEPS,
         };
+        let Some(groups) = &self.groups else { return false };
+        if groups.found_at.get(&first).is_some_and(|&then| gate.now < then + patience) {
+            return false;
+        }
         let (mut child, mut is_overdue) = (first, false);
-        for parent in Vec::from_iter(self.groups.iter().flat_map(|groups| groups.above(first))) {
+        for parent in Vec::from_iter(groups.above(first)) {
             is_overdue |= self.wait_of(child, gate.now) >= patience;
             if is_overdue && self.has_gone_on((child, parent), looked, gate) {
                 return true;
@@ -68,12 +89,17 @@ impl Admission {
                 || (is_hidden || !self.is_intact((child, parent), looked, gate))
                     && gate.passes(gate.objects.entry(key).source, self.floor);
         }
+        let answered_at = self.groups.as_ref().and_then(|groups| groups.answered_at.get(&parent));
+        let is_just_read = answered_at.is_some_and(|&then| gate.now < then + READ_STEPS);
         // One that has a handle has just left the mirror.
         let Some(brought) = self.position_of(parent).map(|at| &mut self.brought[at]) else {
             return true;
         };
-        match brought.known(&self.held) {
+        let known = brought.known(&self.held);
+        let has_changed = matches!(known, Known::Observed { lacks, .. } if lacks != Carry::Nothing);
+        match known {
             _ if brought.gone_by(&self.held, self.floor, self.began, gate).is_none() => false,
+            _ if is_just_read && !has_changed => false,
             // That it was last seen out of sight is no news: a small parent is sent only for its child's sake.
             Known::Observed { last, .. } if last.pose.is_some() && gate.from.allows(last.layer) => {
                 let has_news = gate.objects.has_news_after(parent, self.floor)

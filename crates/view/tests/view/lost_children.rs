@@ -1,6 +1,7 @@
 //! A stopped region has all news of a van's former rider.
 
 use meridian_feed::{Observation, Scene};
+use meridian_view::Reading;
 use meridian_world::{Layer, ObjectId, Offset};
 
 use crate::{
@@ -180,6 +181,35 @@ fn a_child_stays_on_a_tiny_parent_that_is_in_the_stopped_region_too() {
     let held = stage.export(&client);
     next.open(&mut client, &held);
     (0..200).for_each(|_| assert_eq!(size_after_a_step(&mut next, &mut client), 3));
+}
+
+/// Reads are answered before the feed is back, and the van's may come first. It finds the van out of sight, as it always was.
+#[test]
+fn nor_does_it_blink_as_that_region_comes_back() {
+    for (has_reconnected, lag) in [(false, 0), (true, 0), (false, 4), (true, 4)] {
+        let (mut stage, mut client) = scene(Layer::PUBLIC);
+        stage.edit(VAN, |van| van.pose.size_mm = 1);
+        pass(&mut stage, &mut client, 1);
+        let (mut next, floor) = (stage.twin(), stage.source.stamp);
+        next.tick_clock();
+        next.insert(stage.live[&BYSTANDER].1.clone());
+        next.view.set_cut_off(true);
+        if has_reconnected {
+            reconnect(&mut next, &mut client, floor);
+        } else {
+            let held = stage.export(&client);
+            next.open(&mut client, &held);
+        }
+        for step in 0..240 {
+            assert_eq!(size_after_a_step(&mut next, &mut client), 3, "{has_reconnected}, {lag}");
+            let is_answered = |id: &ObjectId| step >= 200 + if id.0 == VAN { 0 } else { lag };
+            for id in next.missing().into_iter().filter(is_answered) {
+                let found = stage.view.observe(id).unwrap();
+                let (asked, clock) = (next.view.steps(), next.source.stamp);
+                next.view.handle_reading(id, Reading { found, asked, clock });
+            }
+        }
+    }
 }
 
 #[test]
