@@ -1,6 +1,6 @@
 # W31. A child is carried by its former parent
 
-**State:** no child is carried, but four seeds at the end fail in other ways. The three sections before those say how. The rest is the first, partial fix, whose files and tests have partly gone.
+**State:** no child is carried, but three seeds under "Still open" fail in another way. The four sections before that say how. The rest is the first, partial fix, whose files and tests have partly gone.
 
 **Found by** a model tester of attachments, on real processes. The journal had admitted it.
 
@@ -96,11 +96,25 @@ That replaces the log's entries for gaps. A child with a gap is also restated at
 
 **A parent kept for nothing.** In 950877 an extra frame showed an emitter outside the area, and held all its children as the reason for that. One of them was there only for a grandchild that left in that frame. Former parents are now let go first.
 
+## A blink as a region comes back
+
+In `1061844 --tumble` a child and its parent left a player's set as a stop of 9 s ended, and entered 60 ms later at the same versions. The servers were wrong: the child had never left that parent, and its news was no longer kept away.
+
+The player had reconnected in the stop, so its mirror had neither object. The region answered the reads of both before its feed was back. The parent was in the set only for the child's sake, so its read found it out of sight.
+That passed for news that it had gone on. The child was long overdue and was given up, although its own read had just found it in sight.
+
+A read that finds a child in sight now counts as its news. Reads can be answered in any order, so the first answer about a parent leaves 160 ms for the child's, unless the last view saw that parent change.
+`nor_does_it_blink_as_that_region_comes_back` failed before.
+
+**Options.** To ask for a newer version of the parent would tell a client whether something out of its sight has changed, and would keep a parent that the viewer has walked away from. We did not build it.
+The 160 ms for every parent failed `a_parent_that_goes_out_of_sight_leaves_with_its_lost_child`.
+
+**What is left.** A child can still blink if its read is answered over 160 ms after its parent's, or at all after it if the client lacks that parent's last change. No seed is known to show that.
+
 ## Still open
 
-Of 5,500 fresh `--tumble` seeds, none carries a child. These four pass at c9aa2778, and have failed since the fixes under "The child leaves" and "Extra frames". None is traced to its cause.
+Of 5,500 fresh `--tumble` seeds, none carries a child. These three pass at c9aa2778, and have failed since the fixes under "The child leaves" and "Extra frames". None is traced to its cause.
 
-- **1061844, `flicker`.** A region is stopped for 9 s. As it comes back, a child and its parent leave a player's set, and enter 60 ms later at the same versions. We suspect the rule for lost children.
 - **951623, 1061302 and 1061703, `late`.** With no fault, a subscriber has one event counted as dropped, presumably since the prelude finds no order that shows its state.
 
 840675 and 1060854 miss deadlines, as they did before the last section's changes. 1060854 does at c9aa2778 too.
