@@ -104,7 +104,7 @@ The player had reconnected in the stop, so its mirror had neither object. The re
 That passed for news that it had gone on. The child was long overdue and was given up, although its own read had just found it in sight.
 
 A read that finds a child in sight now counts as its news. Reads can be answered in any order, so the first answer about a parent leaves 160 ms for the child's, unless the last view saw that parent change.
-`nor_does_it_blink_as_that_region_comes_back` failed before.
+`nor_does_it_blink_as_that_region_comes_back` failed before. So did `7078908 --hostile`, where a child left just after a cut of 41 s had healed. It passes now, and was not traced by itself.
 
 **Options.** To ask for a newer version of the parent would tell a client whether something out of its sight has changed, and would keep a parent that the viewer has walked away from. We did not build it.
 The 160 ms for every parent failed `a_parent_that_goes_out_of_sight_leaves_with_its_lost_child`.
@@ -113,9 +113,12 @@ The 160 ms for every parent failed `a_parent_that_goes_out_of_sight_leaves_with_
 
 ## Still open
 
-Of 5,500 fresh `--tumble` seeds, none carries a child. These three pass at c9aa2778, and have failed since the fixes under "The child leaves" and "Extra frames". None is traced to its cause.
+Of 5,500 fresh `--tumble` seeds, none carries a child. These three pass at c9aa2778, and have failed since the fixes under "The child leaves" and "Extra frames". Each is `late`: with no fault, a subscriber has one event counted as dropped.
+Its state would carry a former child on, and `must_stay_as_it_is` keeps that child's news out of the frame.
 
-- **951623, 1061302 and 1061703, `late`.** With no fault, a subscriber has one event counted as dropped, presumably since the prelude finds no order that shows its state.
+- **951623.** The emitter is outside the area, and in the set only for a grandchild. Another descendant has come off, and its newest state hangs from that grandchild. So the event needs both the grandchild's old state and its new one.
+- **1061703.** The former child's life has ended, and an earlier event of that life has yet to be sent.
+- **1061302.** The child seems to be kept as the reason for an earlier event from outside the area. The seed passed when we tried sending such events first, in a frame of their own. That did not help the other two, and was not tested further or kept.
 
 840675 and 1060854 miss deadlines, as they did before the last section's changes. 1060854 does at c9aa2778 too.
 
