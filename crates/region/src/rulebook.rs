@@ -11,7 +11,7 @@
 
 mod bans;
 mod docket;
-mod early_receipts;
+mod format11;
 mod parcels;
 pub(crate) mod steps;
 
@@ -23,11 +23,15 @@ use serde::{Deserialize, Serialize};
 pub use self::bans::BanPage;
 pub(crate) use self::parcels::{ListedParcel, Parcels};
 use self::{bans::Bans, docket::Docket};
-use crate::{WriterId, append, snapshot::Tail};
+use crate::{
+    WriterId, append,
+    format::{Rules, since_12},
+    snapshot::Tail,
+};
 
 /// When a ruling was stamped, and by whom.
 type Rank = (Stamp, WriterId);
-/// Nobody else stamps any, though early releases let sessions do so.
+/// Since format 12 nobody else stamps any.
 const ARBITER: WriterId = WriterId(0);
 /// About 1 MB at most.
 const REISSUES_A_COLLECTION: usize = 32;
@@ -39,6 +43,10 @@ pub struct RulingCopy {
     pub ruling: Ruling,
     /// When it stood there.
     pub stamp: Stamp,
+    /// Only before format 12: it rises with each of its writer's rulings.
+    pub request: u64,
+    /// Only before format 12: it rises each time that the client sends this one again.
+    pub attempt: u64,
 }
 
 /// What a ruling is about.
@@ -85,9 +93,10 @@ pub enum Decision {
 pub(crate) struct Rulebook {
     parcels: Parcels,
     bans: Bans,
-    old_receipts: BTreeMap<(WriterId, RulingSubject), early_receipts::Receipt>,
-    /// Rulings from before this may have been forgotten by an earlier release.
+    old_receipts: BTreeMap<(WriterId, RulingSubject), format11::Receipt>,
+    /// Rulings from before this may have been forgotten, in a format before 13.
     horizon: Stamp,
+    #[serde(with = "since_12")]
     docket: Docket,
 }
 
@@ -122,7 +131,7 @@ impl Rulebook {
             standing.is_none() && unless_after.is_some_and(|it| it < self.horizon);
         if is_overtaken
             || self.docket.has_made(&key, request.1)
-            || self.was_replaced_early(request, ruling)
+            || self.was_replaced_before_12(request, ruling)
         {
             return match self.docket.unsettled_on(&key.1).cloned() {
                 Some(standing) => Decision::Spread(self.issue(standing, now)),
@@ -163,7 +172,7 @@ impl Rulebook {
         let standing = self.rank_on(&ruling).map_or(Stamp(0), |(stamp, _)| stamp);
         let stamp = now.max(standing.max(self.bans.newest()).next());
         self.set(&ruling, (stamp, ARBITER), now);
-        Arc::new(RulingCopy { ruling, stamp })
+        Arc::new(RulingCopy { ruling, stamp, request: 0, attempt: 0 })
     }
 
     /// Keeps an arbiter's copy, and says whether it stands. `None` if it is so old that what has replaced it
@@ -180,11 +189,13 @@ impl Rulebook {
     }
 
     /// Takes another keeper's copy after a forced recovery, unless what stands here is as new.
-    pub fn regain(&mut self, stamp: Stamp, ruling: &Ruling, now: Stamp) {
+    pub fn regain(&mut self, stamp: Stamp, ruling: &Ruling, now: Stamp, rules: Rules) {
         if self.rank_on(ruling).is_none_or(|(standing, _)| standing < stamp) {
             self.set(ruling, (stamp, ARBITER), now.max(stamp));
-            // Or the next round would give what it has replaced a newer stamp.
-            self.docket.replace_unsettled(ruling, stamp);
+            if rules.are_since_13() {
+                // Or the next round would give what it has replaced a newer stamp.
+                self.docket.replace_unsettled(ruling, stamp);
+            }
         }
     }
 
@@ -231,14 +242,24 @@ impl Rulebook {
         !self.bans.is_empty()
     }
 
-    pub fn age_bans(&mut self, now: TimeOfDay) {
+    pub fn age_bans(&mut self, now: TimeOfDay, rules: Rules) {
         let Some((before, time)) = self.bans.age(now) else { return };
-        self.bans.lift_ended(before, time);
+        if rules.are_since_13() {
+            self.bans.lift_ended(before, time);
+        } else {
+            self.bans.forget(before, time);
+            self.horizon = self.horizon.max(before);
+        }
     }
 
     /// Drops the receipts from before `horizon`.
-    pub fn collect(&mut self, horizon: Stamp) {
+    pub fn collect(&mut self, horizon: Stamp, rules: Rules) {
         self.docket.collect(horizon);
-        self.collect_early_receipts(horizon);
+        let receipts = self.collect_old_receipts(horizon);
+        if !rules.are_since_13()
+            && receipts + self.parcels.collect(horizon) + self.bans.collect(horizon, rules) > 0
+        {
+            self.horizon = self.horizon.max(horizon);
+        }
     }
 }
