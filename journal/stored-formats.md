@@ -75,3 +75,12 @@ The news of former children and the sole layers are dropped as they are read (`r
 
 Batches gain [tables of moves, and a short form for an avatar's](short-moves.md). The items and the variant are added after the old ones, so old entries are read as they are. One rule changes: a player with an avatar and no other ids is named in its receipts.
 Snapshots keep their shape. The test opens a folder that 23b1e360 wrote.
+
+## Freezing formats 1 to 12: built, and not in yet
+
+Over 100 lines of `region` ask which format they replay. 87911b08 moved formats 1 to 12 to a crate that only replays, which gave the same state as c9aa2778 for 1,029,846 recorded entries. This file at that commit has the design, the checks and how to freeze the next format.
+
+**824b7a92 took it out, and reverting that commit brings it back.** Its records are a few bytes smaller, which moves the pause of `simulate 33 --overload` from 4,943 ms to 5,036, past the 5 s that are promised. No other test failed because of it.
+The fault is [that seed's lack of margin](sudden-squeezes.md#seed-33-again), and not the freeze. We would neither list a seed that has passed as a known failure, nor choose an overload rule because it happens to pass this one.
+
+So first shorten the pause of a view that moves in a squeeze, judged on fresh seeds. `moves` and `nostop` in that file gave about 300 ms. The [hand-over of frames](hand-over.md) waits for margin in overloads too.
