@@ -68,6 +68,21 @@ The worst misses waited 2.5 s for their viewers' turns, on the owner's server, w
 
 `crowd-still` is new. Its fans stand still, and then start, surge and jump inside the timed part. It misses on only 12.9 cores on average. The leap in load at its start is not traced.
 
+## What has landed, against what went before
+
+**The concert of 20,000 is not clean.** These ran in turn on another virtual machine, with 32 cores of an AMD EPYC, and each on a seed of its own. Every run was invalid, so they show only a direction.
+
+| run | commit | misses, in millions | cores of servers |
+| --- | --- | --- | --- |
+| 18,000 fans for 15 s, three runs each | c2e0050f, before the pools' rule | 7.6, 7.0, 7.4 | 19.6, 19.6, 19.6 |
+| | b187af26, with it | 6.4, 5.4, 5.0 | 18.9, 18.8, 18.7 |
+| 20,000 fans for 60 s | c9aa2778 | 47.7 | 19.8 |
+| | 822f7253, with all that is marked *in* | 21.4 | 18.6 |
+
+Each of the last two rows is one run of three. In the other four the machine's host withheld 337 to 1,028 core-seconds. There, c9aa2778 stalled in its set-up once and had 22 million misses once, and 822f7253 had 31 and 34 million. So that comparison proves no gain.
+
+**The city**, `city --servers 16 --tls --wobble 20`, had one `leaked` in its first run after the fixes of losses and wrong answers, on 9.2 cores. We didn't trace it. The same seed then ran clean on 9.1 cores, and clean on 9.4 at c9aa2778.
+
 ## Wrong guesses
 
 - **That copying frames was a fifth of the fronts' time.** `perf report --comm front --sort sym` had merged every thread's `memmove` into one row. `perf script` gave 7%.

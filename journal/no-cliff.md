@@ -1,6 +1,6 @@
 # No cliff: a late server must not make itself later
 
-**The rule for threads is tested as a decision, and has not been measured on a crowd.** Figures marked *elsewhere* are from prototypes on another machine.
+**The rule for threads is tested as a decision, and has been [measured only on a crowd that was past its tipping point](landing-the-crowd.md#what-has-landed-against-what-went-before).** Figures marked *elsewhere* are from prototypes on another machine.
 
 ## Problem
 
