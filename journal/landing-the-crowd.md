@@ -82,6 +82,7 @@ The worst misses waited 2.5 s for their viewers' turns, on the owner's server, w
 Each of the last two rows is one run of three. In the other four the machine's host withheld 337 to 1,028 core-seconds. There, c9aa2778 stalled in its set-up once and had 22 million misses once, and 822f7253 had 31 and 34 million. So that comparison proves no gain.
 
 **The city**, `city --servers 16 --tls --wobble 20`, had one `leaked` in its first run after the fixes of losses and wrong answers, on 9.2 cores. We didn't trace it. The same seed then ran clean on 9.1 cores, and clean on 9.4 at c9aa2778.
+On the EPYC, for 30 s each, 822f7253 was clean in three runs of three, on 9.6 to 10.4 cores. c9aa2778 was clean in two of three, on 9.9 to 10.8.
 
 ## Wrong guesses
 

@@ -34,7 +34,7 @@ The machine was overloaded, so a timeout may not mean that the mutant hung. Of t
 
 - **One took out the check of a token's signature by a public key.** Anyone could then have forged a token. The code was right, but the crate's tests had tried no such forgery. One now does.
 - Two made a mirror ask the wrong regions to pass a viewer's floor, or ask late. They have a test now too.
-- Fifteen are in `region/src/format1`, the frozen rules of the last release, which have few tests of their own. They are checked from outside, by [opening worlds that it wrote](stored-formats.md).
+- Fifteen are in `old-formats/src/format1`, the frozen rules of the last release, which have few tests of their own. They are checked from outside, by [opening worlds that it wrote](stored-formats.md).
 - One skips the copy of a log's last file that is kept before a repair, and one empties what `salvage` reads. Neither has a test in its own crate.
 - We read the rest as sizes, capacities, limits that are off by one, and matters of timing. We didn't prove each harmless.
 

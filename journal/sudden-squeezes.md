@@ -134,6 +134,22 @@ Behind that is the old cause: its view's move takes four hops of a second each. 
 
 We kept `peers` alone, as the smallest. It was chosen among 15 combinations on this seed, **which passes by 57 ms, and it makes D3 no rarer.**
 
+## Seed 33, with the frozen formats
+
+[The freeze](stored-formats.md) moved seed 33 from 4,943 ms to 5,036. We first took the freeze out (824b7a92), but `2000022000892 --links internet` then missed a deadline by 3 ms, which we didn't trace. So it is back, and we tried seven rules for how long credit waits for a frame.
+
+| credit waits | 33 | 12 |
+| --- | --- | --- |
+| as long as other news | 5.04 | 4.70 |
+| **one step at most** | 4.54 | 4.40 |
+| two at most | 5.24 | 4.96 |
+| not at all | 5.95 | 5.35 |
+| for a relayed view: not at all; one step; one step less | 5.14; 5.22; 5.04 | 4.45; 4.39; 4.29 |
+| not at all while there is no view | 5.04 | 4.70 |
+
+**The rule was chosen on seed 33, and makes D3 no rarer.** Of the 200 fresh seeds from 9940000, the same seven miss a deadline with it and without, and the longest pause is 6.5 s and 6.6. Its neighbours in the table fail, so much of that margin may be chance.
+It has met no tester, and has not been measured on real processes. Seed 33 is its only test.
+
 ## On real servers
 
 Each row is one run of 7ef4e741 on 32 cores, with its switches `tick`, `elect` and `propose` on. The squeezes are of `city --servers 16 --tls --server-load 60`, for 10 s.

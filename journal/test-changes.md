@@ -1224,9 +1224,6 @@ Nobody but their authors has read these.
 - `pieces_are_joined_as_if_one_by_one` also checks the portable join. The lanes' test lost `pick_floats`, which is deleted.
 - The view benchmark's witnesses don't hold a set to brute force while it is still entering in portions. Its states are still checked in every frame.
 - The pool's test of long pieces keeps both assertions, fixes the machine's spare cores, and adds the case of none.
-
-The rest came with [the freeze, and are out again with it](stored-formats.md).
-
 - The recorded entries of formats 2 to 12 moved, byte for byte, to `old-formats/recorded`, with their tests. The snapshot in their midst is now taken in format 12, as a replica would.
 - Format 1's handoff test reads the same five facts from the frozen state's fields. `region/src/upgrade/tests.rs` checks the step from there, field by field. Format 2's visitor test moved there unchanged.
 - `region/tests/effects.rs`: `OldConfirm` is gone, so `TakeOver` is the command that no server may send.

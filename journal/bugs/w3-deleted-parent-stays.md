@@ -32,7 +32,7 @@ Things that players hang count for at most 256 and 8 kB of those. At first the n
 [The fix of H9](h9-bus-frozen-by-stopped-region.md) brought this bug back in another form. It let a bus go on while its crate was on its way to a ship in a stopped region, and that included being deleted or hidden.
 Nobody then knows whether the crate came off, so there is no news to send, and its viewers kept the bus until the region was back.
 
-Such a change alters the crate too, so it now needs the crate's region (`region/src/stranding.rs`). No ancestor of an absent child is deleted, and none takes it to another layer.
+Such a change alters the crate too, so it now needs the crate's region (`old-formats/src/stranding.rs`). No ancestor of an absent child is deleted, and none takes it to another layer.
 Such a change waits while the region asks after the child, until 3 s after that set out. It is then refused as `UNAVAILABLE` if its gateway [finds the child to be behind a stopped region](w24-refused-for-a-region-that-is-not-needed.md#a-deletion-was-given-up-if-any-region-had-stopped). At first the region refused it by itself, which in 4 of 400 hostile seeds was before any region had stopped for 5 s. A change that fits the limits only without the child now waits in the same way.
 The bus can still move, cross borders, board something on its own layer, and take any other change. But once it has visited a parent on another layer in vain, it sets out for no other region's parent until the child is heard of.
 

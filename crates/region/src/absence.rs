@@ -6,14 +6,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
-use meridian_world::{Data, Extras, Land, Layer, ObjectId, Outfit, Properties, Stamp, Version};
+use meridian_world::{Data, Extras, Land, ObjectId, Outfit, Properties, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     expiry::Uptime,
     forest::Forest,
-    format::{Rules, since_6},
-    format7::Retired,
     group::Group,
     record::{Body, Record},
 };
@@ -34,8 +32,6 @@ pub(crate) struct Absence {
     /// The stamp of the entry in which the child left, and that region's uptime then.
     pub began: Stamp,
     pub began_at: Uptime,
-    #[serde(with = "since_6")]
-    sole_layer: Retired<Option<Layer>>,
     /// The stand-ins that still hang from the parent.
     hanging: Option<Group>,
     /// Those that have been detached or deleted meanwhile.
@@ -66,7 +62,7 @@ impl Absence {
     pub fn of(child: ObjectId, forest: &Forest, began: Stamp, began_at: Uptime) -> Self {
         let stand_ins = forest.downward(child).map(|it| (it.id, stand_in_for(it.record)));
         let hanging = Some(Group(stand_ins.collect()));
-        Self { began, began_at, sole_layer: Retired::default(), hanging, parted: Vec::new() }
+        Self { began, began_at, hanging, parted: Vec::new() }
     }
 
     /// Whether the child would still hang from its parent, if it came back now.
@@ -98,9 +94,9 @@ impl Absence {
     }
 
     /// Does to the real records, which have come back, all that was done to their stand-ins.
-    pub fn replay(self, forest: &mut Forest, rules: Rules) {
+    pub fn replay(self, forest: &mut Forest) {
         for (id, stand_in) in self.hanging.into_iter().chain(self.parted).flat_map(|it| it.0) {
-            catch_up(&mut forest[id], stand_in, rules);
+            catch_up(&mut forest[id], stand_in);
         }
     }
 
@@ -130,10 +126,10 @@ fn stand_in_for(record: &Record) -> Record {
     Record { body, links: record.links.clone(), gait: record.gait.clone(), ..Record::default() }
 }
 
-fn catch_up(record: &mut Record, mut stand_in: Record, rules: Rules) {
+fn catch_up(record: &mut Record, mut stand_in: Record) {
     let version = Version(record.version.0.saturating_add(stand_in.version.0));
     match stand_in.pose() {
-        None => _ = record.delete(rules),
+        None => _ = record.delete(),
         Some(pose) if stand_in.parent().is_none() => {
             record.put_down(pose.place, pose.rotation, stand_in.layer())
         }

@@ -12,7 +12,6 @@ use crate::{
     Command, Effects,
     absence::Ticket,
     commit::{Before, Commit},
-    format7::{FormerChildren, Retired},
 };
 
 /// Either object may be on the move.
@@ -46,13 +45,12 @@ pub struct AbsenceCheck {
     parent: ObjectId,
     ticket: Ticket,
     is_over: bool,
-    news: Retired<FormerChildren>,
     hops_left: u8,
 }
 
 impl AbsenceCheck {
     pub(crate) fn question(parent: ObjectId, ticket: Ticket) -> Self {
-        Self { parent, ticket, is_over: false, news: Retired::default(), hops_left: HOPS }
+        Self { parent, ticket, is_over: false, hops_left: HOPS }
     }
 
     pub(crate) fn answer(parent: ObjectId, ticket: Ticket) -> Self {

@@ -10,7 +10,7 @@ use meridian_world::{
 
 use crate::{
     Asker, Command, Entry, Operation, Region, Request, batch_reader::BatchReader, forest::Forest,
-    format::Stored, record::Record,
+    record::Record,
 };
 
 /// Sending so many bytes to mirrors counts as one visit to a record.
@@ -67,9 +67,9 @@ impl Region {
 
     /// The work of all of an entry's commands, for a copy that has no mirrors.
     pub fn appraise_entry(&self, entry: &[u8]) -> usize {
-        let Stored::Live(rules, mut rest) = Entry::open(entry).1 else { return 0 };
+        let Some(mut rest) = Entry::open(entry).1 else { return 0 };
         let next = || (!rest.is_empty()).then(|| self.appraise_first(&mut rest, None).1.work);
-        rules.read(|| std::iter::from_fn(next).sum())
+        std::iter::from_fn(next).sum()
     }
 }
 

@@ -39,14 +39,14 @@ pub(crate) struct Arrivals<'a, 'b, E> {
 impl<E: Effects> Arrivals<'_, '_, E> {
     /// Admits those of a shipment's handoffs that are next in line.
     pub fn admit(&mut self, shipment: Shipment) {
-        let (heading, rules) = (Shipment { handoffs: Vec::new(), ..shipment }, self.commit.rules);
+        let heading = Shipment { handoffs: Vec::new(), ..shipment };
         #[cfg(feature = "planted-bugs")]
         if self.commit.bug == Some(crate::Bug::AdmitTwice) {
             self.commit.exchange.rewind_to(&shipment);
         }
         // If it is from another epoch, whichever region is behind will hear of the recovery it missed.
         let Some((admission, handoffs)) =
-            self.commit.exchange.admit(shipment, self.commit.forest, self.commit.rulebook, rules)
+            self.commit.exchange.admit(shipment, self.commit.forest, self.commit.rulebook)
         else {
             return;
         };
@@ -88,8 +88,8 @@ impl<E: Effects> Arrivals<'_, '_, E> {
             }
             Handoff::Group { group, .. } => self.take_group(group),
             Handoff::Note(note) => steps::heeding_first_parcel(self.commit, |commit| {
-                let Commit { exchange, forest, rulebook, rules, .. } = commit;
-                exchange.hear(source, note, forest, rulebook, stamp, *rules)
+                let Commit { exchange, forest, rulebook, .. } = commit;
+                exchange.hear(source, note, forest, rulebook, stamp)
             }),
         }
     }
@@ -101,7 +101,7 @@ impl<E: Effects> Arrivals<'_, '_, E> {
             effects.census_ended(affected);
         }
         for mut group in parents_first(self.commit.exchange.take_restored()) {
-            for (_, record) in group.0.iter_mut().filter(|_| self.commit.rules.are_since_4()) {
+            for (_, record) in &mut group.0 {
                 record.retention.spare(self.commit.stamp);
                 if let Some(login) = record.login_mut() {
                     login.silence = Silence::from(self.commit.uptime);
@@ -131,13 +131,11 @@ impl<E: Effects> Arrivals<'_, '_, E> {
     }
 
     fn put(&mut self, records: impl IntoIterator<Item = (ObjectId, Record)>) {
-        let Commit { forest, exchange, passers, rules, .. } = &mut *self.commit;
+        let Commit { forest, exchange, passers, .. } = &mut *self.commit;
         forest.put(records.into_iter().map(|(id, mut record)| {
             exchange.note_arrival(id);
             passers.note_arrival(id);
-            if rules.are_since_4() {
-                record.progress_on_arrival = record.progress();
-            }
+            record.progress_on_arrival = record.progress();
             (id, record)
         }));
     }

@@ -18,7 +18,7 @@ use crate::{
     permit::Permit,
     plan,
     request::Attempt,
-    rights, stranding, trespass,
+    rights, trespass,
 };
 
 /// Serves a new change that [concerns a group](crate::record::Record::concerns_group), or that may
@@ -37,18 +37,12 @@ pub(crate) fn serve(commit: &mut Commit<impl Effects>, attempt: Attempt) -> Answ
                 Err(Refusal::Forbidden)
             }
             Lead::Ownerless => return Answer::Elsewhere(commit.here),
-            Lead::Refused(why) if commit.rules.are_since_12() => Err(why),
+            Lead::Refused(why) => Err(why),
             _ => return set_out(commit, attempt, target),
         },
         (None, _) => match judge(commit, attempt) {
             Ok(permit) => permit,
-            Err(absent) if commit.rules.are_since_6() => {
-                return stranding::put_off(commit, id, absent);
-            }
-            Err(absent) => match hold::wait_for(commit, absent) {
-                true => return Answer::Elsewhere(commit.here),
-                false => Err(Refusal::Unavailable),
-            },
+            Err(absent) => return hold::put_off(commit, absent),
         },
         (Some(_), Lead::Refused(why)) => Err(why),
         (Some(parent), Lead::Unknown | Lead::SoughtFor(_) | Lead::Ownerless) => {
@@ -64,10 +58,8 @@ pub(crate) fn serve(commit: &mut Commit<impl Effects>, attempt: Attempt) -> Answ
             }
             // The change is allowed after all if the parent comes back to the object's own group.
             let absent = absences_from_group(commit.forest, parent, id);
-            if !absent.is_empty() && commit.rules.are_since_7() {
-                return stranding::put_off(commit, id, absent);
-            } else if hold::wait_for(commit, absent) {
-                return Answer::Elsewhere(commit.here);
+            if !absent.is_empty() {
+                return hold::put_off(commit, absent);
             }
             Err(Refusal::Forbidden)
         }
@@ -82,12 +74,8 @@ pub(crate) fn serve(commit: &mut Commit<impl Effects>, attempt: Attempt) -> Answ
 /// Sends a change's object on a visit to `target`.
 fn set_out(commit: &mut Commit<impl Effects>, attempt: Attempt, target: RegionId) -> Answer {
     let (id, mut visit) = (attempt.id(), Visit::new(attempt));
-    let awaited = stranding::awaited_before_visit(commit, id);
-    if !awaited.is_empty() {
-        return stranding::put_off(commit, id, awaited);
-    }
-    let purpose = purpose(commit, attempt);
-    let is_in_the_way = |it: &mut Box<(ObjectId, _)>| Some(it.0) == purpose;
+    let purpose = purpose(attempt);
+    let is_in_the_way = |it: &mut Box<(ObjectId, _)>| it.0 == purpose;
     if let Some(links) = &mut commit.forest[id].links
         && let Some(obstacle) = links.obstacle.take_if(is_in_the_way)
     {
@@ -97,8 +85,7 @@ fn set_out(commit: &mut Commit<impl Effects>, attempt: Attempt, target: RegionId
     if attempt.edit().parent().is_some() && hold::awaits_a_visitor(commit, id, target) {
         return Answer::Elsewhere(commit.here);
     }
-    // Before format 5 an attached object took its whole group along.
-    if commit.rules.are_since_5() && commit.forest[id].parent().is_some() {
+    if commit.forest[id].parent().is_some() {
         if hold::is_an_ancestors_turn(commit, id) {
             return Answer::Elsewhere(commit.here);
         }
@@ -113,8 +100,8 @@ fn set_out(commit: &mut Commit<impl Effects>, attempt: Attempt, target: RegionId
 }
 
 /// The object for whose sake a visit is made: the new parent, or the visitor itself if it only goes to be judged.
-fn purpose(commit: &Commit<impl Effects>, attempt: Attempt) -> Option<ObjectId> {
-    attempt.edit().parent().or(commit.rules.are_since_12().then(|| attempt.id()))
+fn purpose(attempt: Attempt) -> ObjectId {
+    attempt.edit().parent().unwrap_or(attempt.id())
 }
 
 /// The absent children of the group of `member` that would bring the object `id` back with them.
@@ -153,32 +140,19 @@ pub(crate) fn try_visit(
 
 /// A visitor that must wait for an absent child goes back, since it can't answer its gateway from here. If such
 /// children are overdue, it takes their names along, and its gateway is told when it next tries.
-///
-/// Before format 7 such a visitor was refused, once the child seemed to be held by a stopped region.
 fn judge_visitor<'a>(
     commit: &mut Commit<impl Effects>,
     attempt: Attempt<'a>,
 ) -> Option<Result<Permit<'a>, Refusal>> {
-    let id = attempt.id();
-    match judge(commit, attempt) {
-        Err(absent) if stranding::absent_under(commit, id).is_empty() => {
-            if commit.rules.are_since_7() {
-                let overdue = stranding::overdue(commit, absent).unwrap_or_default();
-                let purpose = purpose(commit, attempt);
-                let (mut overdue, links) = (overdue.into_iter(), commit.forest[id].links_mut());
-                links.obstacle = purpose.zip(overdue.next()).map(Box::new);
-                links.other_obstacles = overdue.filter(|_| commit.rules.are_since_8()).collect();
-                return None;
-            }
-            let is_early = stranding::is_too_early_to_refuse(commit, &absent);
-            (!hold::wait_for(commit, absent) && !is_early).then_some(Err(Refusal::Unavailable))
-        }
-        Err(_) => {
-            commit.forest[id].links_mut().was_turned_back = true;
-            None
-        }
-        Ok(permit) => Some(permit),
-    }
+    let absent = match judge(commit, attempt) {
+        Ok(permit) => return Some(permit),
+        Err(absent) => absent,
+    };
+    let mut overdue = hold::overdue(commit, absent).unwrap_or_default().into_iter();
+    let links = commit.forest[attempt.id()].links_mut();
+    links.obstacle = overdue.next().map(|it| Box::new((purpose(attempt), it)));
+    links.other_obstacles = overdue.collect();
+    None
 }
 
 /// The objects by whose descendants a change is judged: its own, and the root of any new parent.
@@ -187,19 +161,9 @@ fn scope(forest: &Forest, attempt: Attempt) -> Vec<ObjectId> {
     [attempt.id()].into_iter().chain(parent.map(|it| forest.root_of(it).id)).collect()
 }
 
-/// Judges a change, or else returns the absent children that it must wait for.
+/// Judges a change, or else returns the absent children that it must wait for. The outcome must not
+/// depend on whether any absent child comes back.
 fn judge<'a>(
-    commit: &mut Commit<impl Effects>,
-    attempt: Attempt<'a>,
-) -> Result<Result<Permit<'a>, Refusal>, Absent> {
-    let permit = judge_both_ways(commit, attempt)?;
-    let awaited =
-        permit.as_ref().map_or(Absent::new(), |it| stranding::awaited(commit, attempt.id(), it));
-    if awaited.is_empty() { Ok(permit) } else { Err(awaited) }
-}
-
-/// The outcome must not depend on whether any absent child comes back.
-fn judge_both_ways<'a>(
     commit: &mut Commit<impl Effects>,
     attempt: Attempt<'a>,
 ) -> Result<Result<Permit<'a>, Refusal>, Absent> {
@@ -222,8 +186,7 @@ fn judge_both_ways<'a>(
 fn missing_parent(commit: &Commit<impl Effects>, attempt: Attempt) -> Option<ObjectId> {
     let parent = attempt.edit().parent()?;
     let is_missing = commit.forest.get(parent).is_none_or(|it| it.body.is_none());
-    (is_missing && plan::admits(&commit.forest[attempt.id()], attempt, commit.rules).is_ok())
-        .then_some(parent)
+    (is_missing && plan::admits(&commit.forest[attempt.id()], attempt).is_ok()).then_some(parent)
 }
 
 /// Where a change's object can follow a `parent` that has just left this region.

@@ -29,11 +29,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use meridian_world::{LOSSES_IN_LINEAGE, Land, ObjectId, RegionId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    format::{since_4, since_7, since_13},
-    format2,
-    horizon::Horizon,
-};
+use crate::horizon::Horizon;
 
 /// What a home is told of one doubtful record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -46,7 +42,6 @@ pub(crate) struct Offer {
     /// It holds an object or what is saved for an avatar, and not just a deletion.
     pub is_live: bool,
     /// Absent if a release before format 4 made the offer.
-    #[serde(with = "since_4")]
     pub history: Option<History>,
 }
 
@@ -137,7 +132,6 @@ pub(crate) struct Census {
     is_incomplete: bool,
     affected: Affected,
     /// Each of its recoveries since a census last ended has kept all that was committed.
-    #[serde(with = "since_13")]
     has_lost_nothing: bool,
 }
 
@@ -153,7 +147,6 @@ struct Count {
     /// The ids for which a recovered region has offered anything.
     of_recovered: BTreeSet<ObjectId>,
     /// Absent if a release before format 7 began the census.
-    #[serde(with = "since_7")]
     claims: Option<Claims>,
 }
 
@@ -231,15 +224,9 @@ impl Census {
     }
 
     /// Starts to wait for all other regions. Each will make its offers afresh.
-    pub fn begin(
-        &mut self,
-        me: RegionId,
-        land: &Land,
-        has_lost_its_past: bool,
-        claims: Option<Claims>,
-    ) {
+    pub fn begin(&mut self, me: RegionId, land: &Land, has_lost_its_past: bool, claims: Claims) {
         let awaited = land.regions().filter(|&region| region != me).collect();
-        self.count = Some(Count { awaited, claims, ..Count::default() });
+        self.count = Some(Count { awaited, claims: Some(claims), ..Count::default() });
         self.is_incomplete |= has_lost_its_past;
         self.news = News::None;
         self.version_floor = Version(self.lineages.values().max().map_or(0, |it| it >> 32 << 32));
@@ -326,21 +313,5 @@ impl Census {
     /// The outcome of the last census that ended here.
     pub fn affected(&self) -> &Affected {
         &self.affected
-    }
-}
-
-impl From<format2::Census> for Census {
-    /// Leaves out its doubtful records.
-    fn from(old: format2::Census) -> Self {
-        let format2::Census { lineages, newest_epoch, version_floor, is_incomplete, .. } = old;
-        let news = match old.news {
-            format2::News::None => News::None,
-            format2::News::Fresh => News::Fresh,
-            format2::News::Settled => News::Settled,
-        };
-        let count = Some(Count { awaited: old.awaited, ..Count::default() });
-        let (count, affected) = (count.filter(|it| !it.awaited.is_empty()), old.affected);
-        let rest = Self { lineages, newest_epoch, news, version_floor, ..Self::default() };
-        Self { count, is_incomplete, affected, ..rest }
     }
 }

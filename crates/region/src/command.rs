@@ -1,13 +1,12 @@
 //! What a region's log holds.
 
-use meridian_world::{CutId, Land, ObjectId, RegionId, ServerId, Stamp, TimeOfDay};
+use meridian_world::{CutId, Land, ObjectId, ServerId, Stamp, TimeOfDay};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     AbsenceCheck, CutStep, HolderCheck, Request, Roll, Shipment, Tally,
     batch_reader::BatchReader,
-    format::{MARK, Stored},
-    format3,
+    format::{self, MARK},
     handoff::MAX_HANDOFFS,
     packing::Garbled,
 };
@@ -18,7 +17,7 @@ const USUAL_REQUEST_BYTES: usize = 24;
 /// How postcard numbers three kinds of [`Command`].
 pub(crate) const SERVE: u8 = 0;
 const ADMIT: u8 = 1;
-const CONFIRM: u8 = 12;
+const CONFIRM: u8 = 10;
 /// Far more than crosses one border in a step, but for a crowd or an import.
 const SMALL_SHIPMENT_BYTES: usize = 16 << 10;
 
@@ -46,11 +45,12 @@ impl Entry {
         Self::open(entry).0.max(stamp.next())
     }
 
+    /// Its stamp, and its commands if they are in the current format.
+    ///
     /// Panics on anything else than an entry: a broken log must stop the process.
-    pub(crate) fn open(entry: &[u8]) -> (Stamp, Stored<'_>) {
+    pub(crate) fn open(entry: &[u8]) -> (Stamp, Option<&[u8]>) {
         let (stamp, rest) = entry.split_first_chunk().expect("an entry starts with its stamp");
-        let commands = Stored::of(rest).expect("an entry is in a known format");
-        (Stamp(u64::from_le_bytes(*stamp)), commands)
+        (Stamp(u64::from_le_bytes(*stamp)), format::current(rest))
     }
 }
 
@@ -61,13 +61,6 @@ pub enum Command {
     Serve(Batch),
     /// Take over what another region has given up.
     Admit(Shipment),
-    /// Found only in entries of formats 3 to 5.
-    OldConfirm {
-        /// The target.
-        target: RegionId,
-        /// How many handoffs it has ever admitted from here.
-        admitted: u64,
-    },
     /// Tell homes where their objects went. After a forced recovery, this also paces the census.
     Report,
     /// Serve a batch that is about one object, or send it on after the object.
@@ -93,8 +86,6 @@ pub enum Command {
     },
     /// Find out whether a holder of control is still logged in, and end its control if not.
     CheckHolder(HolderCheck),
-    /// Found only in entries of format 3.
-    OldRollCall(format3::RollCall),
     /// Count what the servers have said of some silent avatars' sessions, and remove the avatars
     /// that are past their grace.
     RollCall {
@@ -183,8 +174,7 @@ impl Command {
             Self::Report | Self::Collect | Self::RollCall { .. } => true,
             Self::CheckAbsence(_) | Self::AgeBans(_) => true,
             // No server sends these to another.
-            Self::Elapse { .. } | Self::OldRollCall(_) | Self::OldConfirm { .. } => false,
-            Self::Cut(..) | Self::TakeOver => false,
+            Self::Elapse { .. } | Self::Cut(..) | Self::TakeOver => false,
         }
     }
 }

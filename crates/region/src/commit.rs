@@ -11,7 +11,6 @@ use crate::{
     exchange::Exchange,
     expiry::{Passers, Uptime},
     forest::Forest,
-    format::Rules,
     gait::Gait,
     handoff::{Handoff, Visit},
     horizon::Horizon,
@@ -27,7 +26,6 @@ use crate::{
 
 /// A region, as one entry may alter it, and whoever hears of that.
 pub(crate) struct Commit<'a, E> {
-    pub rules: Rules,
     pub here: RegionId,
     pub land: Land,
     pub stamp: Stamp,
@@ -128,11 +126,8 @@ impl<E: Effects> Commit<'_, E> {
     /// The records, and all else by which a change to them is judged.
     #[inline]
     pub fn site(&mut self) -> (&mut Forest, Site<'_>) {
-        let Self { rules, here, stamp, .. } = *self;
-        (
-            self.forest,
-            Site { rules, here, stamp, land: &self.land, parcels: self.rulebook.parcels() },
-        )
+        let Self { here, stamp, .. } = *self;
+        (self.forest, Site { here, stamp, land: &self.land, parcels: self.rulebook.parcels() })
     }
 
     /// The other region to ask about `id`, unless this one has the last word.
@@ -152,17 +147,13 @@ impl<E: Effects> Commit<'_, E> {
     #[inline]
     pub fn recall(&mut self, attempt: Attempt) -> Option<Outcome> {
         let floor = self.horizon.version().max(self.exchange.version_floor());
-        let record = self.forest.open(attempt.id(), floor, self.rules);
+        let record = self.forest.open(attempt.id(), floor);
         #[cfg(feature = "planted-bugs")]
         if self.bug == Some(crate::Bug::ForgetRevocations) && !record.is_avatar() {
             record.saved = Default::default();
         }
         record.refuse_before(self.horizon.stamp());
-        record.receipts.recall(
-            attempt.author(self.rules),
-            attempt.submission.sequence,
-            attempt.born,
-        )
+        record.receipts.recall(attempt.author(), attempt.submission.sequence, attempt.born)
     }
 
     /// Judges a new change.
@@ -222,7 +213,7 @@ impl<E: Effects> Commit<'_, E> {
     #[inline(always)]
     pub fn make_alone(&mut self, attempt: Attempt) -> Option<Outcome> {
         if let Some(outcome) =
-            Permit::move_plainly(attempt, &mut self.forest[attempt.id()], self.stamp, self.rules)
+            Permit::move_plainly(attempt, &mut self.forest[attempt.id()], self.stamp)
         {
             self.note_presence(attempt);
             return Some(self.keep_receipt(attempt, outcome));
@@ -243,15 +234,11 @@ impl<E: Effects> Commit<'_, E> {
     #[inline(always)]
     fn keep_receipt(&mut self, attempt: Attempt, outcome: Outcome) -> Outcome {
         let (sequence, retry_depth) = (attempt.submission.sequence, attempt.submission.retry_depth);
-        let author = if self.rules.are_since_4() {
-            attempt.author(self.rules)
-        } else {
-            attempt.writer.into()
-        };
+        let author = attempt.author();
         let receipt = Receipt::new(author, sequence, outcome, self.stamp);
         let receipts = &mut self.forest[attempt.id()].receipts;
         let oldest_retry = sequence.saturating_sub(retry_depth);
-        receipts.keep_by(self.rules, receipt.standing_for(attempt.replaced), oldest_retry);
+        receipts.keep(receipt.standing_for(attempt.replaced), oldest_retry);
         outcome
     }
 
@@ -345,8 +332,7 @@ impl<E: Effects> Commit<'_, E> {
 
     fn send_record(&mut self, id: ObjectId, came_from: Option<Bounds>, target: RegionId) {
         let record = Box::new(self.forest.take(id));
-        let came_from = came_from.filter(|_| self.rules.are_since_5());
-        let (departed, is_summed) = (self.stamp, self.rules.are_since_6());
+        let (departed, is_summed) = (self.stamp, true);
         self.hand_off(target, Handoff::Record { id, record, departed, came_from, is_summed });
     }
 
@@ -358,14 +344,9 @@ impl<E: Effects> Commit<'_, E> {
         visit: Option<Box<Visit>>,
     ) {
         let mut group = self.forest.take_group(root);
-        if self.rules.are_since_5() {
-            group.limit_strangers(self.rules);
-        }
+        group.limit_strangers();
         group.limit_receipts();
-        RecentEvents::limit_group(
-            group.0.iter_mut().map(|(_, record)| &mut record.events),
-            self.rules,
-        );
+        RecentEvents::limit_group(group.0.iter_mut().map(|(_, record)| &mut record.events));
         for (_, record) in &mut group.0 {
             record.links_mut().handoffs += 1;
             #[cfg(feature = "planted-bugs")]
@@ -373,24 +354,18 @@ impl<E: Effects> Commit<'_, E> {
                 record.links_mut().handoffs = 0;
             }
         }
-        let came_from = came_from.filter(|_| self.rules.are_since_5());
-        let (departed, is_summed) = (self.stamp, self.rules.are_since_6());
+        let (departed, is_summed) = (self.stamp, true);
         self.hand_off(target, Handoff::Group { group, departed, visit, came_from, is_summed });
     }
 
     fn hand_off(&mut self, target: RegionId, mut handoff: Handoff) {
         for (id, record) in handoff.records_mut() {
             record.events.trim(self.stamp);
-            record
-                .links
-                .iter_mut()
-                .for_each(|links| (links.turn, links.stay, links.inquiry) = (None, None, None));
-            if self.rules.are_since_4() {
-                self.passers.note_departure(id, record, self.uptime);
-            }
+            record.links.iter_mut().for_each(|links| (links.turn, links.stay) = (None, None));
+            self.passers.note_departure(id, record, self.uptime);
             record.login_mut().into_iter().for_each(|it| it.silence.depart(self.uptime));
         }
-        self.exchange.hand_off(target, handoff, self.rules);
+        self.exchange.hand_off(target, handoff);
     }
 }
 

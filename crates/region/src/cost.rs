@@ -51,7 +51,7 @@ impl Operation {
             Self::Rule(_) | Self::StepRuling(_) => {
                 write(self.ruling().map_or(0, Ruling::size_bytes), WALK)
             }
-            Self::Touch(_) | Self::ReadFormerChildren(_) => Cost::default(),
+            Self::Touch(_) => Cost::default(),
             Self::Read(_)
             | Self::ReadWithRevocations(_)
             | Self::Locate(_)

@@ -68,9 +68,8 @@ struct Saved {
 
 impl Mark {
     pub fn new(cut: CutId, commit: &Commit<impl Effects>) -> Self {
-        let Commit { rules, here, stamp, ref land, ref forest, ref exchange, ref rulebook, .. } =
-            *commit;
-        let site = Site { rules, here, stamp, land, parcels: rulebook.parcels() };
+        let Commit { here, stamp, ref land, ref forest, ref exchange, ref rulebook, .. } = *commit;
+        let site = Site { here, stamp, land, parcels: rulebook.parcels() };
         let mut handoffs = Vec::new();
         for (target, number, handoff) in exchange.outbox().numbered() {
             let holdings = holdings_of(&Vec::from_iter(handoff.records()), site);

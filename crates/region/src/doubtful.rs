@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 use crate::{
     census::{History, Offer, Origin, Verdict},
     forest::Forest,
-    format::Rules,
     group::Group,
     record::Record,
 };
@@ -37,39 +36,46 @@ impl Doubtful {
     ///
     /// If the recovery `is_lossy`, that goes for terms of control too, which the lost end may also
     /// have ended. If not, a term is its holder's alone, who may know it already, so it stays.
-    pub fn distrust(&mut self, floor: Version, is_lossy: bool, rules: Rules) {
+    pub fn distrust(&mut self, floor: Version, is_lossy: bool) {
         for (group, origin) in &mut self.groups {
             *origin = Origin::RecoveredOutbox.max(*origin);
             for (_, record) in &mut group.0 {
-                if is_lossy && rules.are_since_5() {
+                if is_lossy {
                     record.raise_term(|term| leap(term, floor));
                     record.receipts.raise(|version| leap(version, floor));
                     continue;
                 }
-                let term = if rules.are_since_4() { record.control().term } else { Version(0) };
+                let term = record.control().term;
                 record.receipts.raise_but_for(term, |version| leap(version, floor));
             }
         }
     }
 
     /// Forgets the verdicts of any earlier census, and returns the offers for each home.
-    pub fn offer_all(&mut self, land: &Land, rules: Rules) -> BTreeMap<RegionId, Vec<Offer>> {
+    pub fn offer_all(&mut self, land: &Land) -> BTreeMap<RegionId, Vec<Offer>> {
         let mut offers = BTreeMap::<_, Vec<_>>::new();
-        for offer in (0..self.groups.len()).flat_map(|index| self.offers_of(index, rules)) {
+        for offer in (0..self.groups.len()).flat_map(|index| self.offers_of(index)) {
             offers.entry(land.home_of(offer.id)).or_default().push(offer);
         }
         (self.awaited, self.chosen) = (offers.keys().copied().collect(), BTreeMap::new());
         offers
     }
 
-    /// Adds a group whose ids all have this `home`, and returns the offers for it.
-    pub fn offer_one(&mut self, group: Group, origin: Origin, home: RegionId) -> Vec<Offer> {
-        self.push(group, origin);
+    /// Adds a record whose id has this `home`, and returns the offer for it.
+    pub fn offer_one(
+        &mut self,
+        (id, record): (ObjectId, Record),
+        origin: Origin,
+        home: RegionId,
+    ) -> Vec<Offer> {
+        let (index, is_live) = (self.groups.len(), record.body.is_some());
+        self.push(Group::of_one(id, record), origin);
         self.awaited.insert(home);
-        self.offers_of(self.groups.len() - 1, Rules::Format3).collect()
+        // Such a record has no history, since format 2 kept none.
+        self.offers_of(index).map(|it| Offer { is_live, history: None, ..it }).collect()
     }
 
-    fn offers_of(&self, index: usize, rules: Rules) -> impl Iterator<Item = Offer> {
+    fn offers_of(&self, index: usize) -> impl Iterator<Item = Offer> {
         let (Group(members), origin) = &self.groups[index];
         members.iter().map(move |(id, record)| Offer {
             id: *id,
@@ -77,9 +83,9 @@ impl Doubtful {
             progress: record.progress(),
             origin: *origin,
             is_live: record.body.is_some()
-                || rules.are_since_12()
-                    && (record.saved.layers().is_some() || record.saved.inheritance().is_some()),
-            history: rules.are_since_4().then(|| history(record, *origin)),
+                || record.saved.layers().is_some()
+                || record.saved.inheritance().is_some(),
+            history: Some(history(record, *origin)),
         })
     }
 

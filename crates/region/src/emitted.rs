@@ -9,11 +9,7 @@ use meridian_world::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Found, Line,
-    forest::Forest,
-    format::{since_5, since_12},
-};
+use crate::{Found, Line, forest::Forest};
 
 /// An event, and the moment of its emission.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -31,10 +27,8 @@ pub struct Emitted {
     /// As in its [`Emission`].
     pub radius_mm: Option<u32>,
     /// How the object's group stood.
-    #[serde(with = "since_5")]
     pub origin: Origin,
     /// Unless this is 0, it has no payload, and only counts so many events for which there was no room.
-    #[serde(with = "since_12")]
     pub stands_for: u32,
 }
 
@@ -48,7 +42,6 @@ pub struct Origin {
     /// The other avatars of the group that were within the event's radius.
     pub riders: Vec<Rider>,
     /// The versions at which the emitter and each of its ancestors were created.
-    #[serde(with = "since_12")]
     pub lives: Vec<Version>,
 }
 

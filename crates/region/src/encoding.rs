@@ -1,8 +1,7 @@
 //! Postcard, for the places where it is the bottleneck.
 
-use meridian_world::{HashMap, ObjectId};
 use postcard::ser_flavors::Flavor;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::Serialize;
 
 /// The longest varint.
 const FEW_BYTES: usize = 10;
@@ -12,16 +11,6 @@ const FEW_BYTES: usize = 10;
 /// The library's own writers call `memcpy` for each varint, which costs more than all the rest.
 pub fn append(value: &impl Serialize, bytes: &mut Vec<u8>) {
     postcard::serialize_with_flavor(value, Appender(bytes)).expect("a Vec has room for anything");
-}
-
-/// Reads a map as the list of pairs that it is on the wire. Postcard holds a list's length to the bytes that
-/// are left, but would believe a map's, and a damaged one would reserve megabytes for large values.
-pub(crate) fn bounded_map<'de, D, V>(from: D) -> Result<HashMap<ObjectId, V>, D::Error>
-where
-    D: Deserializer<'de>,
-    V: Deserialize<'de>,
-{
-    Vec::<(ObjectId, V)>::deserialize(from).map(HashMap::from_iter)
 }
 
 struct Appender<'a>(&'a mut Vec<u8>);

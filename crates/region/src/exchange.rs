@@ -11,7 +11,6 @@ use crate::{
     census::{Census, Claims, News, Origin},
     doubtful::Doubtful,
     forest::Forest,
-    format::Rules,
     group::Group,
     handoff::{Handoff, Note},
     horizon::Horizon,
@@ -44,17 +43,6 @@ impl Exchange {
     pub fn new(here: RegionId, land: Land) -> Self {
         let (outbox, inbox, whereabouts, census, doubtful) = Default::default();
         Self { here, land, outbox, inbox, whereabouts, census, doubtful }
-    }
-
-    /// The same region's, with what it had in an earlier format.
-    pub fn resumed(
-        self,
-        outbox: Outbox,
-        inbox: Inbox,
-        whereabouts: Whereabouts,
-        census: Census,
-    ) -> Self {
-        Self { outbox, inbox, whereabouts, census, ..self }
     }
 
     pub fn outbox(&self) -> &Outbox {
@@ -103,14 +91,12 @@ impl Exchange {
     }
 
     /// The one moment at which ownership moves.
-    pub fn hand_off(&mut self, target: RegionId, handoff: Handoff, rules: Rules) {
+    pub fn hand_off(&mut self, target: RegionId, handoff: Handoff) {
         for (id, record) in handoff.records() {
             let (hint, home) =
                 (Hint { region: target, version: record.progress() }, self.land.home_of(id));
             self.whereabouts.departed(id, hint, Some(home).filter(|&it| it != self.here));
-            if rules.are_since_4() {
-                self.whereabouts.withhold(id, home);
-            }
+            self.whereabouts.withhold(id, home);
         }
         self.outbox.post(target, handoff);
     }
@@ -121,12 +107,11 @@ impl Exchange {
         shipment: Shipment,
         forest: &mut Forest,
         rulebook: &Rulebook,
-        rules: Rules,
     ) -> Option<(Admission, Vec<Handoff>)> {
         self.census.learn(shipment.source, shipment.lineage);
         if self.census.news() == News::Settled && shipment.epoch == self.census.newest_epoch() {
             // The sender has heard the same, and has waited long enough for both.
-            self.enter_newest_epoch(None, forest, rulebook, rules);
+            self.enter_newest_epoch(None, forest, rulebook);
         }
         (shipment.epoch == self.inbox.epoch()).then(|| self.inbox.admit(shipment))
     }
@@ -142,7 +127,6 @@ impl Exchange {
         forest: &Forest,
         rulebook: &mut Rulebook,
         now: Stamp,
-        rules: Rules,
     ) {
         match note {
             Note::Hints(hints) => self.hear_hints(hints, forest),
@@ -158,7 +142,7 @@ impl Exchange {
             }
             Note::ParcelsInUse | Note::Ruling(..) if !self.may_lack_rulings() => {}
             Note::ParcelsInUse => rulebook.expect_parcels(),
-            Note::Ruling(stamp, ruling) => rulebook.regain(stamp, &ruling, now, rules),
+            Note::Ruling(stamp, ruling) => rulebook.regain(stamp, &ruling, now),
         }
     }
 
@@ -191,9 +175,9 @@ impl Exchange {
     ///
     /// Only now are homes told of them. Before, a home would have sent requests to the target, and
     /// the target back to the home, for as long as this region was stopped.
-    pub fn confirm(&mut self, target: RegionId, admitted: u64, rules: Rules) {
+    pub fn confirm(&mut self, target: RegionId, admitted: u64) {
         for handoff in self.outbox.confirm(target, admitted) {
-            for (id, record) in handoff.records().filter(|_| rules.are_since_4()) {
+            for (id, record) in handoff.records() {
                 let (home, hint) = (self.land.home_of(id), self.whereabouts.hint(id));
                 let is_last = hint == Some(Hint { region: target, version: record.progress() });
                 if is_last && home != self.here {
@@ -212,9 +196,9 @@ impl Exchange {
     }
 
     /// Tells homes where their records went, and begins a census if one is due.
-    pub fn report(&mut self, forest: &mut Forest, rulebook: &Rulebook, rules: Rules) {
+    pub fn report(&mut self, forest: &mut Forest, rulebook: &Rulebook) {
         if self.census.count_report() {
-            self.enter_newest_epoch(None, forest, rulebook, rules);
+            self.enter_newest_epoch(None, forest, rulebook);
         }
         for home in Vec::from_iter(self.homes_to_report_to()) {
             let hints = self.whereabouts.take_report(home);
@@ -305,17 +289,11 @@ impl Exchange {
     }
 
     /// Takes word that this region's own log was recovered by force.
-    pub fn recover(
-        &mut self,
-        lineage: u64,
-        forest: &mut Forest,
-        rulebook: &Rulebook,
-        rules: Rules,
-    ) {
+    pub fn recover(&mut self, lineage: u64, forest: &mut Forest, rulebook: &Rulebook) {
         let is_lossy = (lineage ^ self.census.lineage_of(self.here)) & LOSSES_IN_LINEAGE != 0;
         if self.census.learn(self.here, lineage) {
-            self.census.note_recovery(!is_lossy && rules.are_since_13());
-            self.enter_newest_epoch(Some(Recovered { is_lossy }), forest, rulebook, rules);
+            self.census.note_recovery(!is_lossy);
+            self.enter_newest_epoch(Some(Recovered { is_lossy }), forest, rulebook);
         }
     }
 
@@ -324,14 +302,12 @@ impl Exchange {
         recovered: Option<Recovered>,
         forest: &mut Forest,
         rulebook: &Rulebook,
-        rules: Rules,
     ) {
         let epoch = self.census.newest_epoch();
-        let claims = rules.are_since_7().then(|| {
-            let is_at_home = |id: &ObjectId| self.land.home_of(*id) == self.here;
-            let held = forest.iter().map(|(id, _)| id).filter(|_| recovered.is_none());
-            Claims::new(held.filter(is_at_home), self.whereabouts.ids().filter(is_at_home))
-        });
+        let is_at_home = |id: &ObjectId| self.land.home_of(*id) == self.here;
+        let held = forest.iter().map(|(id, _)| id).filter(|_| recovered.is_none());
+        let claims =
+            Claims::new(held.filter(is_at_home), self.whereabouts.ids().filter(is_at_home));
         self.census.begin(self.here, &self.land, recovered.is_some(), claims);
         self.inbox = Inbox::new(epoch, BTreeMap::new());
         self.whereabouts.doubt_all(|id| self.land.home_of(id) == self.here);
@@ -350,12 +326,10 @@ impl Exchange {
                 .take_all()
                 .into_iter()
                 .for_each(|it| self.doubtful.push(it, Origin::RecoveredTable));
-            self.doubtful.distrust(self.census.version_floor(), is_lossy, rules);
+            self.doubtful.distrust(self.census.version_floor(), is_lossy);
         }
-        if rules.are_since_12() {
-            self.share_rulings(rulebook);
-        }
-        self.claim_records(forest, rules);
+        self.share_rulings(rulebook);
+        self.claim_records(forest);
     }
 
     fn share_rulings(&mut self, rulebook: &Rulebook) {
@@ -374,8 +348,8 @@ impl Exchange {
     }
 
     /// Tells every home which of its records are here, and that this is all.
-    fn claim_records(&mut self, forest: &Forest, rules: Rules) {
-        let mut offers = self.doubtful.offer_all(&self.land, rules);
+    fn claim_records(&mut self, forest: &Forest) {
+        let mut offers = self.doubtful.offer_all(&self.land);
         let mut claims = vec![Vec::new(); self.land.region_count()];
         for (id, record) in forest.iter() {
             let hint = Hint { region: self.here, version: record.progress() };
@@ -394,9 +368,9 @@ impl Exchange {
     }
 
     /// At the home: takes a record that a census of format 2 has sent here.
-    pub fn take_doubtful(&mut self, id: ObjectId, record: Record, is_from_old_copy: bool) {
+    fn take_doubtful(&mut self, id: ObjectId, record: Record, is_from_old_copy: bool) {
         let origin = if is_from_old_copy { Origin::RecoveredOutbox } else { Origin::Outbox };
-        let offers = self.doubtful.offer_one(Group::of_one(id, record), origin, self.here);
+        let offers = self.doubtful.offer_one((id, record), origin, self.here);
         self.census.hear(self.here, offers);
     }
 

@@ -13,7 +13,7 @@
 //! is too old to be used. From then on the old group takes any change that has the same outcome
 //! whether or not the object comes back.
 
-use meridian_world::{MAX_GROUP_DEPTH, MAX_GROUP_RADIUS_MM, ObjectId, timing};
+use meridian_world::{MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, MAX_GROUP_RADIUS_MM, ObjectId, timing};
 
 use crate::{
     AbsenceCheck, Effects,
@@ -22,7 +22,6 @@ use crate::{
     attaching,
     commit::{Before, Commit},
     forest::Forest,
-    format::Rules,
     handoff::Visit,
     hold,
 };
@@ -101,19 +100,19 @@ fn come_back(
         return forest.let_off(child, site.ground());
     };
     let hangs_from = absence.is_hanging().then_some(parent);
-    absence.replay(forest, site.rules);
+    absence.replay(forest);
     forest[child].links_mut().anchor = None;
     forest.relink(child, None, hangs_from);
-    if !is_within_limits(forest, child, site.rules) {
+    if !is_within_limits(forest, child) {
         forest.let_off(child, site.ground());
     }
 }
 
 /// Its stand-in has kept room for it. But a group that a forced recovery has put together may have none.
-fn is_within_limits(forest: &Forest, id: ObjectId, rules: Rules) -> bool {
+fn is_within_limits(forest: &Forest, id: ObjectId) -> bool {
     let members = forest.downward(forest.root_of(id).id);
     members.enumerate().all(|(count, it)| {
-        count < rules.max_group_objects()
+        count < MAX_GROUP_OBJECTS
             && it.depth <= MAX_GROUP_DEPTH
             && it.path_mm <= MAX_GROUP_RADIUS_MM
     })

@@ -19,7 +19,6 @@ use crate::{
     forest::Forest,
     hold,
     record::Record,
-    stranding,
 };
 
 /// A roll call follows an avatar through so many regions. The next one starts nearer to it.
@@ -156,8 +155,6 @@ impl Roll {
             {
                 match hold::is_anchored(commit, id) {
                     true => elsewhere.entry(commit.here).or_default().push((id, attendance)),
-                    // A later roll call tries again.
-                    false if stranding::delays_expiry(commit, id) => {}
                     false => expire(commit, id),
                 }
             }
@@ -180,7 +177,7 @@ pub(crate) fn expire(commit: &mut Commit<impl Effects>, id: ObjectId) {
         commit.publish_groups(before);
     } else {
         let deletion = Unpublished::of(id, record);
-        record.delete(commit.rules);
+        record.delete();
         commit.publish(&deletion);
     }
 }

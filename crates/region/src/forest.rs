@@ -16,7 +16,6 @@ use smallvec::SmallVec;
 use crate::{
     Departure, Found, Player, Transition, absence,
     anchor::Anchor,
-    format::Rules,
     group::{self, Group},
     horizon::Horizon,
     record::{Body, Record},
@@ -366,10 +365,6 @@ impl Forest {
         self.0.get_mut(id)
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = (ObjectId, &mut Record)> {
-        self.0.iter_mut()
-    }
-
     pub fn marks_mut(&mut self) -> &mut Vec<crate::cut::Mark> {
         self.0.marks_mut()
     }
@@ -389,8 +384,8 @@ impl Forest {
     /// The record of an id. This is the only way in which a new one begins, and the caller must be
     /// the id's home if there is none. No earlier life of the id got beyond `floor`.
     #[inline]
-    pub fn open(&mut self, id: ObjectId, floor: Version, rules: Rules) -> &mut Record {
-        let progress_on_arrival = if rules.are_since_4() { floor.next() } else { Version(0) };
+    pub fn open(&mut self, id: ObjectId, floor: Version) -> &mut Record {
+        let progress_on_arrival = floor.next();
         let unused = || Record { is_unused: true, progress_on_arrival, ..Record::default() };
         let record = self.0.get_or_insert_with(id, unused);
         if record.is_unused {
@@ -427,7 +422,9 @@ impl Forest {
         if let Some(passage) = self.passage_of(id, ground) {
             self[id].links_mut().passage = Some(passage);
         }
-        rights::note_fall(id, self, ground.rules());
+        if ground.heeds_rules() {
+            rights::note_fall(id, self);
+        }
         let (parent, layer) = (self[id].parent(), self.layer_once_detached(id, None, None));
         self[id].put_down(at.place(ground.land), at.rotation(), layer);
         self.relink(id, parent, None);
@@ -465,7 +462,7 @@ impl Forest {
             }
         }
         self.cut_loose(id, ground);
-        self[id].delete(ground.rules())
+        self[id].delete()
     }
 
     /// What must come off an object first, if that is detached now. One that is off the land is put at the land's
@@ -476,7 +473,7 @@ impl Forest {
         }
         self.lowest_first(id, |it| {
             self.is_a_capped_rider(it, ground)
-                || it.record.rules().movement != Movement::NONE && ground.rules().are_since_12()
+                || it.record.rules().movement != Movement::NONE && ground.heeds_rules()
         })
     }
 
@@ -494,7 +491,7 @@ impl Forest {
                 || !movement.may_teleport()
                 || movement.top_speed_mm_per_s.is_some()
                     && (it.record.gait.is_some() || ground.heeds_rules())
-                || ground.rules().are_since_12() && self.has_movement_rule_under(it.id))
+                || ground.heeds_rules() && self.has_movement_rule_under(it.id))
     }
 
     /// Some descendants, in an order for letting them off. One may be off the land too, and carry another.
@@ -585,13 +582,10 @@ impl Forest {
     ///
     /// A record with no object is always at its id's home. So is the next creation of that id, which
     /// the horizon's stamp keeps from being an old one, and its version from starting too low.
-    pub fn collect(&mut self, horizon: &mut Horizon, now: Stamp, rules: Rules) {
-        if rules.are_since_4() {
-            horizon.note_stamp();
-        }
+    pub fn collect(&mut self, horizon: &mut Horizon, now: Stamp) {
         horizon.advance(now);
         self.0.retain(|id, record| {
-            let is_spent = record.forget_before(horizon.stamp(), now, rules);
+            let is_spent = record.forget_before(horizon.stamp(), now);
             if is_spent {
                 horizon.cover(record.progress());
                 let gait = record.gait.as_ref().filter(|it| it.has_had_a_player);

@@ -9,11 +9,6 @@ use std::num::NonZeroU32;
 use meridian_world::{Movement, Place, Refusal, Rotation, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    format::{Rules, since_11, since_12, since_late_4},
-    format2,
-};
-
 /// An avatar can save up this much walking, so that moves that were held up may come together.
 const SAVED_UP_US: u64 = 5_000_000;
 /// A thing that is this near may be swung about freely, so that turning on the spot costs nothing.
@@ -23,13 +18,12 @@ const ANGLES_A_RADIAN: u64 = 10_430;
 /// The caps on one move, and when it was made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Pace {
-    /// When the gateway read it, by the running stamp, which never goes back. Older entries have the time of day.
+    /// When the gateway read it, by the running stamp, which never goes back.
     pub at: Stamp,
     /// How long after that the change left the gateway. This tells a change that was held up from
     /// a clock that has gone back.
     pub waited_us: u64,
     /// The gateway had just been stalled for so long, which the player may spend as well as its savings.
-    #[serde(with = "since_late_4")]
     pub held_up_ms: u32,
     /// Any faster move is a teleport.
     pub speed_mm_per_s: NonZeroU32,
@@ -58,7 +52,7 @@ impl Limit {
     /// `None` if there is no top speed of either kind. A gateway that has no cap sends no clock, so the region's
     /// stamp then stands in for it, and any number of teleports is allowed unless the rule forbids them.
     #[inline]
-    pub fn of(pace: Option<Pace>, movement: Movement, stamp: Stamp, rules: Rules) -> Option<Self> {
+    pub fn of(pace: Option<Pace>, movement: Movement, stamp: Stamp) -> Option<Self> {
         let Some(top_speed) = movement.top_speed_mm_per_s else {
             return pace.map(|pace| Self { pace, movement, is_by_rule_alone: false });
         };
@@ -74,7 +68,7 @@ impl Limit {
         Some(Self {
             pace: Pace { speed_mm_per_s, ..pace.unwrap_or(uncapped) },
             movement,
-            is_by_rule_alone: pace.is_none() && rules.are_since_11(),
+            is_by_rule_alone: pace.is_none(),
         })
     }
 
@@ -126,10 +120,8 @@ pub(crate) struct Gait {
     /// Like `walked_until`, for its rides in vehicles that players drive from outside.
     ridden_until: Stamp,
     /// It was last charged under a game's rule, perhaps a vehicle's, and under no cap of the cluster's.
-    #[serde(with = "since_11")]
     pub is_by_rule_alone: bool,
     /// A player has logged out of this avatar.
-    #[serde(with = "since_12")]
     pub has_had_a_player: bool,
 }
 
@@ -208,12 +200,6 @@ pub(crate) fn swing_mm(from: Rotation, to: Rotation, lever_mm: u32) -> u64 {
     let angles = [(from.yaw, to.yaw), (from.pitch, to.pitch), (from.roll, to.roll)];
     let turn = angles.map(|(from, to)| (to.wrapping_sub(from) as i16).unsigned_abs());
     u64::from(lever_mm) * turn.into_iter().map(u64::from).sum::<u64>() / ANGLES_A_RADIAN
-}
-
-impl From<format2::Gait> for Gait {
-    fn from(format2::Gait { place, walked_until, teleported_at }: format2::Gait) -> Self {
-        Self { last_place: Some(place), walked_until, teleported_at, ..Self::default() }
-    }
 }
 
 #[cfg(test)]

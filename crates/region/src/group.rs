@@ -8,8 +8,8 @@ use meridian_world::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Departure, InGroup, MAX_PLAYER_RECEIPTS, Transition, anchor::Anchor, format::Rules,
-    receipts::FEW_RECEIPTS, record::Record,
+    Departure, InGroup, MAX_PLAYER_RECEIPTS, Transition, anchor::Anchor, receipts::FEW_RECEIPTS,
+    record::Record,
 };
 
 /// A root, and all that hangs from it. Each object is followed at once by its own descendants.
@@ -103,12 +103,12 @@ impl Group {
 
     /// Keeps many accounts from weighing a vehicle down with refusals on each of its parts. If there
     /// are too many, those of each player that has left more than a few are folded into one on each part.
-    pub fn limit_strangers(&mut self, rules: Rules) {
+    pub fn limit_strangers(&mut self) {
         const MAX_REFUSALS: usize = 4 * MAX_PLAYER_RECEIPTS;
         if self.0.iter().map(|(_, it)| it.receipts.of_players()).sum::<usize>() <= MAX_REFUSALS {
             return;
         }
-        let is_claimable = |it: &Record| it.control().is_claimable && rules.are_since_6();
+        let is_claimable = |it: &Record| it.control().is_claimable;
         let mut counts = BTreeMap::<_, usize>::new();
         let records = self.0.iter().map(|(_, it)| it);
         for player in records.flat_map(|it| it.receipts.strangers(is_claimable(it))) {

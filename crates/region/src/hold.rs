@@ -9,8 +9,8 @@ use meridian_world::{Edit, ObjectId, RegionId, Stamp, timing};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AbsenceCheck, Effects,
-    absence::{self, Ticket},
+    AbsenceCheck, Absentee, Answer, Effects,
+    absence::{self, Absent, Ticket},
     commit::Commit,
     expiry::Uptime,
     forest::Forest,
@@ -20,10 +20,6 @@ use crate::{
 /// these limits. By then the change has been sent again, however slow commits are.
 const TURN_PATIENCE: u32 = 4;
 const TURN_MS: RangeInclusive<u32> = 100..=1000;
-/// The change that has waited for an inquiry comes back within this, however slow commits are. Those that
-/// were queued behind it come within the shorter time. Any later change must ask afresh.
-const RETURN_MS: u32 = 3000;
-const QUEUE_MS: u32 = 100;
 
 /// A stretch of one region's uptime.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -56,9 +52,7 @@ pub(crate) fn awaits_a_visitor(
     target: RegionId,
 ) -> bool {
     let stay = commit.forest.root_of(id).record.links.as_ref().and_then(|it| it.stay);
-    commit.rules.are_since_12()
-        && commit.here < target
-        && stay.is_some_and(|it| it.holds(commit.uptime))
+    commit.here < target && stay.is_some_and(|it| it.holds(commit.uptime))
 }
 
 /// An attachment to `parent` has been made or refused.
@@ -69,9 +63,7 @@ pub(crate) fn dismiss(forest: &mut Forest, parent: ObjectId) {
 
 /// An object is leaving its parent. If it was summoned, its old root would wait for a child that goes elsewhere.
 pub(crate) fn note_leaving(commit: &mut Commit<impl Effects>, id: ObjectId) {
-    if commit.rules.are_since_9() {
-        dismiss(commit.forest, id);
-    }
+    dismiss(commit.forest, id);
 }
 
 /// Whether an `edit` of the object `id` must wait.
@@ -81,7 +73,7 @@ pub(crate) fn delays(commit: &mut Commit<impl Effects>, id: ObjectId, edit: &Edi
     let is_kept = |stay: Lease| {
         let leaves = |place| commit.land.region_at(place) != commit.here;
         // Nothing will be attached to an object that has been deleted since.
-        let is_in_vain = commit.forest[id].body.is_none() && commit.rules.are_since_6();
+        let is_in_vain = commit.forest[id].body.is_none();
         stay.holds(commit.uptime) && !is_in_vain && edit.place().is_some_and(leaves)
     };
     links.stay.is_some_and(is_kept) || (edit.takes_a_version() && is_anchored(commit, id))
@@ -112,18 +104,6 @@ pub(crate) fn is_an_ancestors_turn(commit: &Commit<impl Effects>, id: ObjectId) 
     turns.any(|it| it.holds(commit.uptime))
 }
 
-/// Whether a change to the object has yet to wait `for_ms` for answers to its questions about absent children.
-pub(crate) fn is_inquiring(commit: &mut Commit<impl Effects>, id: ObjectId, for_ms: u32) -> bool {
-    let (inquiry, now) = (&mut commit.forest[id].links_mut().inquiry, commit.uptime);
-    inquiry.take_if(|it| !it.holds(now));
-    let lease = inquiry.get_or_insert(Lease { since: now, for_ms: for_ms + RETURN_MS });
-    let waited_ms = now.ms_since(lease.since);
-    if waited_ms >= for_ms {
-        lease.for_ms = lease.for_ms.min(waited_ms + QUEUE_MS);
-    }
-    waited_ms < for_ms
-}
-
 /// Asks after some `absent` children, and returns whether any is still worth waiting for.
 pub(crate) fn wait_for(
     commit: &mut Commit<impl Effects>,
@@ -143,6 +123,24 @@ pub(crate) fn wait_for(
         AbsenceCheck::question(parent, ticket).pass_on(next, commit.effects);
     }
     waits
+}
+
+/// Asks after the `absent` children, and returns them if none is still worth waiting for.
+pub(crate) fn overdue(
+    commit: &mut Commit<impl Effects>,
+    absent: Absent,
+) -> Option<Box<[Absentee]>> {
+    let region = commit.here;
+    let all =
+        Vec::from_iter(absent.iter().map(|&(parent, ticket)| Absentee { parent, ticket, region }));
+    let waits = wait_for(commit, absent);
+    (!waits && !all.is_empty()).then(|| all.into())
+}
+
+/// Asks after the `awaited` children, and answers the change. Only its gateway can find out whether a child is in a
+/// stopped region, so that decides when to give up.
+pub(crate) fn put_off(commit: &mut Commit<impl Effects>, awaited: Absent) -> Answer {
+    overdue(commit, awaited).map_or(Answer::Elsewhere(commit.here), Answer::ChildrenOverdue)
 }
 
 pub(crate) fn after(stamp: Stamp, time: Duration) -> Stamp {

@@ -15,7 +15,6 @@ use crate::{
     commit::{Before, Commit},
     hold, passage,
     record::Record,
-    stranding,
 };
 
 /// The usual way is through the id's home and one pointer that is out of date.
@@ -78,7 +77,7 @@ impl HolderCheck {
             let again = (is_held && hold::is_anchored(commit, id)).then_some(commit.here);
             if let Some(next) = commit.whereto(id).or(again) {
                 Self { held: vec![(id, term)], ..self }.pass_on(next, commit.effects);
-            } else if is_held && !stranding::delays_fall(commit, id) {
+            } else if is_held {
                 let before = Before::of(commit.forest, id);
                 if commit.forest.comes_off_for(id, None) {
                     let (forest, site) = commit.site();

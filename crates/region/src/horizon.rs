@@ -8,8 +8,6 @@ use std::{
 use meridian_world::{ObjectId, Place, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::format::{since_4, since_12};
-
 /// A change gets a true answer if it reaches its region this soon after its timestamp was issued.
 pub const RETRY_LIMIT: Duration = Duration::from_secs(10 * 60);
 /// An owner waits at least this long before each [`Command::Collect`](crate::Command::Collect).
@@ -30,10 +28,8 @@ pub(crate) struct Horizon {
     stamp: Stamp,
     version: Version,
     /// What `stamp` was one collection ago. Running regions differ by that much.
-    #[serde(with = "since_4")]
     earlier_stamp: Stamp,
     /// Where players logged out whose avatars' records have been collected. A service may yet halt them.
-    #[serde(with = "since_12")]
     pub last_places: BTreeMap<ObjectId, Place>,
 }
 
@@ -53,13 +49,9 @@ impl Horizon {
         horizon < self.earlier_stamp
     }
 
-    /// Call it before [`Self::advance`].
-    pub fn note_stamp(&mut self) {
-        self.earlier_stamp = self.stamp;
-    }
-
     /// Counts a collection at `now`.
     pub fn advance(&mut self, now: Stamp) {
+        self.earlier_stamp = self.stamp;
         self.recent.push_back(now);
         if self.recent.len() as u64 > INTERVALS_KEPT {
             self.stamp = self.recent.pop_front().expect("there is one too many");

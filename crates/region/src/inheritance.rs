@@ -6,13 +6,7 @@ use meridian_world::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    forest::Forest,
-    format::{Rules, since_12},
-    plan::State,
-    record::Record,
-    request::Attempt,
-};
+use crate::{forest::Forest, plan::State, record::Record, request::Attempt};
 
 /// The size that a camera names, which has none.
 const CAMERA_SIZE_MM: u32 = 1;
@@ -29,50 +23,32 @@ pub(crate) struct Inheritance {
 #[derive(Serialize, Deserialize)]
 struct Stored {
     protected: (Reserved, Movement, Option<Place>, Option<u32>, Blob, Properties, Outfit),
-    #[serde(with = "since_12")]
     pending: SavedAvatar,
 }
 
 impl Inheritance {
     /// That of the avatar with this `record`, which has `pose` in the world if it is logged in.
-    pub fn of(record: &Record, pose: Option<Pose>, rules: Rules) -> Self {
+    pub fn of(record: &Record, pose: Option<Pose>) -> Self {
         let saved = record.saved.inheritance().cloned().unwrap_or_default();
         let Some((body, pose)) = record.body.as_ref().zip(pose) else { return saved };
         let mut protected = SavedAvatar::of(pose, &body.data).unwrap_or_default();
-        protected.size_mm.take_if(|_| !has_size(pose, &body.data) && rules.are_since_12());
+        protected.size_mm.take_if(|_| !has_size(pose, &body.data));
         protected.place = protected.place.map(|own| saved.protected.place.unwrap_or(own));
         Self { protected, ..saved }
     }
 
     /// That which a login gets.
-    pub fn at_login(attempt: Attempt, forest: &Forest, land: &Land, rules: Rules) -> Self {
-        Self::of(&forest[attempt.id()], forest.world_pose(attempt.id(), land), rules)
-    }
-
-    /// Whether an update can be made to an avatar that is logged out.
-    pub fn takes(patch: &Patch, rules: Rules) -> bool {
-        if rules.are_since_12() {
-            return SavedAvatar::takes(patch);
-        }
-        patch.extras.as_ref().is_some_and(|it| it.attachment.parent.is_none())
-            && SavedAvatar::takes(&Patch { rotation: None, ..patch.clone() })
+    pub fn at_login(attempt: Attempt, forest: &Forest, land: &Land) -> Self {
+        Self::of(&forest[attempt.id()], forest.world_pose(attempt.id(), land))
     }
 
     /// That of a logged-out avatar with this `record`, once a service has made such an update at `date`.
-    pub fn after(
-        record: &Record,
-        patch: &Patch,
-        date: Stamp,
-        rules: Rules,
-    ) -> Result<Self, Refusal> {
-        let before = Self::of(record, None, rules);
+    pub fn after(record: &Record, patch: &Patch, date: Stamp) -> Result<Self, Refusal> {
+        let before = Self::of(record, None);
         let mut whole = before.whole().after(patch);
         whole.properties.validate().and(whole.outfit.validate())?;
-        let mut pending = SavedAvatar::default();
-        if rules.are_since_12() {
-            pending = before.pending_after(patch, date);
-            whole.place = whole.place.or_else(|| record.gait.as_ref()?.last_place);
-        }
+        let pending = before.pending_after(patch, date);
+        whole.place = whole.place.or_else(|| record.gait.as_ref()?.last_place);
         // A protected field needs no note of what has been cleared from it.
         let (mut properties, mut outfit) = (Properties::NONE, Outfit::NONE);
         properties.apply(&whole.properties);
@@ -155,20 +131,16 @@ impl Inheritance {
     }
 
     /// Gives it to the `state` that a login makes. A service's login gets only what it doesn't name itself.
-    pub fn pass_to(&self, state: &mut State, login: Attempt, rules: Rules) -> Result<(), Refusal> {
+    pub fn pass_to(&self, state: &mut State, login: Attempt) -> Result<(), Refusal> {
         if *self == Self::default() {
             return Ok(());
         }
         let State { version, pose, data, .. } = state;
         let (data, whole) = (data.as_mut().expect("a login sets the data"), self.whole());
-        if data.extras().rules.is_empty() || rules.are_since_12() {
-            data.edit_extras(|it| it.rules.edit(|named| fill_in(named, &whole)));
-        }
+        data.edit_extras(|it| it.rules.edit(|named| fill_in(named, &whole)));
         if login.player().is_some() {
             whole.impose_on(&mut pose.size_mm, data);
-            if rules.are_since_12() {
-                data.edit_extras(|extras| whole.make_room_in(extras));
-            }
+            data.edit_extras(|extras| whole.make_room_in(extras));
             if let Some(place) = whole.place {
                 pose.place = place;
                 data.edit_extras(|extras| extras.parent = None);
@@ -177,7 +149,7 @@ impl Inheritance {
             if self.pending.place.is_some() && data.extras().acknowledges_moves {
                 data.edit_extras(|it| it.rules.edit(|it| it.unacknowledged_move = Some(*version)));
             }
-        } else if rules.are_since_12() {
+        } else {
             whole.after(&named_by(*pose, data)).impose_on(&mut pose.size_mm, data);
         }
         data.extras().validate()
@@ -187,7 +159,7 @@ impl Inheritance {
 /// Where a player's login puts an avatar that may not teleport, or that a service has moved since its logout.
 pub(crate) fn pinned_place(attempt: Attempt, forest: &Forest, land: &Land) -> Option<Place> {
     attempt.player().filter(|_| matches!(attempt.edit(), Edit::Login(..)))?;
-    Inheritance::at_login(attempt, forest, land, Rules::Current).place()
+    Inheritance::at_login(attempt, forest, land).place()
 }
 
 /// Two sets of pending values as one, in which each value keeps its date.

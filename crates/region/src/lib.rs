@@ -18,6 +18,7 @@
 //!
 //! The state has two main parts. The `forest` has the records that are here, and the `exchange` has
 //! all dealings with other regions. The `rulebook` has parcels and bans.
+//! A region that an earlier release stored is replayed by `meridian-old-formats`, and taken over by `upgrade`.
 //! This crate knows nothing of Raft, servers' sockets or viewers.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
@@ -50,11 +51,6 @@ mod excursion;
 mod expiry;
 mod forest;
 mod format;
-mod format1;
-mod format2;
-mod format3;
-mod format4;
-mod format7;
 mod gait;
 mod group;
 mod handoff;
@@ -65,7 +61,6 @@ mod id_order;
 mod id_table;
 mod inheritance;
 mod line;
-mod marks;
 mod merged;
 mod outbox;
 mod packing;
@@ -92,12 +87,12 @@ mod saved;
 mod serving;
 mod short_move;
 mod snapshot;
-mod stranding;
 mod survey;
 mod takeover;
 mod tally;
 mod toll;
 mod trespass;
+mod upgrade;
 mod whereabouts;
 
 pub use absence::AbsentChildren;
@@ -120,8 +115,8 @@ pub use holder_check::HolderCheck;
 pub use horizon::{COLLECTION_INTERVAL, RETRY_LIMIT};
 pub use id_table::IdTable;
 pub use line::Line;
-pub use marks::Marks;
 pub use merged::{Merged, Replaced};
+pub use meridian_old_formats::Marks;
 pub use outbox::Admission;
 pub use pages::{Cursor, Page};
 pub use pauses::Pauses;

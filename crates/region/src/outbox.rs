@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Departure, Shipment, Transition,
-    format::since_6,
     handoff::{Handoff, Note},
 };
 
@@ -45,7 +44,6 @@ pub(crate) struct Outbox {
     /// How many of the waiting handoffs belong to a census.
     census_notes: usize,
     /// For each target, of all the handoffs that it has confirmed.
-    #[serde(with = "since_6")]
     checksums: Checksums,
 }
 
@@ -203,7 +201,6 @@ fn is_of_census(handoff: &Handoff) -> bool {
 pub(crate) struct Inbox {
     epoch: u64,
     admitted: BTreeMap<RegionId, u64>,
-    #[serde(with = "since_6")]
     checksums: Checksums,
 }
 

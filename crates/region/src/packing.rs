@@ -14,14 +14,13 @@ use smallvec::SmallVec;
 use crate::{
     Operation, Replaced, Request, WriterId,
     bit_table::{self, Packed, Rows},
-    short_move::{self, COLUMNS, Mover, OldMove},
+    short_move::{self, COLUMNS, Mover},
 };
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Item<'a> {
     /// Whose requests follow, but for moves of avatars.
     Writer(WriterId),
-    OldMove(OldMove),
     Other(Box<Cow<'a, Operation>>),
     /// What the request before it stands for.
     Replaced(Cow<'a, Replaced>),
@@ -31,7 +30,7 @@ pub(crate) enum Item<'a> {
 }
 
 /// How postcard numbers [`Item::Replaced`].
-pub(crate) const REPLACED: u8 = 3;
+pub(crate) const REPLACED: u8 = 2;
 
 /// Some of the bytes are not what a [`Batch`](crate::Batch) would have been encoded as.
 #[derive(Debug, PartialEq, Eq)]
@@ -53,7 +52,6 @@ impl<'a> Unpacker<'a> {
         let writer = self.writer.ok_or(Garbled);
         match item {
             Item::Writer(named) => self.writer = Some(named),
-            Item::OldMove(it) => requests.push(Request::new(writer?, it.into())),
             Item::Other(it) => requests.push(Request::new(writer?, it.into_owned())),
             Item::Replaced(it) => {
                 requests.last_mut().ok_or(Garbled)?.replaced = Some(Box::new(it.into_owned()));

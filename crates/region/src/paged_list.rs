@@ -66,10 +66,6 @@ impl<T> PagedList<T> {
     pub fn within(&self, positions: Range<usize>) -> impl ExactSizeIterator<Item = &T> {
         (positions.start..positions.end.min(self.len())).map(|at| &self[at])
     }
-
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut T> {
-        self.pages.iter_mut().flatten()
-    }
 }
 
 impl<T> Index<usize> for PagedList<T> {

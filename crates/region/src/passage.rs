@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 use crate::{
     absence,
     forest::Forest,
-    format::since_11,
     permit::Site,
     trespass::{Ground, is_known_to_be_clear, trespasses},
 };
@@ -32,7 +31,6 @@ pub(crate) struct Spot {
     place: Place,
     rotation: Rotation,
     /// How far off the land it really was, which its children went by.
-    #[serde(with = "since_11")]
     overhang_mm: [i32; 2],
 }
 
@@ -97,15 +95,14 @@ pub(crate) fn settle(root: ObjectId, forest: &mut Forest, site: Site) -> Option<
     if !is_left(root, forest) {
         return None;
     }
-    let with_absent = site.rules.are_since_11().then_some(root);
     let mut parts = Vec::from_iter(forest.downward(root).skip(1).map(|it| it.id));
-    absence::with_stand_ins(forest, with_absent.as_slice(), |forest| {
+    absence::with_stand_ins(forest, &[root], |forest| {
         let mut was_put_back = None;
         // Whatever comes off on the way has been left too.
         for id in Vec::from_iter(forest.downward(root).map(|it| it.id)) {
-            if id == root || site.rules.are_since_12() && is_left(id, forest) {
+            if id == root || is_left(id, forest) {
                 was_put_back = end(id, forest, site).or(was_put_back);
-                forest.end_passages_of_parts(id, site);
+                forest.end_passages_of_parts(id);
             }
         }
         was_put_back
@@ -123,20 +120,18 @@ fn is_left(id: ObjectId, forest: &Forest) -> bool {
 fn end(root: ObjectId, forest: &mut Forest, site: Site) -> Option<()> {
     let (passage, ground) = (forest[root].links_mut().passage.take()?, site.ground());
     let at = forest.transform(root).filter(|it| !passage.may_end(root, it, forest, site))?;
-    if site.rules.are_since_12() {
-        if Spot::of(&at, ground) == passage.origin || passage.has_delivered(root, forest, site) {
-            return None;
-        }
-        // The highest first, so that a sold chest keeps its lid.
-        for part in forest.parts_of(root) {
-            if forest.root_of(part).id == root
-                && (forest[part].passage().is_some() || passage.has_delivered(part, forest, site))
-            {
-                forest.let_off(part, ground);
-            }
-        }
-        forest.let_off_capped_riders(root, ground);
+    if Spot::of(&at, ground) == passage.origin || passage.has_delivered(root, forest, site) {
+        return None;
     }
+    // The highest first, so that a sold chest keeps its lid.
+    for part in forest.parts_of(root) {
+        if forest.root_of(part).id == root
+            && (forest[part].passage().is_some() || passage.has_delivered(part, forest, site))
+        {
+            forest.let_off(part, ground);
+        }
+    }
+    forest.let_off_capped_riders(root, ground);
     forest.let_off_before_shift(root, &passage.origin.transform(), ground);
     let record = &mut forest[root];
     record.put_down(passage.origin.place, passage.origin.rotation, record.layer());
@@ -146,7 +141,7 @@ fn end(root: ObjectId, forest: &mut Forest, site: Site) -> Option<()> {
 /// Gives a passage to each thing in a player's hand that has none, as if it had been picked up now. It may have been
 /// there since a release that kept none, or since a service was logged in as the avatar.
 pub(crate) fn begin_missing(forest: &mut Forest, site: Site) {
-    if !site.rules.are_since_12() || !site.parcels.are_in_use() {
+    if !site.parcels.are_in_use() {
         return;
     }
     let hands = forest.iter().filter(|(_, it)| it.login().is_some_and(|it| it.is_player));
@@ -184,9 +179,7 @@ impl Forest {
     pub fn last_clear_spot(&self, id: ObjectId, site: Site) -> Option<Spot> {
         // A long drive can end beyond the parcels that its region knew, and then leaves the passage as it was.
         let is_outdated = |it: &Passage| {
-            site.rules.are_since_12()
-                && self[id].parent().is_none()
-                && is_known_to_be_clear(id, it.account.as_ref(), self, site)
+            self[id].parent().is_none() && is_known_to_be_clear(id, it.account.as_ref(), self, site)
         };
         let passage = self.passage_of(id, site.ground()).filter(|it| !is_outdated(it));
         passage.map(|it| it.origin).or_else(|| {
@@ -211,22 +204,22 @@ impl Forest {
     ) {
         let (whole, is_new) = (self.whole_of(id), passage.is_some());
         let was_under_way = self[old_whole].passage().is_some();
-        if whole == id || whole != old_whole || !site.rules.are_since_12() {
+        if whole == id || whole != old_whole {
             self[id].links.iter_mut().for_each(|links| links.passage = None);
         }
         if is_new {
             self[whole].links_mut().passage = passage;
         }
         if is_new && self.is_at_its_origin(whole, site.ground()) {
-            self.end_passages_of_parts(whole, site);
+            self.end_passages_of_parts(whole);
         } else if was_under_way && self[whole].passage().is_none() {
-            self.end_passages_of_parts(id, site);
+            self.end_passages_of_parts(id);
         }
     }
 
-    fn end_passages_of_parts(&mut self, id: ObjectId, site: Site) {
+    fn end_passages_of_parts(&mut self, id: ObjectId) {
         for part in self.parts_of(id) {
-            if self[part].passage().is_some() && site.rules.are_since_12() {
+            if self[part].passage().is_some() {
                 self[part].links_mut().passage = None;
             }
         }

@@ -8,8 +8,6 @@ use std::collections::VecDeque;
 use meridian_world::Stamp;
 use serde::{Deserialize, Serialize};
 
-use crate::format::{Rules, since_13};
-
 /// Far more changes of owner than follow a restart, in the time for which a client can wait.
 const MAX_KEPT: usize = 16;
 
@@ -22,7 +20,6 @@ pub struct Pauses {
     /// yet to be set, and the next pause would then cover what was lost. So none counts until the next collection.
     is_just_recovered: bool,
     /// The stamps of the entry before its last forced recovery, and of the next collection. Those between may be lost entries'.
-    #[serde(with = "since_13")]
     recovery: [Stamp; 2],
 }
 
@@ -37,11 +34,11 @@ impl Pauses {
     }
 
     /// The region is recovered by force, after an entry with the stamp `before`.
-    pub(crate) fn note_recovery(&mut self, before: Stamp, rules: Rules) {
-        if rules.are_since_13() && !self.is_just_recovered {
+    pub(crate) fn note_recovery(&mut self, before: Stamp) {
+        if !self.is_just_recovered {
             self.recovery = [before, Stamp(u64::MAX)];
         }
-        self.is_just_recovered = rules.are_since_12();
+        self.is_just_recovered = true;
     }
 
     pub(crate) fn note_collection(&mut self, now: Stamp) {

@@ -8,8 +8,6 @@ use crate::{
     Asker,
     expiry::{Silence, Uptime},
     forest::Forest,
-    format::Rules,
-    format3::Rounds,
     gait::{self, Limit},
     plan::{self, Plan, State},
     record::{Body, Links, Login, Record},
@@ -23,7 +21,6 @@ use crate::{
 /// Where and when a change is judged.
 #[derive(Clone, Copy)]
 pub(crate) struct Site<'a> {
-    pub rules: Rules,
     pub here: RegionId,
     pub stamp: Stamp,
     pub land: &'a Land,
@@ -41,9 +38,8 @@ impl<'a> Permit<'a> {
     /// it names, unless the record doesn't [admit](plan::admits) it.
     #[inline]
     pub fn grant(attempt: Attempt<'a>, forest: &Forest, site: Site) -> Result<Self, Refusal> {
-        let rules = site.rules;
         let record = &forest[attempt.id()];
-        plan::admits(record, attempt, rules)?;
+        plan::admits(record, attempt)?;
         let rights = attempt.player().map(|player| Rights { player, attempt, forest, site });
         rights.iter().try_for_each(Rights::check_names)?;
         let mut plan = Plan::of(attempt, record, forest, site)?;
@@ -55,9 +51,7 @@ impl<'a> Permit<'a> {
             }
             _ => Charges::new(),
         };
-        if let Plan::Put(state) = &mut plan
-            && rules.are_since_6()
-        {
+        if let Plan::Put(state) = &mut plan {
             // The lowest come off first, since one that is off the land would take another to its edge.
             state.left_behind.sort_by_key(|&it| Reverse(forest.root_of(it).depth));
         }
@@ -70,18 +64,13 @@ impl<'a> Permit<'a> {
     /// Such a move alters only its own record, so a plan would have nothing more to say. Nearly every change
     /// is one. `tests/short_moves.rs` holds this to what [`Self::grant`] and [`Self::carry_out`] would do.
     #[inline(always)]
-    pub fn move_plainly(
-        attempt: Attempt,
-        record: &mut Record,
-        now: Stamp,
-        rules: Rules,
-    ) -> Option<Outcome> {
+    pub fn move_plainly(attempt: Attempt, record: &mut Record, now: Stamp) -> Option<Outcome> {
         let Edit::Update(patch @ Patch { data: None, extras: None, .. }) = attempt.edit() else {
             return None;
         };
         let limit = match attempt.submission.asker {
             _ if record.parent().is_some() => return None,
-            Asker::Service if record.passage().is_some() && rules.are_since_11() => return None,
+            Asker::Service if record.passage().is_some() => return None,
             Asker::Service => None,
             Asker::Avatar(pace) if !record.has_load() || swings_nothing(record) => {
                 if record.rules().reserved.is_named_by(patch) {
@@ -90,11 +79,11 @@ impl<'a> Permit<'a> {
                 if let Some((pace, gait)) = pace.zip(record.gait.as_mut()) {
                     gait.mend_for(pace);
                 }
-                Limit::of(pace, record.rules().movement, now, rules)
+                Limit::of(pace, record.rules().movement, now)
             }
             Asker::Avatar(_) | Asker::Player(_) => return None,
         };
-        if let Err(refusal) = plan::admits(record, attempt, rules) {
+        if let Err(refusal) = plan::admits(record, attempt) {
             return Some(Err(refusal));
         }
         let body = record.body.as_mut()?;
@@ -131,10 +120,6 @@ impl<'a> Permit<'a> {
         Some(other)
     }
 
-    pub fn plan(&self) -> &Plan {
-        &self.plan
-    }
-
     /// The parent that the object will have.
     pub fn parent(&self) -> Option<ObjectId> {
         if let Plan::Put(state) = &self.plan { state.parent } else { None }
@@ -168,7 +153,7 @@ impl<'a> Permit<'a> {
             if is_taken_on || forest[id].body.is_none() {
                 forest[id].links.iter_mut().for_each(|links| links.fell_from = None);
             } else if forest[id].parent().is_some_and(|it| Some(it) != state.parent) {
-                rights::note_fall(id, forest, site.rules);
+                rights::note_fall(id, forest);
             }
         }
         let (id, record) = (attempt.id(), &mut forest[attempt.id()]);
@@ -190,13 +175,12 @@ impl<'a> Permit<'a> {
                 let passage = state.passage.take().map(|it| (forest.whole_of(id), it));
                 let (own_passage, record) = (state.own_passage.take(), &mut forest[id]);
                 let (version, old_parent, parent) = (state.version, record.parent(), state.parent);
-                if record.body.is_none() && site.rules.are_since_8() {
+                if record.body.is_none() {
                     record.created = version;
                 }
-                put(record, state, attempt, now, site.rules);
-                if attempt.edit().parent().is_some() && site.rules.are_since_11() {
-                    record.links_mut().hung_by_holder =
-                        rights::hanging_holder(attempt, record, site.rules);
+                put(record, state, attempt, now);
+                if attempt.edit().parent().is_some() {
+                    record.links_mut().hung_by_holder = rights::hanging_holder(attempt, record);
                 }
                 forest.relink(id, old_parent, parent);
                 if let Some((old_whole, passage)) = passage {
@@ -221,7 +205,7 @@ impl<'a> Permit<'a> {
 fn note_sale(attempt: Attempt, forest: &mut Forest, site: Site) {
     let (id, edit, ground) = (attempt.id(), attempt.edit(), site.ground());
     let is_sold = edit.extras_patch().is_some_and(|it| it.rules.owner.is_some());
-    if is_sold && site.rules.are_since_12() && forest.passage_of(id, ground).is_some() {
+    if is_sold && forest.passage_of(id, ground).is_some() {
         forest[id].links_mut().sold_at = forest.spot(id, ground).map(Box::new);
     } else if is_sold || edit.is_a_move() || !matches!(edit, Edit::Update(_)) {
         forest[id].links.iter_mut().for_each(|links| links.sold_at = None);
@@ -236,13 +220,13 @@ fn swings_nothing(root: &Record) -> bool {
 }
 
 #[inline]
-fn put(record: &mut Record, state: State, attempt: Attempt, now: Uptime, rules: Rules) {
+fn put(record: &mut Record, state: State, attempt: Attempt, now: Uptime) {
     let State { version, pose, data, saved, .. } = state;
     record.version = version;
     if let Some(saved) = saved {
         record.saved = saved;
     }
-    if matches!(attempt.edit(), Edit::Login(..)) && rules.are_since_12() {
+    if matches!(attempt.edit(), Edit::Login(..)) {
         record.note_takeover(attempt.writer);
     }
     match (attempt.edit(), &mut record.body) {
@@ -254,7 +238,6 @@ fn put(record: &mut Record, state: State, attempt: Attempt, now: Uptime, rules: 
             let login = Login {
                 writer: attempt.writer,
                 is_player: attempt.player().is_some(),
-                rounds: Rounds::default(),
                 silence: Silence::from(now),
             };
             let login = matches!(edit, Edit::Login(..)).then_some(login);
@@ -269,6 +252,6 @@ fn put(record: &mut Record, state: State, attempt: Attempt, now: Uptime, rules: 
     {
         // Whoever hung it there can no longer consent for it. The service has chosen to leave it so.
         // But a holder still can, and its attachment must end with its control.
-        links.is_hung_by_player &= is_held && rules.are_since_12();
+        links.is_hung_by_player &= is_held;
     }
 }

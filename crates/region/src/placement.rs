@@ -1,11 +1,11 @@
 //! Works out where a change leaves an object that hangs, or is to hang, and whether it fits there.
 
 use meridian_world::{
-    Attachment, Change, Edit, Land, Layer, MAX_GROUP_DEPTH, MAX_GROUP_RADIUS_MM, ObjectId, Offset,
-    Place, Pose, Refusal, Rotation, Transform,
+    Attachment, Change, Edit, Land, Layer, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, MAX_GROUP_RADIUS_MM,
+    ObjectId, Offset, Place, Pose, Refusal, Rotation, Transform,
 };
 
-use crate::{Player, forest::Forest, format::Rules};
+use crate::{Player, forest::Forest};
 
 /// How an object hangs after a change.
 #[derive(Clone, Copy, Debug)]
@@ -69,7 +69,6 @@ impl Placement {
         id: ObjectId,
         forest: &Forest,
         driver: Option<&Player>,
-        rules: Rules,
     ) -> Result<Vec<ObjectId>, Refusal> {
         let Some(parent) = self.parent else { return Ok(Vec::new()) };
         if forest.upward(parent).any(|it| it.id == id) {
@@ -81,7 +80,7 @@ impl Placement {
                 && own_mm.saturating_add(root.path_mm + path_mm) <= MAX_GROUP_RADIUS_MM
         };
         let is_new = forest[id].parent() != Some(parent);
-        if is_new && count_with(forest, root.id, id) > rules.max_group_objects() {
+        if is_new && count_with(forest, root.id, id) > MAX_GROUP_OBJECTS {
             return Err(Refusal::GroupTooLarge);
         }
         let members = forest.downward_with_guests(id, driver);

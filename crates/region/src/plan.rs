@@ -1,10 +1,11 @@
 //! What a change would do, worked out in full before anything is altered.
 
-use meridian_world::{Control, Data, Edit, Land, Layer, ObjectId, Pose, Refusal, Version};
+use meridian_world::{
+    Control, Data, Edit, Land, Layer, ObjectId, Pose, Refusal, SavedAvatar, Version,
+};
 
 use crate::{
     forest::Forest,
-    format::Rules,
     inheritance::{Inheritance, pinned_place},
     passage::Passage,
     permit::Site,
@@ -50,7 +51,7 @@ impl Plan {
         attempt: Attempt,
         record: &Record,
         forest: &Forest,
-        Site { land, rules, stamp, .. }: Site,
+        Site { land, stamp, .. }: Site,
     ) -> Result<Self, Refusal> {
         let edit = attempt.edit();
         let access = edit.extras_patch().and_then(|patch| patch.access);
@@ -69,13 +70,11 @@ impl Plan {
             ) => {
                 return Ok(Self::Delete);
             }
-            (Edit::Update(patch), None) if Inheritance::takes(patch, rules) => {
-                let inheritance =
-                    Inheritance::after(record, patch, record.saved.next_date(stamp), rules)?;
+            (Edit::Update(patch), None) if SavedAvatar::takes(patch) => {
+                let inheritance = Inheritance::after(record, patch, record.saved.next_date(stamp))?;
                 // An import puts back what its file has, whatever that is.
-                let is_new_rule = rules.are_since_13() && attempt.submission.proviso.is_none();
                 let movement = patch.extras.as_ref().and_then(|it| it.rules.movement);
-                if is_new_rule
+                if attempt.submission.proviso.is_none()
                     && movement.is_some_and(|it| it.is_halted())
                     && inheritance.place().is_none()
                 {
@@ -91,8 +90,8 @@ impl Plan {
                 let mut data =
                     (edit.sets_data() || attempt.displaces(record)).then(|| body.data.clone());
                 data.iter_mut().try_for_each(|data| patch.apply_to_data(data))?;
-                if body.login.is_some_and(|it| !it.is_player) && rules.are_since_12() {
-                    let inheritance = Inheritance::of(record, None, rules)
+                if body.login.is_some_and(|it| !it.is_player) {
+                    let inheritance = Inheritance::of(record, None)
                         .following(patch, record.saved.next_date(stamp))?;
                     saved =
                         Some(saved.as_ref().unwrap_or(&record.saved).with_inheritance(inheritance));
@@ -105,7 +104,7 @@ impl Plan {
                     extras.is_avatar = matches!(edit, Edit::Login(..));
                     extras.settings.layers = record.saved.spare(&extras.settings.layers);
                 });
-                saved = Some(saved_after_birth(attempt, forest, land, rules));
+                saved = Some(saved_after_birth(attempt, forest, land));
                 (*pose, Some(data))
             }
         };
@@ -121,21 +120,21 @@ impl Plan {
             own_passage: None,
             left_behind: Vec::new(),
         };
-        state.complete(attempt, record, forest, land, rules)?;
+        state.complete(attempt, record, forest, land)?;
         Ok(Self::Put(state))
     }
 }
 
 /// What stays saved once an object has been created, or an avatar has logged in.
-fn saved_after_birth(attempt: Attempt, forest: &Forest, land: &Land, rules: Rules) -> Saved {
+fn saved_after_birth(attempt: Attempt, forest: &Forest, land: &Land) -> Saved {
     let record = &forest[attempt.id()];
     let is_login = matches!(attempt.edit(), Edit::Login(..));
-    match attempt.player().filter(|_| is_login && rules.are_since_11()) {
+    match attempt.player().filter(|_| is_login) {
         Some(player) => record.saved.after_login_of(player.account.clone()),
-        None if !is_login || !rules.are_since_12() => record.saved.revocations_alone(),
+        None if !is_login => record.saved.revocations_alone(),
         None => record
             .saved
-            .with_inheritance(Inheritance::at_login(attempt, forest, land, rules).for_its_player()),
+            .with_inheritance(Inheritance::at_login(attempt, forest, land).for_its_player()),
     }
 }
 
@@ -148,7 +147,6 @@ impl State {
         record: &Record,
         forest: &Forest,
         land: &Land,
-        rules: Rules,
     ) -> Result<(), Refusal> {
         let (edit, version) = (attempt.edit(), self.version);
         if let Some((data, change)) = self.data.as_mut().zip(edit.control()) {
@@ -159,10 +157,10 @@ impl State {
             data.edit_extras(|it| it.rules.edit(|rules| rules.unacknowledged_move = Some(version)));
         }
         if let Edit::Login(..) = edit {
-            self.inherit(attempt, forest, land, rules)?;
+            self.inherit(attempt, forest, land)?;
         }
         if record.concerns_group(edit) && pinned_place(attempt, forest, land).is_none() {
-            self.hang(attempt, forest, land, rules)?;
+            self.hang(attempt, forest, land)?;
         }
         if let (Edit::Login(..), Some(_)) = (edit, &record.body) {
             self.keep_hidden_what_is_carried(attempt, forest);
@@ -171,33 +169,21 @@ impl State {
     }
 
     /// Gives an avatar that logs in what outlives a login.
-    fn inherit(
-        &mut self,
-        attempt: Attempt,
-        forest: &Forest,
-        land: &Land,
-        rules: Rules,
-    ) -> Result<(), Refusal> {
+    fn inherit(&mut self, attempt: Attempt, forest: &Forest, land: &Land) -> Result<(), Refusal> {
         let data = self.data.as_mut().expect("a login sets the data");
         if forest[attempt.id()].body.as_ref().is_some_and(|it| it.data.extras().is_featured) {
             data.edit_extras(|extras| extras.is_featured = true);
         }
-        Inheritance::at_login(attempt, forest, land, rules).pass_to(self, attempt, rules)
+        Inheritance::at_login(attempt, forest, land).pass_to(self, attempt)
     }
 
     /// Gives it the parent, the pose and the layer that follow from the change's attachment.
-    fn hang(
-        &mut self,
-        attempt: Attempt,
-        forest: &Forest,
-        land: &Land,
-        rules: Rules,
-    ) -> Result<(), Refusal> {
+    fn hang(&mut self, attempt: Attempt, forest: &Forest, land: &Land) -> Result<(), Refusal> {
         let (id, edit) = (attempt.id(), attempt.edit());
         let old = forest[id].body.as_ref().map(|body| &body.data);
         let mut data = self.data.take().or_else(|| old.cloned()).unwrap_or_default();
         let mut placement = Placement::of(&attempt.submission.change, forest, land)?;
-        self.left_behind = placement.check(id, forest, attempt.driver(rules), rules)?;
+        self.left_behind = placement.check(id, forest, attempt.player())?;
         let Control { holder, .. } = data.extras().control;
         if edit.attachment().parent.is_none() && forest.comes_off_for(id, holder) {
             placement = placement.detached(forest, land);
@@ -207,7 +193,7 @@ impl State {
             // Only an update gets here, since the data of a creation or a login names its parent.
             let is_detached = parent.is_none() && edit.layer().is_none();
             let layer = if is_detached {
-                let granted = rules.are_since_4().then_some(&data.extras().settings.layers);
+                let granted = Some(&data.extras().settings.layers);
                 forest.layer_once_detached(id, attempt.player(), granted)
             } else {
                 data.extras().layer
@@ -243,12 +229,12 @@ pub(crate) fn version_after(record: &Record, attempt: Attempt) -> Version {
 
 /// Checks all that a change needs of its own record, wherever it would leave the object.
 #[inline(always)]
-pub(crate) fn admits(record: &Record, attempt: Attempt, rules: Rules) -> Result<(), Refusal> {
+pub(crate) fn admits(record: &Record, attempt: Attempt) -> Result<(), Refusal> {
     let (submission, edit) = (attempt.submission, attempt.edit());
     submission.veto.map_or(Ok(()), Err)?;
     let is_logged_out = record.body.is_none()
         && (edit.lone_access().is_some()
-            || matches!(edit, Edit::Update(patch) if Inheritance::takes(patch, rules)));
+            || matches!(edit, Edit::Update(patch) if SavedAvatar::takes(patch)));
     if !matches!(edit, Edit::Create(..) | Edit::Login(..)) && !is_logged_out {
         let body = record.body.as_ref().ok_or(Refusal::UnknownId)?;
         if submission.as_avatar && body.login.is_none_or(|it| it.writer != attempt.writer) {
@@ -280,8 +266,7 @@ pub(crate) fn admits(record: &Record, attempt: Attempt, rules: Rules) -> Result<
         }
         // The id is still its avatar's.
         (Edit::Create(..), None)
-            if record.saved.inheritance().is_some_and(Inheritance::gives_anything)
-                && rules.are_since_12() =>
+            if record.saved.inheritance().is_some_and(Inheritance::gives_anything) =>
         {
             Err(Refusal::WrongKind)
         }

@@ -133,7 +133,7 @@ pub(crate) fn carry_out(
     match (proviso, attempt.edit()) {
         (Some(Proviso::Unridden { parts, .. }), _) => let_off_all_but(parts, id, forest, site),
         (Some(Proviso::Unruled(lasting, _)), Edit::Update(patch)) => {
-            let earlier = Inheritance::of(&forest[id], None, site.rules);
+            let earlier = Inheritance::of(&forest[id], None);
             let version = permit.carry_out(forest, site, now);
             let record = &mut forest[id];
             let pending =
@@ -142,11 +142,8 @@ pub(crate) fn carry_out(
             if record.login().is_some_and(|login| login.is_player) {
                 record.saved = record.saved.with_delivery(pending.lasting.saved_at);
             } else {
-                let saved = Inheritance::of(record, None, site.rules).with_pending(
-                    pending,
-                    lasting.saved_at,
-                    &earlier,
-                );
+                let saved =
+                    Inheritance::of(record, None).with_pending(pending, lasting.saved_at, &earlier);
                 record.saved = record.saved.with_inheritance(saved);
             }
             return version;
@@ -161,7 +158,6 @@ pub(crate) fn carry_out(
             }
             return version;
         }
-        _ if !site.rules.are_since_12() => {}
         (_, Edit::Create(..)) => forest[id].set_life(Version(site.stamp.0)),
         (None, Edit::Update(Patch { extras: Some(extras), .. })) if attempt.player().is_none() => {
             let version = permit.carry_out(forest, site, now);

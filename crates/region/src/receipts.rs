@@ -11,11 +11,7 @@ use ring::digest;
 use serde::{Deserialize, Serialize};
 
 use self::table::{Key, Table};
-use crate::{
-    Replaced, WriterId,
-    format::{RetiredNumber, Rules, since_4, since_5},
-    format1,
-};
+use crate::{Replaced, WriterId};
 
 /// Receipts travel with their object, so a player must not be able to make them weigh much. This is
 /// twice what one session of a player may leave unread. It holds for each player by itself: on each
@@ -66,13 +62,10 @@ pub(crate) struct Receipts {
     /// The same for the receipts of [unnamed](Author::UNNAMED) players, who have had too many.
     /// Those may have been anybody's.
     forgotten_of_unnamed: Stamp,
-    _count: RetiredNumber,
     /// The same for each named player that has had too many.
-    #[serde(with = "since_4")]
     #[expect(clippy::box_collection, reason = "nearly every record has none")]
     forgotten_of_named: Option<Box<BTreeMap<ObjectId, Stamp>>>,
     /// For each player whose refusals as a stranger have been folded into one: the newest's stamp.
-    #[serde(with = "since_5")]
     #[expect(clippy::box_collection, reason = "nearly every record has none")]
     shut_out: Option<Box<BTreeMap<ObjectId, Stamp>>>,
 }
@@ -91,7 +84,6 @@ pub(crate) struct Receipt {
     streak: u64,
     /// Or else it stands, in the same way, for the moves that were merged with it.
     replaced: Option<Box<Replaced>>,
-    #[serde(with = "since_4")]
     player: ObjectId,
 }
 
@@ -166,16 +158,14 @@ impl Receipt {
     }
 
     /// The streak with which `next` can stand for this one too, if it can.
-    fn streak_with(&self, next: &Self, rules: Rules) -> Option<u64> {
+    fn streak_with(&self, next: &Self) -> Option<u64> {
         let gap = next.sequence.checked_sub(self.sequence)?;
         let is_continued = match self.outcome() {
             Ok(version) => gap == 1 && next.outcome() == Ok(version.next()),
             // Any player may be refused so on any object, and must not weigh it down by that.
             refusal @ Err(Refusal::NotInControl | Refusal::NotOwner) => {
                 // A number in a gap may be that of a rightful change, which never got here.
-                next.outcome() == refusal
-                    && next.player != Author::UNNAMED
-                    && (gap == 1 || !rules.are_since_12())
+                next.outcome() == refusal && next.player != Author::UNNAMED && gap == 1
             }
             Err(_) => false,
         };
@@ -244,38 +234,29 @@ impl Receipts {
     }
 
     /// Keeps `receipt`, and drops its writer's from before `oldest_retry`.
-    pub fn keep(&mut self, receipt: Receipt, oldest_retry: u64) {
-        self.keep_by(Rules::Current, receipt, oldest_retry);
-    }
-
     #[inline(always)]
-    pub fn keep_by(&mut self, rules: Rules, receipt: Receipt, oldest_retry: u64) {
+    pub fn keep(&mut self, receipt: Receipt, oldest_retry: u64) {
         // Nearly every change takes the place of its writer's last one.
         if let Some(only) = self.kept.only().filter(|it| it.writer == receipt.writer) {
             if only.sequence < oldest_retry {
                 return *only = receipt;
             }
             // A distant player has yet to read the answers to its last few moves.
-            if let Some(streak) =
-                only.streak_with(&receipt, rules).filter(|_| only.refusal.is_none())
-            {
+            if let Some(streak) = only.streak_with(&receipt).filter(|_| only.refusal.is_none()) {
                 return *only = Receipt { streak, ..receipt };
             }
         }
-        self.keep_among_others(rules, Receipt { ..receipt }, oldest_retry);
+        self.keep_among_others(Receipt { ..receipt }, oldest_retry);
     }
 
-    fn keep_among_others(&mut self, rules: Rules, mut receipt: Receipt, oldest_retry: u64) {
+    fn keep_among_others(&mut self, mut receipt: Receipt, oldest_retry: u64) {
         let writer = receipt.writer;
         if let Some(last_read) = oldest_retry.checked_sub(1) {
             self.kept.remove(writer, 0..=last_read);
         }
-        let last = self
-            .kept
-            .newest_of(writer)
-            .filter(|it| it.refusal.is_none() || rules.are_since_late_4());
+        let last = self.kept.newest_of(writer);
         if let Some((sequence, streak)) =
-            last.and_then(|it| Some((it.sequence, it.streak_with(&receipt, rules)?)))
+            last.and_then(|it| Some((it.sequence, it.streak_with(&receipt)?)))
         {
             receipt.streak = streak;
             self.kept.remove(writer, sequence..=sequence);
@@ -407,15 +388,5 @@ impl Receipts {
             _ => self.forgotten_of_named.get_or_insert_default().entry(player).or_default(),
         };
         *forgotten = newest.max(*forgotten);
-    }
-}
-
-impl From<format1::Receipts> for Receipts {
-    fn from(old: format1::Receipts) -> Self {
-        let kept = Table::from_iter(old.kept.into_iter().map(|it| Receipt {
-            streak: it.streak,
-            ..Receipt::new(it.writer, it.sequence, it.outcome, it.stamp)
-        }));
-        Self { kept, forgotten: old.forgotten.unwrap_or_default(), ..Self::default() }
     }
 }

@@ -6,7 +6,7 @@
 use meridian_world::{EventOrder, HashMap, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Emitted, Line, format::Rules, line::STATE_BYTES};
+use crate::{Emitted, Line, line::STATE_BYTES};
 
 /// Each object keeps this much, however many others of its group have events.
 const MAX_KEPT: usize = 32;
@@ -34,7 +34,7 @@ impl RecentEvents {
         EventOrder { stamp, index: last.map_or(0, |last| last.order.index + 1) }
     }
 
-    pub fn push(&mut self, event: Emitted, rules: Rules) {
+    pub fn push(&mut self, event: Emitted) {
         // A long list is gone through only now and then, so that a burst doesn't take quadratic time.
         let (count, stamp) = (self.all().len(), event.order.stamp);
         let is_due = count < MAX_KEPT || count.is_multiple_of(MAX_KEPT);
@@ -51,12 +51,12 @@ impl RecentEvents {
         }
         events.push(event);
         if is_due {
-            self.limit(if rules.are_since_12() { BURST_BYTES } else { 0 }, rules);
+            self.limit(BURST_BYTES);
         }
     }
 
     /// Keeps only a count of the oldest events that are beyond both the object's own allowance and `burst_bytes`.
-    fn limit(&mut self, burst_bytes: usize, rules: Rules) {
+    fn limit(&mut self, burst_bytes: usize) {
         let Some(events) = &mut self.0 else { return };
         let (mut bytes, mut weight) = (0, 0);
         let fitting = events.iter().rev().enumerate().take_while(|(newer, event)| {
@@ -64,7 +64,7 @@ impl RecentEvents {
             *newer < MAX_KEPT && bytes <= MAX_KEPT_BYTES || weight <= burst_bytes
         });
         let excess = events.len() - fitting.count();
-        let counts = if rules.are_since_12() { counts_of(&events[..excess]) } else { Vec::new() };
+        let counts = counts_of(&events[..excess]);
         events.splice(..excess, counts.into_iter().rev());
     }
 
@@ -74,7 +74,7 @@ impl RecentEvents {
     }
 
     /// Holds a group's events to what one object's may weigh, since one move hands them all off.
-    pub fn limit_group<'a>(lists: impl Iterator<Item = &'a mut Self>, rules: Rules) {
+    pub fn limit_group<'a>(lists: impl Iterator<Item = &'a mut Self>) {
         let weigh = |list: &Self| list.all().iter().map(weight_of).sum::<usize>();
         let mut lists = Vec::from_iter(lists.filter(|it| it.0.is_some()));
         // The lightest come first, and leave the rest of their shares to the others.
@@ -82,7 +82,7 @@ impl RecentEvents {
         let mut by_weight = Vec::from_iter(&mut lists);
         by_weight.sort_by_cached_key(|it| weigh(it));
         for (done, list) in by_weight.into_iter().enumerate() {
-            list.limit(room / (count - done), rules);
+            list.limit(room / (count - done));
             room = room.saturating_sub(weigh(list));
         }
         let mut all = Vec::from_iter(
@@ -158,7 +158,7 @@ mod tests {
                 origin: Default::default(),
                 stands_for: 0,
             };
-            events.push(event, Rules::Current);
+            events.push(event);
         }
         assert!(events.all().len() < 1300 && events.all().is_sorted_by_key(|it| it.order));
         for layer in [0, 1].map(Layer) {

@@ -103,11 +103,6 @@ impl RecordTable {
         &self.records
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = (ObjectId, &mut Record)> {
-        self.keep(0..self.records.len());
-        self.records.iter_mut().map(|(id, record)| (*id, record))
-    }
-
     /// Begins a snapshot of the records as they are now, to lie between `head` and `tail`.
     pub fn begin_snapshot(&mut self, head: Vec<u8>, tail: Tail) {
         self.snapshot = Some(Box::new(PartialSnapshot::new(head, self.records.len(), tail)));
@@ -234,7 +229,7 @@ mod tests {
                 let id = ObjectId(if is_at_end { (count + 5).saturating_sub(near) } else { near });
                 match kind {
                     0 => table.retain(|_, it| !std::mem::take(&mut it.version).0.is_multiple_of(5)),
-                    1 => table.iter_mut().for_each(|(_, it)| it.version.0 += 1),
+                    1 => (0..table.records.len()).for_each(|at| table.change(at).version.0 += 1),
                     2..5 => snapshot = snapshot.or(table.continue_snapshot()),
                     5..20 => _ = table.remove(id),
                     20..30 => table.get_or_insert_with(id, || record(0)).version.0 += 1,

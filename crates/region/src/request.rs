@@ -6,12 +6,7 @@ use meridian_world::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Cursor, Pace, Replaced, RulingStep,
-    format::{Rules, since_10, since_11, since_12},
-    receipts::Author,
-    record::Record,
-};
+use crate::{Cursor, Pace, Replaced, RulingStep, receipts::Author, record::Record};
 
 /// One client's session, through all its connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -77,8 +72,6 @@ pub enum Operation {
     ReadWithRevocations(ObjectId),
     /// Read the next page of a scan.
     ContinueScan(Cursor),
-    /// Only entries of formats 5 to 7 have it. It alters nothing.
-    ReadFormerChildren(ObjectId),
     /// Say which region has a parent, or is about to. That is only a lead, so a host may answer without a
     /// commit. If there seems to be no such object, this is served as a read.
     Locate(ObjectId),
@@ -118,7 +111,7 @@ impl Operation {
         match self {
             Self::Change(it) => Some(it.change.id),
             Self::Touch(id) | Self::Read(id) | Self::ReadWithRevocations(id) => Some(*id),
-            Self::ReadFormerChildren(id) | Self::Locate(id) | Self::Summon { id, .. } => Some(*id),
+            Self::Locate(id) | Self::Summon { id, .. } => Some(*id),
             Self::Scan | Self::ContinueScan(_) | Self::Cut(_) => None,
             Self::Rule(..) | Self::StepRuling(_) | Self::ReadBans(_) => None,
         }
@@ -146,7 +139,6 @@ pub struct Submission {
     /// Whether the writer is a player, and what the region must then know of it.
     pub asker: Asker,
     /// Present if it is an import's.
-    #[serde(with = "since_12")]
     pub proviso: Option<Box<Proviso>>,
 }
 
@@ -229,8 +221,6 @@ impl Submission {
 }
 
 /// Who asks for a change.
-///
-/// Before format 9 this was an optional [`Player`], which is stored just as the first two are.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Asker {
     /// A part of the game, which may do anything.
@@ -282,10 +272,8 @@ pub struct Player {
     /// The caps on how far it may move things, if it has any.
     pub pace: Option<Pace>,
     /// Its account, unless no rule could name that.
-    #[serde(with = "since_10")]
     pub account: Option<Account>,
     /// The world's threshold, if the change is a boarding. The region judges by it what no view was asked about.
-    #[serde(with = "since_11")]
     pub threshold: Option<Threshold>,
 }
 
@@ -345,21 +333,11 @@ impl<'a> Attempt<'a> {
             && record.body.as_ref().is_some_and(|it| it.data.extras().acknowledges_moves)
     }
 
-    /// The player, if its change leaves behind the riders that are in its way. A service's is refused,
-    /// since a service can take them off itself.
-    pub fn driver(self, rules: Rules) -> Option<&'a Player> {
-        self.player().filter(|_| rules.are_since_late_4())
-    }
-
-    /// Before format 9, a player that had an avatar and no other ids had no name. Before 12, nor had one with no ids.
     #[inline]
-    pub fn author(self, rules: Rules) -> Author {
-        let named = self.player().filter(|it| it.objects.is_some() || rules.are_since_9());
-        let name = named.and_then(|it| it.avatar.or(it.objects.map(|(first, _)| first)));
+    pub fn author(self) -> Author {
+        let name = self.player().and_then(|it| it.avatar.or(it.objects.map(|(first, _)| first)));
         let player = match (name.unwrap_or(Author::UNNAMED), self.player()) {
-            (Author::UNNAMED, Some(it)) if rules.are_since_12() => {
-                Author::name_of(it.account.as_ref())
-            }
+            (Author::UNNAMED, Some(it)) => Author::name_of(it.account.as_ref()),
             (name, _) => name,
         };
         Author { writer: self.writer, player }

@@ -20,7 +20,6 @@ use meridian_world::{Account, ControlChange, Edit, Layer, Layers, ObjectId, Refu
 use crate::{
     Player,
     forest::{Forest, Member},
-    format::Rules,
     permit::Site,
     plan::State,
     record::Record,
@@ -31,13 +30,13 @@ use crate::{
 
 /// Whether it is a player's change to an id that is not its own, or that is a part of another's object.
 #[inline]
-pub(crate) fn is_stranger(attempt: Attempt, forest: &Forest, rules: Rules) -> bool {
+pub(crate) fn is_stranger(attempt: Attempt, forest: &Forest) -> bool {
     let id = attempt.id();
-    let player = attempt.player().filter(|_| !attempt.submission.as_avatar && rules.are_since_10());
+    let player = attempt.player().filter(|_| !attempt.submission.as_avatar);
     player.is_some_and(|player| match forest.get(id) {
         Some(record) => {
             !player.owns(id, record)
-                || is_part_of_anothers(player, id, forest, rules)
+                || is_part_of_anothers(player, id, forest)
                     && !(record.parent().is_none() && attempt.edit().is_deletion())
         }
         None => !player.has_id(id),
@@ -46,12 +45,12 @@ pub(crate) fn is_stranger(attempt: Attempt, forest: &Forest, rules: Rules) -> bo
 
 /// What a [stranger](is_stranger) is told. Whether a fallen part is in its player's reach depends on that player's layers, and a
 /// session that vetoes a change for want of a view, or of a parent in sight, may not know them. So the veto is the answer.
-pub(crate) fn refusal_of_stranger(attempt: Attempt, forest: &Forest, rules: Rules) -> Refusal {
+pub(crate) fn refusal_of_stranger(attempt: Attempt, forest: &Forest) -> Refusal {
     let id = attempt.id();
     let has_fallen = |player: &&Player| {
         forest.get(id).is_some_and(|it| player.owns(id, it) && fell_from(id, forest).is_some())
     };
-    let Some(veto) = attempt.submission.veto.filter(|_| rules.are_since_13()) else {
+    let Some(veto) = attempt.submission.veto else {
         return Refusal::NotOwner;
     };
     match (veto, attempt.player().filter(has_fallen)) {
@@ -64,7 +63,7 @@ pub(crate) fn refusal_of_stranger(attempt: Attempt, forest: &Forest, rules: Rule
 
 /// Whether an object hangs from a thing that another account owns, or from one that the player hung it on and has
 /// since lost. Nearly any change to it would show where that thing is.
-fn is_part_of_anothers(player: &Player, id: ObjectId, forest: &Forest, rules: Rules) -> bool {
+fn is_part_of_anothers(player: &Player, id: ObjectId, forest: &Forest) -> bool {
     let things = || forest.upward(id).take_while(|it| !it.record.is_avatar());
     let has_hung = |Member { id, record, .. }: Member| {
         let holder = record.control().holder;
@@ -80,17 +79,16 @@ fn is_part_of_anothers(player: &Player, id: ObjectId, forest: &Forest, rules: Ru
         layers.contains(forest[forest.whole_of(id)].layer())
     };
     has_fallen && !is_lent() && !sees_it()
-        || rules.are_since_11()
-            && things().zip(things().skip(1)).any(|(child, parent)| {
-                !player.owns(parent.id, parent.record)
-                    && (has_hung(child) || parent.record.rules().owner.is_some() && !is_lent())
-            })
+        || things().zip(things().skip(1)).any(|(child, parent)| {
+            !player.owns(parent.id, parent.record)
+                && (has_hung(child) || parent.record.rules().owner.is_some() && !is_lent())
+        })
 }
 
 /// A part is about to fall off its parent, or to be taken off by a holder. If that is an account's hidden thing, the part would show where. So it
 /// stays out of its own player's reach, as it was while it hung there, unless that player has its layer.
-pub(crate) fn note_fall(id: ObjectId, forest: &mut Forest, rules: Rules) {
-    if !rules.are_since_12() || !forest.group_layer(id).is_private() {
+pub(crate) fn note_fall(id: ObjectId, forest: &mut Forest) {
+    if !forest.group_layer(id).is_private() {
         return;
     }
     let above = forest.upward(id).take_while(|it| !it.record.is_avatar()).skip(1);
@@ -106,15 +104,9 @@ pub(crate) fn fell_from(id: ObjectId, forest: &Forest) -> Option<&Account> {
 }
 
 /// Who made a change, if that is a player who holds the object with this `record`. It may come to own that only later.
-pub(crate) fn hanging_holder(
-    attempt: Attempt,
-    record: &Record,
-    rules: Rules,
-) -> Option<Box<Player>> {
-    let counts = |it: &&Player| {
-        record.tenure().is_some() && (rules.are_since_12() || it.owns(attempt.id(), record))
-    };
-    let &Player { avatar, objects, ref account, .. } = attempt.player().filter(counts)?;
+pub(crate) fn hanging_holder(attempt: Attempt, record: &Record) -> Option<Box<Player>> {
+    let &Player { avatar, objects, ref account, .. } =
+        attempt.player().filter(|_| record.tenure().is_some())?;
     Some(Box::new(Player { avatar, objects, account: account.clone(), ..Player::default() }))
 }
 
@@ -124,8 +116,7 @@ pub(crate) fn would_tell_its_owner(id: ObjectId, forest: &Forest) -> bool {
     let record = &forest[id];
     let holder = record.links.as_ref().and_then(|it| it.hung_by_holder.as_deref());
     let owner = holder.filter(|it| it.owns(id, record));
-    record.is_hung_by_player()
-        && owner.is_some_and(|it| is_part_of_anothers(it, id, forest, Rules::Current))
+    record.is_hung_by_player() && owner.is_some_and(|it| is_part_of_anothers(it, id, forest))
 }
 
 /// Whether a player's deletion of an ancestor may take this object along.
@@ -185,7 +176,7 @@ impl Rights<'_> {
         {
             return Err(Refusal::Reserved);
         }
-        let is_anothers = |id| is_part_of_anothers(self.player, id, self.forest, self.site.rules);
+        let is_anothers = |id| is_part_of_anothers(self.player, id, self.forest);
         if matches!(edit.control(), Some(ControlChange::Use(_))) && is_anothers(self.attempt.id()) {
             return Err(Refusal::Forbidden);
         }
@@ -199,7 +190,7 @@ impl Rights<'_> {
         let owns = self.player.owns(parent, &self.forest[parent]);
         let is_own = owns && !is_anothers(parent);
         // The session has asked its view only about ids that the token lacks.
-        let needs_sight = !is_own && self.player.has_id(parent) && self.site.rules.are_since_11();
+        let needs_sight = !is_own && self.player.has_id(parent);
         if needs_sight && !self.is_in_sight(parent) {
             return Err(Refusal::Forbidden);
         }
@@ -207,7 +198,7 @@ impl Rights<'_> {
             return Err(if owns { Refusal::Forbidden } else { Refusal::UnknownParent });
         }
         // Its avatar may ride whatever it sees. Its objects may not be hung on other people's.
-        if !is_own && !self.is_rider() && self.site.rules.are_since_10() {
+        if !is_own && !self.is_rider() {
             return Err(Refusal::Forbidden);
         }
         // It would go on carrying what it no longer holds.
@@ -276,11 +267,10 @@ impl Rights<'_> {
                 let Some(body) = &avatar.body else { return Cow::default() };
                 let saved = &body.data.extras().settings.layers;
                 let is_own = body.login.is_some_and(|it| it.writer == self.attempt.writer);
-                match is_own || !self.site.rules.are_since_late_4() {
-                    true => Cow::Borrowed(saved),
-                    false => Cow::Owned(
-                        saved.iter().filter(|&it| self.player.layers.contains(it)).collect(),
-                    ),
+                if is_own {
+                    Cow::Borrowed(saved)
+                } else {
+                    Cow::Owned(saved.iter().filter(|&it| self.player.layers.contains(it)).collect())
                 }
             }
         }
@@ -288,9 +278,7 @@ impl Rights<'_> {
 
     /// The guests that must be left behind, if the descendants that are `in_the_way` are all theirs.
     fn guests_for(&self, in_the_way: impl Fn(Member) -> bool) -> Result<Vec<ObjectId>, Refusal> {
-        let members = self
-            .forest
-            .downward_with_guests(self.attempt.id(), self.attempt.driver(self.site.rules));
+        let members = self.forest.downward_with_guests(self.attempt.id(), self.attempt.player());
         let obstacles = members.skip(1).filter(|(it, _)| in_the_way(*it));
         obstacles.map(|(_, guest)| guest.ok_or(Refusal::Forbidden)).collect()
     }

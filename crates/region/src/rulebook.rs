@@ -11,7 +11,7 @@
 
 mod bans;
 mod docket;
-mod format11;
+mod early_receipts;
 mod parcels;
 pub(crate) mod steps;
 
@@ -23,15 +23,11 @@ use serde::{Deserialize, Serialize};
 pub use self::bans::BanPage;
 pub(crate) use self::parcels::{ListedParcel, Parcels};
 use self::{bans::Bans, docket::Docket};
-use crate::{
-    WriterId, append,
-    format::{Rules, since_12},
-    snapshot::Tail,
-};
+use crate::{WriterId, append, snapshot::Tail};
 
 /// When a ruling was stamped, and by whom.
 type Rank = (Stamp, WriterId);
-/// Since format 12 nobody else stamps any.
+/// Nobody else stamps any, though early releases let sessions do so.
 const ARBITER: WriterId = WriterId(0);
 /// About 1 MB at most.
 const REISSUES_A_COLLECTION: usize = 32;
@@ -43,10 +39,6 @@ pub struct RulingCopy {
     pub ruling: Ruling,
     /// When it stood there.
     pub stamp: Stamp,
-    /// Only before format 12: it rises with each of its writer's rulings.
-    pub request: u64,
-    /// Only before format 12: it rises each time that the client sends this one again.
-    pub attempt: u64,
 }
 
 /// What a ruling is about.
@@ -93,10 +85,9 @@ pub enum Decision {
 pub(crate) struct Rulebook {
     parcels: Parcels,
     bans: Bans,
-    old_receipts: BTreeMap<(WriterId, RulingSubject), format11::Receipt>,
-    /// Rulings from before this may have been forgotten, in a format before 13.
+    old_receipts: BTreeMap<(WriterId, RulingSubject), early_receipts::Receipt>,
+    /// Rulings from before this may have been forgotten by an earlier release.
     horizon: Stamp,
-    #[serde(with = "since_12")]
     docket: Docket,
 }
 
@@ -131,7 +122,7 @@ impl Rulebook {
             standing.is_none() && unless_after.is_some_and(|it| it < self.horizon);
         if is_overtaken
             || self.docket.has_made(&key, request.1)
-            || self.was_replaced_before_12(request, ruling)
+            || self.was_replaced_early(request, ruling)
         {
             return match self.docket.unsettled_on(&key.1).cloned() {
                 Some(standing) => Decision::Spread(self.issue(standing, now)),
@@ -172,7 +163,7 @@ impl Rulebook {
         let standing = self.rank_on(&ruling).map_or(Stamp(0), |(stamp, _)| stamp);
         let stamp = now.max(standing.max(self.bans.newest()).next());
         self.set(&ruling, (stamp, ARBITER), now);
-        Arc::new(RulingCopy { ruling, stamp, request: 0, attempt: 0 })
+        Arc::new(RulingCopy { ruling, stamp })
     }
 
     /// Keeps an arbiter's copy, and says whether it stands. `None` if it is so old that what has replaced it
@@ -189,13 +180,11 @@ impl Rulebook {
     }
 
     /// Takes another keeper's copy after a forced recovery, unless what stands here is as new.
-    pub fn regain(&mut self, stamp: Stamp, ruling: &Ruling, now: Stamp, rules: Rules) {
+    pub fn regain(&mut self, stamp: Stamp, ruling: &Ruling, now: Stamp) {
         if self.rank_on(ruling).is_none_or(|(standing, _)| standing < stamp) {
             self.set(ruling, (stamp, ARBITER), now.max(stamp));
-            if rules.are_since_13() {
-                // Or the next round would give what it has replaced a newer stamp.
-                self.docket.replace_unsettled(ruling, stamp);
-            }
+            // Or the next round would give what it has replaced a newer stamp.
+            self.docket.replace_unsettled(ruling, stamp);
         }
     }
 
@@ -242,24 +231,14 @@ impl Rulebook {
         !self.bans.is_empty()
     }
 
-    pub fn age_bans(&mut self, now: TimeOfDay, rules: Rules) {
+    pub fn age_bans(&mut self, now: TimeOfDay) {
         let Some((before, time)) = self.bans.age(now) else { return };
-        if rules.are_since_13() {
-            self.bans.lift_ended(before, time);
-        } else {
-            self.bans.forget(before, time);
-            self.horizon = self.horizon.max(before);
-        }
+        self.bans.lift_ended(before, time);
     }
 
     /// Drops the receipts from before `horizon`.
-    pub fn collect(&mut self, horizon: Stamp, rules: Rules) {
+    pub fn collect(&mut self, horizon: Stamp) {
         self.docket.collect(horizon);
-        let receipts = self.collect_old_receipts(horizon);
-        if !rules.are_since_13()
-            && receipts + self.parcels.collect(horizon) + self.bans.collect(horizon, rules) > 0
-        {
-            self.horizon = self.horizon.max(horizon);
-        }
+        self.collect_early_receipts(horizon);
     }
 }

@@ -5,7 +5,7 @@ use meridian_world::{HashSet, Holdings, ObjectId, RegionId, Remains};
 use crate::{
     Effects, Shipment, arrival::Arrivals, commit::Commit, cut::holdings_of, exchange::Exchange,
     forest::Forest, handoff::Handoff, outbox::Inbox, permit::Site, record::Record,
-    rulebook::Rulebook, trespass::Ground,
+    rulebook::Rulebook, trespass::Ground, upgrade,
 };
 
 /// Stands in for the inbox while a log that lacks some entries is replayed. The inbox would wait for ever for
@@ -14,16 +14,24 @@ use crate::{
 pub struct Gaps {
     /// The region's own, as it was before the first shipment.
     inbox: Option<Inbox>,
-    taken: HashSet<(RegionId, u64)>,
+    pub(crate) taken: HashSet<(RegionId, u64)>,
+    /// The same, while the log is in an earlier format.
+    pub(crate) old: meridian_old_formats::Gaps,
 }
 
 impl Gaps {
+    /// Its region has just been converted to the current format.
+    pub(crate) fn upgrade(&mut self) {
+        let meridian_old_formats::Gaps { inbox, taken } = std::mem::take(&mut self.old);
+        (self.inbox, self.taken) = (upgrade::unchanged(&inbox), taken);
+    }
+
     /// Takes each handoff once, in any order.
     pub(crate) fn admit(&mut self, mut shipment: Shipment, mut arrivals: Arrivals<impl Effects>) {
-        let Commit { exchange, forest, rulebook, rules, .. } = &mut *arrivals.commit;
+        let Commit { exchange, forest, rulebook, .. } = &mut *arrivals.commit;
         let source = shipment.source;
         let first_new = self.inbox.get_or_insert_with(|| exchange.inbox().clone()).admitted(source);
-        exchange.admit(shipment.clone(), forest, rulebook, *rules);
+        exchange.admit(shipment.clone(), forest, rulebook);
         let epoch = exchange.inbox().epoch();
         for (handoff, number) in
             std::mem::take(&mut shipment.handoffs).into_iter().zip(shipment.first..)

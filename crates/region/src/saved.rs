@@ -29,7 +29,7 @@ enum Presence {
     LoggedOut(Box<Inheritance>),
 }
 
-/// Before format 10 this was an optional set of layers, which is stored just as the first two kinds are.
+/// The usual cases take fewer bytes than all the parts would.
 #[derive(Serialize, Deserialize)]
 enum Stored {
     Nothing,

@@ -3,8 +3,8 @@
 use meridian_world::{Edit, Emission, ObjectId, Outcome, Refusal};
 
 use crate::{
-    Answer, Asker, Batch, Command, Effects, Emitted, Emitter, Merged, Operation, Origin, Player,
-    Request, Submission, WriterId, absence, attaching,
+    Answer, Asker, Batch, Command, Effects, Emitted, Emitter, Merged, Operation, Player, Request,
+    Submission, WriterId, absence, attaching,
     batch_reader::{BatchReader, Heading},
     commit::{Commit, Unpublished},
     hold, proviso,
@@ -12,7 +12,7 @@ use crate::{
     request::Attempt,
     rights,
     rulebook::steps,
-    stranding, trespass,
+    trespass,
 };
 
 /// Serves a batch that is about one object, or sends it on after the object.
@@ -36,8 +36,7 @@ pub(crate) fn serve(commit: &mut Commit<impl Effects>, batch: Batch) {
 pub(crate) fn serve_packed(commit: &mut Commit<impl Effects>, batch: &mut BatchReader) {
     let mut serving = Serving::new(commit, batch.heading);
     let mut requests = Vec::new();
-    let rules = serving.commit.rules;
-    while rules.read(|| batch.read(&mut requests)).expect("an entry holds commands") {
+    while batch.read(&mut requests).expect("an entry holds commands") {
         serving.answer_all(&requests, batch.most_left());
     }
     serving.finish();
@@ -133,7 +132,6 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
                 let object = record.and_then(|it| it.object(*id));
                 Answer::ReadWithRevocations(Box::new((object, revoked.unwrap_or_default())))
             }
-            Operation::ReadFormerChildren(_) => Answer::Unavailable,
             // A follower's answer goes nowhere, and this one would be costly.
             Operation::Scan if !E::HEARD || exchange.is_missing_records() => Answer::Unavailable,
             Operation::ContinueScan(cursor) => Answer::ScanNotKept(*cursor),
@@ -145,7 +143,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
                 Answer::Scanned(Box::new(contents))
             }
             Operation::Rule(copy) => {
-                steps::heeding_first_parcel(self.commit, |commit| steps::keep(commit, writer, copy))
+                steps::heeding_first_parcel(self.commit, |commit| steps::keep(commit, copy))
             }
             Operation::StepRuling(step) => {
                 steps::heeding_first_parcel(self.commit, |commit| steps::take(commit, writer, step))
@@ -187,8 +185,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         let mut recalled = Vec::new();
         if let Some(record) = self.commit.forest.get_mut(attempt.id()) {
             record.refuse_before(self.commit.horizon.stamp());
-            recalled =
-                record.receipts.recall_each(attempt.author(self.commit.rules), replaced, born);
+            recalled = record.receipts.recall_each(attempt.author(), replaced, born);
         }
         let fewer = if recalled.is_empty() { None } else { replaced.skip(recalled.len()) };
         let rest = if recalled.is_empty() { Some(&**replaced) } else { fewer.as_deref() };
@@ -241,20 +238,15 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         answer
     }
 
-    /// A player's change is judged by all that hangs from its object, including what is away just now. So is
-    /// any change that may [strand](stranding) the object.
+    /// A player's change is judged by all that hangs from its object, including what is away just now.
     #[inline]
     fn may_reach_the_absent(&self, attempt: Attempt, record: &Record) -> bool {
-        let (forest, id, edit) = (&*self.commit.forest, attempt.id(), attempt.edit());
-        let is_players = || attempt.player().is_some() && edit.takes_a_version();
-        let may_strand =
-            || edit.is_deletion() || edit.layer().is_some() || matches!(edit, Edit::Login(..));
         record.links.is_some()
-            && (is_players()
-                && record.has_load()
-                && !record.carries_only_things()
-                && !absence::under(forest, &[id]).is_empty()
-                || may_strand() && !stranding::absent_under(self.commit, id).is_empty())
+            && attempt.player().is_some()
+            && attempt.edit().takes_a_version()
+            && record.has_load()
+            && !record.carries_only_things()
+            && !absence::under(self.commit.forest, &[attempt.id()]).is_empty()
     }
 
     /// The answer to a change to an object that is not its player's, or that names a term in which the player has no
@@ -262,9 +254,9 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
     /// not show whether the id is in use.
     fn fence(&mut self, attempt: Attempt) -> Option<Outcome> {
         let Some(change) = attempt.edit().control() else {
-            let (forest, rules) = (&*self.commit.forest, self.commit.rules);
-            let why = rights::is_stranger(attempt, forest, rules)
-                .then(|| rights::refusal_of_stranger(attempt, forest, rules))?;
+            let forest = &*self.commit.forest;
+            let why = rights::is_stranger(attempt, forest)
+                .then(|| rights::refusal_of_stranger(attempt, forest))?;
             return Some(self.turn_away(attempt, why));
         };
         #[cfg(feature = "planted-bugs")]
@@ -273,12 +265,8 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         }
         let (forest, site) = self.commit.site();
         let control = forest.get(attempt.id()).map(Record::control).unwrap_or_default();
-        if change.is_allowed_by(&control) {
-            if !rights::is_unseen_claim(attempt, forest, site) {
-                return None;
-            }
-        } else if !site.rules.are_since_4() {
-            return Some(Err(Refusal::NotInControl));
+        if change.is_allowed_by(&control) && !rights::is_unseen_claim(attempt, forest, site) {
+            return None;
         }
         // A copy from a view that does see the object is given this reason.
         let had_no_view = attempt.submission.veto == Some(Refusal::Unavailable);
@@ -297,8 +285,8 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
     }
 
     fn emit(&mut self, id: ObjectId, emission: &Emission) {
-        let Commit { forest, effects, land, stamp, rules, .. } = &mut *self.commit;
-        let Some(mut event) = Emitted::new(id, emission, *stamp, forest, land) else { return };
+        let Commit { forest, effects, land, stamp, .. } = &mut *self.commit;
+        let Some(event) = Emitted::new(id, emission, *stamp, forest, land) else { return };
         let Some(bounds) = forest.root_of(id).record.bounds() else { return };
         let record = &mut forest[id];
         let run = self.unpublished.as_ref().filter(|_| record.parent().is_none());
@@ -308,11 +296,6 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         };
         let (is_published, earlier) = (run.is_none(), record.events.all());
         effects.emitted(Emitter { id, is_published, published, bounds, earlier }, &event);
-        if !rules.are_since_5() {
-            event.origin = Origin::default();
-        } else if !rules.are_since_12() {
-            event.origin.lives = Vec::new();
-        }
-        record.events.push(event, *rules);
+        record.events.push(event);
     }
 }

@@ -112,27 +112,3 @@ pub(crate) fn request_of(row: Row, service: Option<WriterId>) -> Request {
     };
     Request::new(service.unwrap_or(WriterId(writer)), Operation::Change(submission))
 }
-
-/// A service's move, as formats 3 to 8 have it.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct OldMove {
-    id: ObjectId,
-    place: Place,
-    size_mm: Option<u32>,
-    rotation: Option<Rotation>,
-    sequence: u64,
-    retry_depth: u64,
-    age_ms: u64,
-    as_avatar: bool,
-}
-
-impl From<OldMove> for Operation {
-    fn from(old: OldMove) -> Self {
-        let OldMove { id, place, size_mm, rotation, sequence, retry_depth, age_ms, as_avatar } =
-            old;
-        let edit =
-            Edit::Update(Patch { place: Some(place), size_mm, rotation, data: None, extras: None });
-        let first = Submission::new(Change { id, edit, expected: None }, sequence);
-        Self::Change(Submission { retry_depth, age_ms, as_avatar, ..first })
-    }
-}

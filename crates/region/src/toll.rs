@@ -53,7 +53,7 @@ impl Toll<'_> {
         let own = state.data.as_ref().map_or(record.rules(), |it| &it.extras().rules).movement;
         let is_capped = !record.children().is_empty()
             || ((as_avatar || own != Movement::NONE) && self.limit(own).is_some());
-        if !is_capped || self.is_pinned() && !self.site.rules.are_since_12() {
+        if !is_capped {
             return Ok(Charges::new());
         } else if own.is_halted() && state.parent.is_some_and(|it| Some(it) != record.parent()) {
             return Err(Refusal::TooFast);
@@ -93,7 +93,7 @@ impl Toll<'_> {
         let is_pinned = self.is_pinned();
         // A vehicle that has spent its own allowance goes on only by its driver's teleport.
         let mut drive: fn(Limit, Gait, u64) -> _ = Limit::travel;
-        for (it, guest) in forest.downward_with_guests(id, self.attempt.driver(self.site.rules)) {
+        for (it, guest) in forest.downward_with_guests(id, self.attempt.player()) {
             let (rule, gait) = (it.record.rules().movement, || self.gait(it.id));
             let fare = if Some(it.id) == driver {
                 let limit = self.limit(self.aboard(own, it.id)).filter(|_| !is_pinned);
@@ -111,13 +111,9 @@ impl Toll<'_> {
                 limit.map(|limit| limit.walk(gait(), distance_mm))
             };
             // Even a driver that sits on a guest can't be left behind, since its fare stands for the vehicle's.
-            let guest = guest.filter(|_| Some(it.id) != driver || !self.site.rules.are_since_12());
+            let guest = guest.filter(|_| Some(it.id) != driver);
             match (fare, guest) {
-                (Some(Err(_)), Some(guest))
-                    if rule != Movement::NONE || self.site.rules.are_since_12() =>
-                {
-                    state.left_behind.push(guest)
-                }
+                (Some(Err(_)), Some(guest)) => state.left_behind.push(guest),
                 (Some(Err(_)), _) if it.id == id && driver.is_some_and(|it| it != id) => {
                     drive = Limit::teleport
                 }
@@ -133,9 +129,9 @@ impl Toll<'_> {
         inheritance::pinned_place(self.attempt, self.forest, self.site.land).is_some()
     }
 
-    /// Whether the object has a movement rule that binds however it is moved, as none did before format 12.
+    /// Whether the object has a movement rule that binds however it is moved.
     fn has_rule(&self, id: ObjectId) -> bool {
-        self.forest[id].rules().movement != Movement::NONE && self.site.rules.are_since_12()
+        self.forest[id].rules().movement != Movement::NONE
     }
 
     /// Whether a vehicle with this `own` rule, or a passenger of it, has a rule that the driver's fare doesn't cover.
@@ -147,7 +143,7 @@ impl Toll<'_> {
     /// avatar that carries another is no vehicle.
     fn aboard(&self, own: Movement, rider: ObjectId) -> Movement {
         let (is_itself, rider) = (rider == self.attempt.id(), self.forest[rider].rules().movement);
-        let is_a_vehicle = !(self.attempt.submission.as_avatar && self.site.rules.are_since_12());
+        let is_a_vehicle = !self.attempt.submission.as_avatar;
         let is_lent = is_a_vehicle || is_itself;
         let of_vehicle = own.top_speed_mm_per_s.filter(|_| is_lent && !rider.is_halted());
         Movement {
@@ -157,12 +153,7 @@ impl Toll<'_> {
     }
 
     fn limit(&self, movement: Movement) -> Option<Limit> {
-        Limit::of(
-            self.attempt.player().and_then(|it| it.pace),
-            movement,
-            self.site.stamp,
-            self.site.rules,
-        )
+        Limit::of(self.attempt.player().and_then(|it| it.pace), movement, self.site.stamp)
     }
 
     fn gait(&self, id: ObjectId) -> Gait {
@@ -190,7 +181,7 @@ impl Toll<'_> {
             false => (before.rotation(), after().rotation()),
         };
         let mut way = Way::default();
-        let members = forest.downward_with_guests(id, self.attempt.driver(self.site.rules));
+        let members = forest.downward_with_guests(id, self.attempt.player());
         for (it, guest) in members.take_while(|_| from != to) {
             let swing_mm =
                 gait::swing_mm(from, to, gait::lever_mm(it.path_mm, it.record.is_avatar()));

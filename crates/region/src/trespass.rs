@@ -14,7 +14,6 @@ use meridian_world::{
 use crate::{
     Player, absence,
     forest::Forest,
-    format::Rules,
     passage::{Passage, Spot, is_aboard},
     permit::Site,
     placement::Placement,
@@ -32,7 +31,7 @@ pub(crate) struct Ground<'a> {
 
 impl<'a> Site<'a> {
     pub fn ground(self) -> Ground<'a> {
-        Ground { land: self.land, site: self.rules.are_since_11().then_some(self) }
+        Ground { land: self.land, site: Some(self) }
     }
 }
 
@@ -45,11 +44,6 @@ impl<'a> Ground<'a> {
     /// Whether a game's rules count, as its parcels do.
     pub fn heeds_rules(self) -> bool {
         self.site.is_some()
-    }
-
-    /// Those of its site. Any from before format 11 are alike here.
-    pub fn rules(self) -> Rules {
-        self.site.map_or(Rules::Format10, |it| it.rules)
     }
 
     pub fn overhang_mm(self, transform: &Transform) -> [i32; 2] {
@@ -88,25 +82,21 @@ pub(crate) fn distant_judge(attempt: Attempt, forest: &Forest, site: Site) -> Op
     let (id, record) = (attempt.id(), &forest[attempt.id()]);
     let stays_attached = record.parent().is_some() && attempt.edit().attachment().parent.is_none();
     let needs_none = stays_attached
-        || knows(site, reach(id, place, forest, site))
+        || knows(site, reach(id, place, forest))
         || is_aboard(player.avatar, id, forest);
-    (!needs_none && plan::admits(record, attempt, site.rules).is_ok()).then_some(target)
+    (!needs_none && plan::admits(record, attempt).is_ok()).then_some(target)
 }
 
 /// The same for a turn or a sale, if an earlier change of its batch has taken the object far away.
 fn judge_after_a_long_move(attempt: Attempt, forest: &Forest, site: Site) -> Option<RegionId> {
     let (id, edit, record) = (attempt.id(), attempt.edit(), &forest[attempt.id()]);
     let is_judged_in_place = matches!(edit, Edit::Update(_)) && edit.place().is_none();
-    if !is_judged_in_place
-        || record.is_avatar()
-        || record.parent().is_some()
-        || !site.rules.are_since_12()
-    {
+    if !is_judged_in_place || record.is_avatar() || record.parent().is_some() {
         return None;
     }
     let place = record.pose()?.place;
     let target = site.land.region_at(place);
-    (target != site.here && !knows(site, reach(id, place, forest, site))).then_some(target)
+    (target != site.here && !knows(site, reach(id, place, forest))).then_some(target)
 }
 
 /// Judges where a player's change leaves an object, and gives that `state` its passage.
@@ -119,17 +109,12 @@ pub(crate) fn check(
 ) -> Result<(), Refusal> {
     let (id, record) = (attempt.id(), &forest[attempt.id()]);
     let Pose { place, rotation, .. } = state.pose;
-    let is_a_wheel = (state.parent.is_some() || site.rules.are_since_12()) && !record.has_load();
+    let is_a_wheel = !record.has_load();
     let stays = |old: Pose| old.place == place && (old.rotation == rotation || is_a_wheel);
     // The world's first parcel may come while a thing is held, and being carried is no change to it.
-    let is_a_hand = |parent| {
-        forest[parent].is_avatar()
-            || site.rules.are_since_12() && forest.transform_if_put_back(parent).is_some()
-    };
-    let is_handled = || {
-        site.rules.are_since_11()
-            && (record.passage().is_some() || state.parent.is_some_and(is_a_hand))
-    };
+    let is_a_hand =
+        |parent| forest[parent].is_avatar() || forest.transform_if_put_back(parent).is_some();
+    let is_handled = || record.passage().is_some() || state.parent.is_some_and(is_a_hand);
     if record.is_avatar()
         || matches!(attempt.edit(), Edit::Login(..))
         || !(site.parcels.are_in_use() || is_handled())
@@ -141,24 +126,21 @@ pub(crate) fn check(
     let is_known = state.parent.is_some()
         || !site.parcels.are_in_use()
         || attempt.edit().place().is_none()
-        || knows(site, reach(id, place, forest, site));
+        || knows(site, reach(id, place, forest));
     let account = player.account.as_ref();
     let is_far_from_all = record.is_root()
-        && !site.parcels.are_closed_to(account, reach(id, after.place(site.land), forest, site));
+        && !site.parcels.are_closed_to(account, reach(id, after.place(site.land), forest));
     let mut is_clear =
         is_known && (is_far_from_all || !trespasses(id, &after, account, forest, site));
     let comes_off =
         record.parent().is_some() && state.parent.is_none() && attempt.edit().place().is_none();
-    if !is_clear && comes_off && site.rules.are_since_12() {
+    if !is_clear && comes_off {
         state.left_behind.extend(shifted_in_its_fall(id, forest, site));
         is_clear = !trespasses_without(&state.left_behind, id, &after, account, forest, site);
     }
     let is_taken_along = match state.parent {
         Some(parent) => forest[parent].is_avatar(),
-        None => {
-            is_aboard(player.avatar, id, forest)
-                && !(site.rules.are_since_11() && is_left_behind(player, state, forest))
-        }
+        None => is_aboard(player.avatar, id, forest) && !is_left_behind(player, state, forest),
     };
     let origin = match (is_taken_along, is_clear) {
         (false, false) => return Err(Refusal::OnParcel),
@@ -201,16 +183,10 @@ fn new_origin(
     };
     let fits = match forest.transform_if_put_back(parent) {
         // Going back would be no move that its rule has allowed.
-        Some(_)
-            if site.rules.are_since_12()
-                && forest.has_movement_rule_under(child)
-                && changes_passage() =>
-        {
-            false
-        }
+        Some(_) if forest.has_movement_rule_under(child) && changes_passage() => false,
         Some(above) => {
             let there = above.of_child(&pose);
-            knows(site, reach(child, there.place(site.land), forest, site))
+            knows(site, reach(child, there.place(site.land), forest))
                 && !trespasses(child, &there, account, forest, site)
         }
         None => forest[whole].parent().is_none(),
@@ -227,33 +203,23 @@ fn new_origin(
 pub(crate) fn follow_service(attempt: Attempt, state: &mut State, forest: &Forest, site: Site) {
     let (id, edit, record) = (attempt.id(), attempt.edit(), &forest[attempt.id()]);
     let is_placed = edit.is_a_move() || !matches!(edit, Edit::Update(_));
-    if !is_placed && state.parent != record.parent() && site.rules.are_since_11() {
+    if !is_placed && state.parent != record.parent() {
         // Putting it back must not undo a turn in the very version that acknowledges it.
         let is_turned = matches!(edit, Edit::Update(patch) if patch.rotation.is_some());
-        state.passage = Some(match forest.passage_of(id, site.ground()) {
-            passage if !is_turned => passage,
-            Some(passage) if site.rules.are_since_12() => Some(passage.facing(state.pose.rotation)),
-            _ => None,
-        });
-        if site.rules.are_since_12() {
-            state.left_behind.extend(forest.unshiftable(id, site.ground()));
-        }
+        let passage = forest.passage_of(id, site.ground());
+        state.passage =
+            Some(passage.map(|it| if is_turned { it.facing(state.pose.rotation) } else { it }));
+        state.left_behind.extend(forest.unshiftable(id, site.ground()));
         state.left_behind.extend(shifted_in_its_fall(id, forest, site));
     }
-    if site.rules.are_since_12() {
-        follow_sale(attempt, state, forest, site);
-        follow_slow_part(attempt, state, forest, site);
-    }
+    follow_sale(attempt, state, forest, site);
+    follow_slow_part(attempt, state, forest, site);
     let Some(hand) = state.parent.filter(|&it| is_placed && forest[it].is_avatar()) else { return };
     let Pose { place, rotation, .. } = state.pose;
     let after = Placement { parent: Some(hand), place, rotation }.transform(forest);
     let here = Spot::of(&after, site.ground());
     let owner = state.data.as_ref().map_or(record.rules(), |it| &it.extras().rules).owner.as_ref();
-    if !site.rules.are_since_11() {
-        if site.parcels.are_in_use() && owner.is_some() && edit.parent().is_some() {
-            state.passage = Some(Some(Passage::new(owner, Some(hand), here)));
-        }
-    } else if !record.is_avatar()
+    if !record.is_avatar()
         && !matches!(edit, Edit::Login(..))
         && forest[hand].login().is_some_and(|it| it.is_player)
     {
@@ -296,10 +262,8 @@ fn follow_slow_part(
     let is_moved = forest[id].parent() != state.parent
         || forest[id].pose().is_some_and(|it| it.place != state.pose.place);
     // The forest still has the object's old rule, which this change may lift.
-    let has_slow_load = || match site.rules.are_since_13() {
-        true => forest[id].children().iter().any(|&it| forest.has_movement_rule_under(it)),
-        false => forest.has_movement_rule_under(id),
-    };
+    let has_slow_load =
+        || forest[id].children().iter().any(|&it| forest.has_movement_rule_under(it));
     if rule == old && !is_moved || rule == Movement::NONE && !has_slow_load() {
         return None;
     }
@@ -326,7 +290,7 @@ pub(crate) fn is_known_to_be_clear(
     site: Site,
 ) -> bool {
     forest.transform(id).is_some_and(|at| {
-        knows(site, reach(id, at.place(site.land), forest, site))
+        knows(site, reach(id, at.place(site.land), forest))
             && !trespasses(id, &at, account, forest, site)
     })
 }
@@ -380,10 +344,10 @@ fn any_part(
 }
 
 /// Where an object's descendants can be, if it is at `place`.
-fn reach(id: ObjectId, place: Place, forest: &Forest, site: Site) -> Area {
+fn reach(id: ObjectId, place: Place, forest: &Forest) -> Area {
     let record = &forest[id];
     let radius_mm = match record.parent().is_some() && record.has_load() {
-        true if site.rules.are_since_12() && absence::under(forest, &[id]).is_empty() => {
+        true if absence::under(forest, &[id]).is_empty() => {
             forest.reach_mm(id).min(MAX_GROUP_RADIUS_MM)
         }
         true => MAX_GROUP_RADIUS_MM,

@@ -10,8 +10,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use meridian_world::{HashMap, Land, ObjectId, RegionId, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::format1;
-
 /// The record went to `region`, when its [progress](crate::record::Record::progress) was `version`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Hint {
@@ -120,17 +118,5 @@ impl Whereabouts {
         if self.away.get(&id) == Some(&hint) {
             self.away.remove(&id);
         }
-    }
-}
-
-impl From<format1::Hint> for Hint {
-    fn from(format1::Hint { region, version }: format1::Hint) -> Self {
-        Self { region, version }
-    }
-}
-
-impl From<format1::Whereabouts> for Whereabouts {
-    fn from(format1::Whereabouts { away, unreported }: format1::Whereabouts) -> Self {
-        Self { away: away.into_iter().map(|(id, hint)| (id, hint.into())).collect(), unreported }
     }
 }

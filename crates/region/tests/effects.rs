@@ -158,10 +158,7 @@ fn a_command_or_an_answer_that_does_not_fit_the_land_is_unsound() {
         let soundness = [LAND, narrow].map(|land| Command::is_sound(&encoded, &land));
         assert_eq!(soundness, [true, false], "{command:?}");
     }
-    for command in [
-        batch(1, [change(1, set_data(MAX_DATA_BYTES + 1))]),
-        Command::OldConfirm { target: B, admitted: u64::MAX },
-    ] {
+    for command in [batch(1, [change(1, set_data(MAX_DATA_BYTES + 1))]), Command::TakeOver] {
         assert!(!Command::is_sound(&command.encode(), &LAND));
     }
     assert_eq!([LAND, narrow].map(|land| Answer::Elsewhere(B).fits(&land)), [true, false]);

@@ -561,6 +561,6 @@ fn of_two_rulings_the_later_stands_in_whatever_order_they_come() {
 fn no_ruling_is_acknowledged_that_loses_to_its_own_writers_last() {
     let town = &mut Town::new();
     assert!(town.rule(2, 10, parcel(990, Some(&[]))));
-    let slow = RulingCopy { ruling: parcel(990, None), stamp: Stamp(9), request: 11, attempt: 1 };
+    let slow = RulingCopy { ruling: parcel(990, None), stamp: Stamp(9) };
     assert!(!town.send(2, slow.clone()) && !town.send(2, slow));
 }

@@ -110,14 +110,11 @@ fn a_crowd_that_piles_receipts_up_costs_no_player_that_has_fewer() {
 #[test]
 fn a_session_that_is_refused_for_want_of_control_leaves_one_receipt_however_often() {
     let stranger = Author { writer: WriterId::new(8, true), player: ObjectId(5) };
-    // Before format 12, that receipt stood for the numbers between the refusals too.
-    for (rules, step) in [(Rules::Current, 1), (Rules::Format11, 1 << 40)] {
-        let (mut receipts, refusal) = (Receipts::default(), Err(Refusal::NotInControl));
-        for n in 1..=5000 {
-            receipts.keep_by(rules, Receipt::new(stranger, n * step, refusal, Stamp(n)), 0);
-        }
-        assert_eq!(receipts.len(), 1);
-        let recalled = [1, 100, 5000, 5001].map(|n| receipts.recall(stranger, n * step, Stamp(0)));
-        assert_eq!(recalled, [Some(refusal), Some(refusal), Some(refusal), None]);
+    let (mut receipts, refusal) = (Receipts::default(), Err(Refusal::NotInControl));
+    for n in 1..=5000 {
+        receipts.keep(Receipt::new(stranger, n, refusal, Stamp(n)), 0);
     }
+    assert_eq!(receipts.len(), 1);
+    let recalled = [1, 100, 5000, 5001].map(|n| receipts.recall(stranger, n, Stamp(0)));
+    assert_eq!(recalled, [Some(refusal), Some(refusal), Some(refusal), None]);
 }

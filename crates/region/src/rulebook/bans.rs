@@ -6,10 +6,7 @@ use meridian_world::{Account, Ban, Stamp, TimeOfDay};
 use serde::{Deserialize, Serialize};
 
 use super::Rank;
-use crate::{
-    COLLECTION_INTERVAL,
-    format::{Rules, since_12},
-};
+use crate::COLLECTION_INTERVAL;
 
 /// Under 1.5 MB, however long their names and reasons.
 const PAGE_BANS: usize = 1024;
@@ -24,7 +21,6 @@ type Rulings = BTreeMap<Stamp, (Rank, Ban)>;
 #[serde(from = "Stored")]
 pub(super) struct Bans {
     rulings: Rulings,
-    #[serde(with = "since_12")]
     period: Option<Period>,
     #[serde(skip)]
     positions: BTreeMap<Account, Stamp>,
@@ -33,7 +29,6 @@ pub(super) struct Bans {
 #[derive(Deserialize)]
 struct Stored {
     rulings: Rulings,
-    #[serde(with = "since_12")]
     period: Option<Period>,
 }
 
@@ -92,12 +87,6 @@ impl Bans {
         self.rulings.values().map(|(_, ban)| ban).filter(|ban| ban.until_s > 0).cloned()
     }
 
-    /// Only before format 13: forgets those that were lifted before `horizon`, and returns how many.
-    pub fn collect(&mut self, horizon: Stamp, rules: Rules) -> usize {
-        // Earlier formats took the stamp for the time of day.
-        self.forget(horizon, TimeOfDay(if rules.are_since_12() { 0 } else { horizon.0 }))
-    }
-
     /// Counts one reading of the time of day. If that ends a week, returns a stamp above the bans that it began with,
     /// and its earliest reading.
     pub fn age(&mut self, now: TimeOfDay) -> Option<(Stamp, TimeOfDay)> {
@@ -119,14 +108,6 @@ impl Bans {
     /// The highest position.
     pub fn newest(&self) -> Stamp {
         self.rulings.last_key_value().map_or(Stamp(0), |(position, _)| *position)
-    }
-
-    /// Only before format 13: forgets those that [`Self::lift_ended`] would lift, and returns how many.
-    pub fn forget(&mut self, before: Stamp, time: TimeOfDay) -> usize {
-        let is_over =
-            |_: &Stamp, (rank, ban): &mut (Rank, Ban)| rank.0 < before && !ban.holds_at(time);
-        let over = self.rulings.extract_if(..before, is_over);
-        over.filter_map(|(_, (_, ban))| self.positions.remove(&ban.account)).count()
     }
 }
 

@@ -75,11 +75,6 @@ impl Parcels {
         let rulings = self.rulings.iter().filter(move |(it, (_, all))| starts(it) && all.is_some());
         rulings.map(|(&area, (_, accounts))| Parcel { area, accounts: accounts.clone() })
     }
-
-    /// Only before format 13: forgets the areas that were freed before `horizon`, and returns how many.
-    pub(super) fn collect(&mut self, horizon: Stamp) -> usize {
-        self.rulings.extract_if(.., |_, (rank, all)| all.is_none() && rank.0 < horizon).count()
-    }
 }
 
 fn envelope(Area { min, max }: Area) -> AABB<[f64; 2]> {

@@ -34,17 +34,15 @@ pub fn take(commit: &mut Commit<impl Effects>, writer: WriterId, step: &RulingSt
     Answer::Ruled(true)
 }
 
-pub fn keep(commit: &mut Commit<impl Effects>, writer: WriterId, copy: &RulingCopy) -> Answer {
-    let Commit { rulebook, here, land, stamp: now, rules, .. } = commit;
+pub fn keep(commit: &mut Commit<impl Effects>, copy: &RulingCopy) -> Answer {
+    let Commit { rulebook, here, land, stamp: now, .. } = commit;
     if let Ruling::Parcel(_) = copy.ruling {
         rulebook.expect_parcels();
     }
     if !copy.ruling.is_kept_by(*here, land) {
         Answer::Ruled(true)
-    } else if rules.are_since_12() {
-        rulebook.keep(copy, *now).map_or(Answer::Unavailable, Answer::Ruled)
     } else {
-        Answer::Ruled(rulebook.take_before_12(writer, copy, *now))
+        rulebook.keep(copy, *now).map_or(Answer::Unavailable, Answer::Ruled)
     }
 }
 

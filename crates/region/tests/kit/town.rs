@@ -92,7 +92,7 @@ impl Town {
 
     /// Sends a ruling to every region, and returns whether all took it.
     pub fn rule(&mut self, writer: u64, stamp: u64, ruling: Ruling) -> bool {
-        self.send(writer, RulingCopy { ruling, stamp: Stamp(stamp), request: stamp, attempt: 1 })
+        self.send(writer, RulingCopy { ruling, stamp: Stamp(stamp) })
     }
 
     pub fn send(&mut self, writer: u64, copy: RulingCopy) -> bool {

@@ -1,0 +1,276 @@
+//! What a change would do, worked out in full before anything is altered.
+
+use meridian_world::{Control, Data, Edit, Land, Layer, ObjectId, Pose, Refusal, Version};
+
+use crate::{
+    forest::Forest,
+    format::Rules,
+    inheritance::{Inheritance, pinned_place},
+    passage::Passage,
+    permit::Site,
+    placement::Placement,
+    record::{Body, Record},
+    request::Attempt,
+    saved::Saved,
+};
+
+pub enum Plan {
+    /// An event, which alters nothing.
+    Emit,
+    Delete,
+    /// A grant, a revocation or rules for an avatar that is logged out.
+    Save(Saved),
+    /// A creation, a login or an update.
+    Put(State),
+}
+
+/// An object as a change would leave it.
+#[derive(PartialEq)]
+pub struct State {
+    pub version: Version,
+    pub parent: Option<ObjectId>,
+    /// Relative to the parent, if there is one.
+    pub pose: Pose,
+    /// Absent if they stay as they are, as for nearly every change.
+    pub data: Option<Data>,
+    pub saved: Option<Saved>,
+    /// That of the thing which it is, or is a part of.
+    pub passage: Option<Option<Box<Passage>>>,
+    /// A new one for just this part.
+    pub own_passage: Option<Box<Passage>>,
+    /// What comes off the object first, since it would stand in the way of the change: other players' avatars,
+    /// and parts that would be shifted onto a parcel. One may be named several times.
+    pub left_behind: Vec<ObjectId>,
+}
+
+impl Plan {
+    /// The record must be in `forest`, as must any parent, and must [admit](admits) the change.
+    pub(crate) fn of(
+        attempt: Attempt,
+        record: &Record,
+        forest: &Forest,
+        Site { land, rules, stamp, .. }: Site,
+    ) -> Result<Self, Refusal> {
+        let edit = attempt.edit();
+        let access = edit.extras_patch().and_then(|patch| patch.access);
+        let mut saved = access.map(|access| record.saved.after(access)).transpose()?;
+        let (pose, data) = match (edit, &record.body) {
+            (Edit::Emit(_), _) => return Ok(Self::Emit),
+            (&Edit::DeleteInArea(area), _) if !forest.stands_in(attempt.id(), area) => {
+                return Err(Refusal::WrongVersion);
+            }
+            (
+                Edit::Delete
+                | Edit::DeleteWithChildren
+                | Edit::DeleteInTerm { .. }
+                | Edit::DeleteInArea(_),
+                _,
+            ) => {
+                return Ok(Self::Delete);
+            }
+            (Edit::Update(patch), None) if Inheritance::takes(patch, rules) => {
+                let inheritance =
+                    Inheritance::after(record, patch, record.saved.next_date(stamp), rules)?;
+                return Ok(Self::Save(record.saved.with_inheritance(inheritance)));
+            }
+            (Edit::Update(_), None) => {
+                return saved.map(Self::Save).ok_or(Refusal::UnknownId);
+            }
+            (Edit::Update(patch), Some(body)) => {
+                let mut data =
+                    (edit.sets_data() || attempt.displaces(record)).then(|| body.data.clone());
+                data.iter_mut().try_for_each(|data| patch.apply_to_data(data))?;
+                if body.login.is_some_and(|it| !it.is_player) && rules.are_since_12() {
+                    let inheritance = Inheritance::of(record, None, rules)
+                        .following(patch, record.saved.next_date(stamp))?;
+                    saved =
+                        Some(saved.as_ref().unwrap_or(&record.saved).with_inheritance(inheritance));
+                }
+                (patch.applied_to(body.pose), data)
+            }
+            (Edit::Create(pose, data) | Edit::Login(pose, data), _) => {
+                let mut data = data.clone();
+                data.edit_extras(|extras| {
+                    extras.is_avatar = matches!(edit, Edit::Login(..));
+                    extras.settings.layers = record.saved.spare(&extras.settings.layers);
+                });
+                saved = Some(saved_after_birth(attempt, forest, land, rules));
+                (*pose, Some(data))
+            }
+        };
+        let version = version_after(record, attempt);
+        let passage = (attempt.player().is_none() && edit.is_a_move()).then_some(None);
+        let mut state = State {
+            version,
+            parent: None,
+            pose,
+            data,
+            saved,
+            passage,
+            own_passage: None,
+            left_behind: Vec::new(),
+        };
+        state.complete(attempt, record, forest, land, rules)?;
+        Ok(Self::Put(state))
+    }
+}
+
+/// What stays saved once an object has been created, or an avatar has logged in.
+fn saved_after_birth(attempt: Attempt, forest: &Forest, land: &Land, rules: Rules) -> Saved {
+    let record = &forest[attempt.id()];
+    let is_login = matches!(attempt.edit(), Edit::Login(..));
+    match attempt.player().filter(|_| is_login && rules.are_since_11()) {
+        Some(player) => record.saved.after_login_of(player.account.clone()),
+        None if !is_login || !rules.are_since_12() => record.saved.revocations_alone(),
+        None => record
+            .saved
+            .with_inheritance(Inheritance::at_login(attempt, forest, land, rules).for_its_player()),
+    }
+}
+
+impl State {
+    /// Adds what follows from the change besides the values that it names.
+    fn complete(
+        &mut self,
+        attempt: Attempt,
+        record: &Record,
+        forest: &Forest,
+        land: &Land,
+        rules: Rules,
+    ) -> Result<(), Refusal> {
+        let (edit, version) = (attempt.edit(), self.version);
+        if let Some((data, change)) = self.data.as_mut().zip(edit.control()) {
+            let control = change.applied_to(data.extras().control, version);
+            data.edit_extras(|extras| extras.control = control);
+        }
+        if let Some(data) = self.data.as_mut().filter(|_| attempt.displaces(record)) {
+            data.edit_extras(|it| it.rules.edit(|rules| rules.unacknowledged_move = Some(version)));
+        }
+        if let Edit::Login(..) = edit {
+            self.inherit(attempt, forest, land, rules)?;
+        }
+        if record.concerns_group(edit) && pinned_place(attempt, forest, land).is_none() {
+            self.hang(attempt, forest, land, rules)?;
+        }
+        if let (Edit::Login(..), Some(_)) = (edit, &record.body) {
+            self.keep_hidden_what_is_carried(attempt, forest);
+        }
+        Ok(())
+    }
+
+    /// Gives an avatar that logs in what outlives a login.
+    fn inherit(
+        &mut self,
+        attempt: Attempt,
+        forest: &Forest,
+        land: &Land,
+        rules: Rules,
+    ) -> Result<(), Refusal> {
+        let data = self.data.as_mut().expect("a login sets the data");
+        if forest[attempt.id()].body.as_ref().is_some_and(|it| it.data.extras().is_featured) {
+            data.edit_extras(|extras| extras.is_featured = true);
+        }
+        Inheritance::at_login(attempt, forest, land, rules).pass_to(self, attempt, rules)
+    }
+
+    /// Gives it the parent, the pose and the layer that follow from the change's attachment.
+    fn hang(
+        &mut self,
+        attempt: Attempt,
+        forest: &Forest,
+        land: &Land,
+        rules: Rules,
+    ) -> Result<(), Refusal> {
+        let (id, edit) = (attempt.id(), attempt.edit());
+        let old = forest[id].body.as_ref().map(|body| &body.data);
+        let mut data = self.data.take().or_else(|| old.cloned()).unwrap_or_default();
+        let mut placement = Placement::of(&attempt.submission.change, forest, land)?;
+        self.left_behind = placement.check(id, forest, attempt.driver(rules), rules)?;
+        let Control { holder, .. } = data.extras().control;
+        if edit.attachment().parent.is_none() && forest.comes_off_for(id, holder) {
+            placement = placement.detached(forest, land);
+        }
+        let Placement { parent, place, rotation } = placement;
+        if parent != data.parent() {
+            // Only an update gets here, since the data of a creation or a login names its parent.
+            let is_detached = parent.is_none() && edit.layer().is_none();
+            let layer = if is_detached {
+                let granted = rules.are_since_4().then_some(&data.extras().settings.layers);
+                forest.layer_once_detached(id, attempt.player(), granted)
+            } else {
+                data.extras().layer
+            };
+            data.edit_extras(|extras| (extras.parent, extras.layer) = (parent, layer));
+        }
+        (self.parent, self.pose) = (parent, Pose { place, rotation, ..self.pose });
+        self.data = Some(data).filter(|it| Some(it) != old || matches!(edit, Edit::Login(..)));
+        Ok(())
+    }
+
+    /// A login that names no layer is public. But a player must be able to log in again whatever
+    /// its avatar carries, and may not reveal all of that. Then the avatar stays on its layer.
+    fn keep_hidden_what_is_carried(&mut self, attempt: Attempt, forest: &Forest) {
+        let (id, seen) = (attempt.id(), forest.group_layer(attempt.id()));
+        if let Some((data, player)) = self.data.as_mut().zip(attempt.player())
+            && (self.parent, data.extras().layer) == (None, Layer::PUBLIC)
+            && seen.is_private()
+            && !forest.may_follow(id, Layer::PUBLIC, Some(player))
+        {
+            data.edit_extras(|extras| extras.layer = seen);
+        }
+    }
+}
+
+/// The version that a change gives. Each move that it stands for has a version too, which nobody will
+/// ever be sent.
+pub(crate) fn version_after(record: &Record, attempt: Attempt) -> Version {
+    let skipped = attempt.replaced.map_or(0, |replaced| replaced.len() as u64);
+    Version(record.version.0 + skipped).next()
+}
+
+/// Checks all that a change needs of its own record, wherever it would leave the object.
+pub(crate) fn admits(record: &Record, attempt: Attempt, rules: Rules) -> Result<(), Refusal> {
+    let (submission, edit) = (attempt.submission, attempt.edit());
+    submission.veto.map_or(Ok(()), Err)?;
+    let is_logged_out = record.body.is_none()
+        && (edit.lone_access().is_some()
+            || matches!(edit, Edit::Update(patch) if Inheritance::takes(patch, rules)));
+    if !matches!(edit, Edit::Create(..) | Edit::Login(..)) && !is_logged_out {
+        let body = record.body.as_ref().ok_or(Refusal::UnknownId)?;
+        if submission.as_avatar && body.login.is_none_or(|it| it.writer != attempt.writer) {
+            return Err(Refusal::Superseded);
+        }
+        if submission.as_avatar
+            && let moved @ Some(_) = body.data.extras().rules.unacknowledged_move
+            && edit.is_a_move()
+            && edit.extras_patch().and_then(|it| it.acknowledged_move) != moved
+        {
+            return Err(Refusal::Moved);
+        }
+        // A camera that has an area moves only with it, and no other is given one.
+        if edit.place().is_some() && edit.area().is_some() != body.data.extras().area.is_some() {
+            return Err(Refusal::BadArea);
+        }
+    }
+    let version = if record.is_unused { Version(0) } else { record.version };
+    if submission.change.expected.is_some_and(|expected| expected != version) {
+        return Err(Refusal::WrongVersion);
+    }
+    // While an object has a holder, no other player may change it, not even the one whose id it is.
+    if attempt.player().is_some() && record.tenure().is_some() && edit.control().is_none() {
+        return Err(Refusal::NotInControl);
+    }
+    match (edit, &record.body) {
+        (Edit::Create(..), Some(_)) | (Edit::Login(..), Some(Body { login: None, .. })) => {
+            Err(Refusal::DuplicateId)
+        }
+        // The id is still its avatar's.
+        (Edit::Create(..), None)
+            if record.saved.inheritance().is_some_and(Inheritance::gives_anything)
+                && rules.are_since_12() =>
+        {
+            Err(Refusal::WrongKind)
+        }
+        _ => Ok(()),
+    }
+}

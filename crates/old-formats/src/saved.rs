@@ -1,0 +1,167 @@
+//! What belongs to an avatar's record and not to its object, and so is sent to no viewer: the layers that it may
+//! not see whatever its token says, its player's account, what that player's next login inherits, and what its logins have had.
+
+use meridian_world::{Access, Account, Layers, MAX_REVOCATIONS, Refusal, Stamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    inheritance::Inheritance,
+    repeals::{Repeals, Restriction},
+};
+
+/// Nearly every record has nothing saved, and then pays for one pointer.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
+pub struct Saved(Option<Box<Parts>>);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Parts {
+    revoked: Layers,
+    presence: Option<Presence>,
+    /// As in [`Lasting`](meridian_world::Lasting).
+    delivered: Stamp,
+    repeals: Repeals,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+enum Presence {
+    LoggedIn(Account),
+    LoggedOut(Box<Inheritance>),
+}
+
+/// Before format 10 this was an optional set of layers, which is stored just as the first two kinds are.
+#[derive(Serialize, Deserialize)]
+enum Stored {
+    Nothing,
+    Revocations(Layers),
+    LoggedOut(Layers, Box<Inheritance>),
+    LoggedIn(Layers, Account),
+    WithAPast(Parts),
+}
+
+impl Saved {
+    fn new(parts: Parts) -> Self {
+        Self((parts != Parts::default()).then(|| Box::new(parts)))
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_none()
+    }
+
+    /// The layers that are revoked, if any are.
+    pub(crate) fn layers(&self) -> Option<&Layers> {
+        self.0.as_deref().map(|it| &it.revoked).filter(|it| !it.is_empty())
+    }
+
+    pub(crate) fn inheritance(&self) -> Option<&Inheritance> {
+        if let Some(Presence::LoggedOut(it)) = &self.0.as_ref()?.presence { Some(it) } else { None }
+    }
+
+    /// That of the player who is logged in as the avatar.
+    pub(crate) fn account(&self) -> Option<&Account> {
+        if let Some(Presence::LoggedIn(it)) = &self.0.as_ref()?.presence { Some(it) } else { None }
+    }
+
+    /// The date of the newest saved update that the avatar's player has had.
+    pub(crate) fn delivered(&self) -> Stamp {
+        self.0.as_ref().map_or(Stamp(0), |it| it.delivered)
+    }
+
+    /// The date of an update that is saved `now`. An import may have brought dates from a clock that was ahead.
+    pub(crate) fn next_date(&self, now: Stamp) -> Stamp {
+        let last = self.inheritance().map_or(Stamp(0), Inheritance::saved_at).max(self.delivered());
+        now.max(Stamp(last.0.saturating_add(1)))
+    }
+
+    /// The same, once the player has had the updates up to `date`.
+    pub(crate) fn with_delivery(&self, date: Stamp) -> Self {
+        Self::new(Parts { delivered: self.delivered().max(date), ..self.parts() })
+    }
+
+    /// What is left once the avatar's player has logged in.
+    pub(crate) fn after_login_of(&self, account: Option<Account>) -> Self {
+        let saved_at = self.inheritance().map_or(Stamp(0), Inheritance::saved_at);
+        self.with_presence(account.map(Presence::LoggedIn)).with_delivery(saved_at)
+    }
+
+    /// The same, with this `inheritance` in place of any other.
+    pub(crate) fn with_inheritance(&self, inheritance: Inheritance) -> Self {
+        let inheritance = Some(inheritance).filter(|it| *it != Inheritance::default());
+        self.with_presence(inheritance.map(Box::new).map(Presence::LoggedOut))
+    }
+
+    /// What is left once the id is no longer an avatar's.
+    pub(crate) fn revocations_alone(&self) -> Self {
+        Self::new(Parts { revoked: self.layers().cloned().unwrap_or_default(), ..Parts::default() })
+    }
+
+    fn with_presence(&self, presence: Option<Presence>) -> Self {
+        Self::new(Parts { presence, ..self.parts() })
+    }
+
+    fn parts(&self) -> Parts {
+        self.0.as_deref().cloned().unwrap_or_default()
+    }
+
+    pub(crate) fn note_repeal(&mut self, lifted: Restriction, now: Stamp) {
+        self.0.get_or_insert_default().repeals.note(lifted, now);
+    }
+
+    /// Fails if that is no longer known.
+    pub(crate) fn has_repeal_since(
+        &self,
+        lifted: Restriction,
+        read_at: Stamp,
+    ) -> Result<bool, Refusal> {
+        self.0.as_ref().map_or(Ok(false), |it| it.repeals.has_since(lifted, read_at))
+    }
+
+    pub(crate) fn forget_before(&mut self, horizon: Stamp) {
+        if let Some(parts) = &mut self.0 {
+            parts.repeals.forget_before(horizon);
+        }
+    }
+
+    /// What is saved after `access`.
+    pub(crate) fn after(&self, access: Access) -> Result<Self, Refusal> {
+        let mut parts = self.parts();
+        parts.revoked.set(access.layer(), matches!(access, Access::Revoke(_)));
+        parts.revoked.validate(MAX_REVOCATIONS)?;
+        Ok(Self::new(parts))
+    }
+
+    /// Those of a token's layers that are not revoked.
+    pub(crate) fn spare(&self, granted: &Layers) -> Layers {
+        granted
+            .iter()
+            .filter(|&layer| !self.layers().is_some_and(|it| it.contains(layer)))
+            .collect()
+    }
+}
+
+impl From<Stored> for Saved {
+    fn from(stored: Stored) -> Self {
+        let (revoked, presence) = match stored {
+            Stored::Nothing => return Self::default(),
+            Stored::WithAPast(parts) => return Self::new(parts),
+            Stored::Revocations(revoked) => (revoked, None),
+            Stored::LoggedOut(revoked, it) => (revoked, Some(Presence::LoggedOut(it))),
+            Stored::LoggedIn(revoked, it) => (revoked, Some(Presence::LoggedIn(it))),
+        };
+        Self::new(Parts { revoked, presence, ..Parts::default() })
+    }
+}
+
+impl From<Saved> for Stored {
+    fn from(saved: Saved) -> Self {
+        let Some(parts) = saved.0 else { return Self::Nothing };
+        match parts.presence {
+            _ if parts.delivered > Stamp(0) || parts.repeals != Repeals::default() => {
+                Self::WithAPast(*parts)
+            }
+            None => Self::Revocations(parts.revoked),
+            Some(Presence::LoggedOut(it)) => Self::LoggedOut(parts.revoked, it),
+            Some(Presence::LoggedIn(it)) => Self::LoggedIn(parts.revoked, it),
+        }
+    }
+}
