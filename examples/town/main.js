@@ -81,6 +81,7 @@ element("view").addEventListener("pointermove", ({ buttons, movementX, movementY
 element("map").addEventListener("click", (event) => player.teleport(spotOf(event, player.pose)));
 for (const button of document.querySelectorAll("[data-sight]")) {
   button.addEventListener("click", () => player.teleport(SIGHTS[button.dataset.sight]));
+  button.disabled = false;
 }
 
 let drawnAt = performance.now();
