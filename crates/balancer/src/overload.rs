@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meridian_mesh::{Load, LoadMeter};
-use meridian_world::Moment;
+use meridian_world::{Moment, timing, trial};
 
 const PUSHING_BACK_FROM: Load = Load(2 * Load::FAR_BEHIND.0);
 
@@ -33,6 +33,9 @@ pub struct Overload {
     /// That of the thread that runs the views.
     views_load: Load,
     level: OverloadLevel,
+    cluster_load: Load,
+    is_late: bool,
+    planned: Duration,
 }
 
 impl Overload {
@@ -47,6 +50,9 @@ impl Overload {
             pressure: meter,
             views_load: Load(0),
             level,
+            cluster_load: Load(0),
+            is_late: false,
+            planned: step,
         }
     }
 
@@ -54,7 +60,7 @@ impl Overload {
     pub fn note_step(&mut self, now: Moment, has_backlog: bool) {
         let stride = now - self.last_step.replace(now).unwrap_or(now);
         // A thread that is starved while it sleeps has short steps that begin late.
-        let took = self.last_took.max(stride.saturating_sub(self.step));
+        let took = self.last_took.max(stride.saturating_sub(self.planned));
         self.load.record(stride, took);
         self.pressure.record(stride, if has_backlog { Duration::MAX } else { took });
         self.level = match self.pressure.load().max(self.views_load) {
@@ -65,6 +71,40 @@ impl Overload {
             load if load >= Load::BEHIND => self.level.min(OverloadLevel::Rationing),
             _ => OverloadLevel::None,
         };
+        self.planned = self.step.max(self.round() * 10 / trial::get("perround", 250) as u32);
+        if !trial::on("beat") {
+            self.planned = self.step;
+        }
+    }
+
+    /// Most servers have this load.
+    pub fn note_cluster(&mut self, load: Load) {
+        self.cluster_load = load;
+    }
+
+    /// About how long it takes to serve everyone once.
+    pub fn round(&self) -> Duration {
+        timing::TICK * u32::from(self.load().max(self.cluster_load).0) / 100
+    }
+
+    /// Time between steps.
+    pub fn planned(&self) -> Duration {
+        self.planned
+    }
+
+    /// In rounds.
+    pub fn is_in_rounds(&self) -> bool {
+        self.is_overloaded() || self.cluster_load > Load::OVERLOADED
+    }
+
+    /// Late.
+    pub fn set_late(&mut self, is_late: bool) {
+        self.is_late = is_late;
+    }
+
+    /// Slow.
+    pub fn is_slow(&self) -> bool {
+        self.is_in_rounds() || self.is_late
     }
 
     /// A step has ended.

@@ -402,6 +402,11 @@ impl Host {
         self.slots.is_hurried(self.timeouts.real_now())
     }
 
+    /// Whether this process is short of CPU. Its other threads must then wait whenever the host has work.
+    pub fn is_starved(&self) -> bool {
+        self.lateness.is_starved()
+    }
+
     /// Whether its disk is so much slower than its peers' that its copies are to go to them.
     pub fn is_disk_crawling(&self) -> bool {
         self.verdict.sheds_copies() && self.verdict.cause() == Some(Cause::Disk)

@@ -27,6 +27,7 @@ use crate::{
     clock::{Clock, wait},
     intake::Intake,
     listener::{Listener, give_up_after, prefer_bbr},
+    lobby::Lobby,
     open_files::OpenFiles,
     pool::Pool,
     sockets::{MAX_MESSAGE_BYTES, Outbox, Read, Reads, Sockets},
@@ -103,6 +104,9 @@ pub struct Clients {
     prompt_events: Events,
     batched_events: Events,
     listener: Listener,
+    lobby: Lobby,
+    /// Whether it has a caller whose time has come.
+    is_lobby_due: bool,
     intake: Intake,
     turns_away: bool,
     tls: Option<ServerTls>,
@@ -132,6 +136,8 @@ impl Clients {
         Ok(Self {
             clock,
             listener: Listener::new(listener, prompt.registry(), LISTENER)?,
+            lobby: Lobby::default(),
+            is_lobby_due: false,
             intake: Intake::new(),
             turns_away: false,
             prompt,
@@ -176,8 +182,11 @@ impl Clients {
             began.elapsed()
         });
         self.intake = intake;
-        let most = self.intake.allowance().min(self.room());
-        let arrivals = Vec::from_iter(iter::from_fn(|| self.listener.accept()).take(most));
+        let (most, wait) = (self.intake.allowance(), front.callers_wait(now));
+        let room = self.room().min(most.saturating_sub(if wait.is_zero() { self.lobby.len() } else { 0 }));
+        iter::from_fn(|| self.listener.accept()).take(room).for_each(|it| self.lobby.push(now, it));
+        let arrivals = Vec::from_iter(iter::from_fn(|| self.lobby.pop(now, wait)).take(most));
+        self.is_lobby_due = self.lobby.has_due(now, wait);
         // A server that has no files left is full, and not slow.
         self.intake.note_line(now, self.listener.is_ready() && self.slots.len() < self.max_slots);
         for tcp in arrivals {
@@ -258,12 +267,13 @@ impl Clients {
     }
 
     fn has_arrivals(&self) -> bool {
-        self.intake.has_unserved() || self.listener.is_ready() && self.room() > 0
+        self.intake.has_unserved() || self.is_lobby_due || self.listener.is_ready() && self.room() > 0
     }
 
     /// How many more connections may be accepted now.
     fn room(&self) -> usize {
-        DOORWAY_ROOM.saturating_sub(self.doorway.len()).min(self.max_slots - self.slots.len())
+        let room = DOORWAY_ROOM.saturating_sub(self.doorway.len());
+        room.min(self.max_slots - self.slots.len()).saturating_sub(self.lobby.len())
     }
 
     fn accept(&mut self, now: Moment, tcp: TcpStream) -> io::Result<()> {

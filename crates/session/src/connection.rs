@@ -231,12 +231,17 @@ impl<O: Outlet> Connection<O> {
         &mut self,
         (now, me): (Moment, ServerId),
         (patience, rested): (Duration, u8),
+        slow: Option<f32>,
         buffer: &mut Vec<u8>,
     ) {
         if let Stage::Session(_) = &self.stage {
-            self.line.ask_for_patience(now, patience);
+            if slow.is_some() || meridian_world::trial::on("ride") {
+                self.line.set_patience(patience);
+            } else {
+                self.line.ask_for_patience(now, patience);
+            }
             self.line.note_silent_steps(rested.into());
-            self.line.end_step(now, self.steps_between_frames(me), buffer);
+            self.line.end_step(now, self.steps_between_frames(me), slow, buffer);
         }
     }
 

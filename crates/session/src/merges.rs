@@ -15,9 +15,16 @@ use crate::farewell::Farewell;
 
 /// What a client with the feature `MERGES` was last told.
 #[derive(Default)]
-pub(crate) struct Credit(u64);
+pub(crate) struct Credit(u64, pub meridian_world::Moment);
 
 impl Credit {
+    pub fn grant_in_turn(&mut self, now: meridian_world::Moment, round: std::time::Duration, last_sequence: u64, notice: &mut Notice) {
+        if self.0 == 0 || self.0 <= last_sequence && now - self.1 >= round {
+            self.1 = now;
+            self.grant(true, last_sequence, notice);
+        }
+    }
+
     /// Lets the client send one more round, once the changes up to `last_sequence` are all that it has
     /// sent. With no `is_limited`, it may send freely.
     pub fn grant(&mut self, is_limited: bool, last_sequence: u64, notice: &mut Notice) {

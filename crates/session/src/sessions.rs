@@ -7,7 +7,7 @@ use meridian_balancer::OverloadLevel;
 use meridian_gateway::{ConnectionId, Gateway, Pending};
 use meridian_region::{Answer, Operation, Takeover, WriterId};
 use meridian_relay::{FromView, ToView, ViewId};
-use meridian_world::{HashMap, Moment, RegionId, ServerId, World, limits, timing};
+use meridian_world::{HashMap, Moment, RegionId, ServerId, World, limits, timing, trial};
 
 use crate::{
     Config, Connection, Context, Outlet, SessionCounters, context::Shared, farewell::Farewell,
@@ -230,7 +230,7 @@ impl<O: Outlet> Sessions<O> {
         self.shared.accounts.set_stretch(stretch);
         // In few steps, and down only at the end, since each costs a message to every client.
         let needed = (stretch.ceil() as u32).next_power_of_two();
-        if needed > self.patience {
+        if needed > self.patience && !trial::on("ride") {
             self.shared.silence = timing::CLIENT_SILENCE * needed;
             // The end of the next step may be further off than they would wait. So may the next frame, and
             // until they hear of credit, they add to what the step after must read.
@@ -244,13 +244,28 @@ impl<O: Outlet> Sessions<O> {
         self.shared.is_cluster_overloaded = needed > 1;
     }
 
+    /// Warn.
+    pub fn warn(&mut self, now: Moment) -> bool {
+        let silence = Duration::from_millis(trial::get("onsetms", 4000));
+        let is_news = self.shared.silence <= timing::CLIENT_SILENCE + timing::TICK;
+        if is_news {
+            self.shared.silence = silence;
+            self.table.wake_all();
+            for (connection, _) in self.table.awake() {
+                connection.limit_credit();
+                connection.ask_for_patience(now, silence);
+            }
+        }
+        is_news
+    }
+
     /// This server is behind with its steps. Its clients must not all dial spares on that account.
     pub fn note_behind(&mut self, now: Moment) {
         self.behind_until = now + timing::CLIENT_SILENCE;
     }
 
     /// Sends what has waited long enough for a frame, and signs of life.
-    pub fn end_step(&mut self, now: Moment) {
+    pub fn end_step(&mut self, now: Moment, round: Option<Duration>, stretch: f32) {
         // Any silence beyond the usual one tells clients to dial no spares.
         let least = if now < self.behind_until {
             timing::CLIENT_SILENCE + timing::TICK
@@ -258,13 +273,22 @@ impl<O: Outlet> Sessions<O> {
             Duration::ZERO
         };
         let silence = least.max(timing::CLIENT_SILENCE * self.patience);
+        let silence = match round {
+            Some(round) if trial::on("ride") && trial::on("silence") => {
+                let wanted = (round * trial::get("silencepc", 300) as u32 / 100).max(Duration::from_millis(trial::get("silencems", 4000)));
+                Duration::from_millis((wanted.as_millis() as u64).next_multiple_of(500))
+            }
+            _ if trial::on("ride") && now < self.behind_until => silence.max(self.shared.silence),
+            _ => silence,
+        };
+        let slow = round.filter(|_| trial::on("ride")).map(|_| stretch);
         if mem::replace(&mut self.shared.silence, silence) != silence {
             self.table.wake_all();
         }
         let Shared { me, buffer, backlogs_bytes, .. } = &mut self.shared;
         *backlogs_bytes = 0;
         for (connection, rested) in self.table.awake() {
-            connection.end_step((now, *me), (silence, rested), buffer);
+            connection.end_step((now, *me), (silence, rested), slow, buffer);
             *backlogs_bytes += connection.outlet_mut().backlog_bytes();
         }
     }

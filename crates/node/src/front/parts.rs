@@ -99,6 +99,7 @@ impl<O: Outlet> Parts<O> {
             locate: &|id| self.mirror.locate(id),
             overload: self.overload.level(),
             is_late: self.overload.load() > Load::FULL || self.timeouts.stretch() > 1.0,
+            round: self.overload.is_slow().then(|| self.overload.round()),
             is_slow_to_read: self.overload.is_slow_to_read(),
         };
         act(&mut self.sessions, &mut context)
@@ -201,7 +202,8 @@ impl<O: Outlet> Parts<O> {
         self.with_sessions(now, |sessions, cx| sessions.make_rounds(cx, share, missed_steps));
         self.exchange.handle_step(now, &mut TalkLines(&mut self.sessions, now));
         self.deliver();
-        self.sessions.end_step(now);
+        let round = self.overload.is_slow().then(|| self.overload.round());
+        self.sessions.end_step(now, round, self.timeouts.stretch());
     }
 
     /// Has the gateway read an object that the views need news of.

@@ -37,6 +37,8 @@ pub(super) enum Work {
     SnapshotByte,
     /// An avatar's connection is accepted, greeted and later closed.
     Connection,
+    /// An avatar's connection is accepted and closed, since its caller has hung up before the handshake.
+    HungUpCall,
     /// A view is opened, and sends or checks a whole set.
     View,
     /// An object is added to a mirror.
@@ -64,6 +66,7 @@ impl Work {
             Self::LoggedByte => (7, true),
             Self::SnapshotByte => (by_workload(7, 2), true),
             Self::Connection => (75_000, true),
+            Self::HungUpCall => (15_000, true),
             Self::View => (300_000, true),
             Self::MirroredObject => (by_workload(4_000, 1_600), true),
         }
@@ -73,7 +76,7 @@ impl Work {
     /// stands for a hundred real ones, which would not all fall in one step.
     fn is_spread(self, prices: Prices) -> bool {
         match self {
-            Self::Connection | Self::View => true,
+            Self::Connection | Self::HungUpCall | Self::View => true,
             // A concert's slices are scaled down, so its mirrors already grow as gradually as real ones.
             Self::MirroredObject => prices == Prices::City,
             _ => false,
@@ -105,6 +108,9 @@ impl Bill {
     pub fn add(&mut self, work: Work, count: u64) {
         let (price_ns, is_weighted) = work.price(self.prices);
         let cost_ns = price_ns * count * if is_weighted { self.weight } else { 1 };
+        if cost_ns > 0 {
+            tracing::trace!(target: "bill", ?work, cost_ns);
+        }
         *if work.is_spread(self.prices) { &mut self.spread_ns } else { &mut self.due_ns } +=
             cost_ns;
     }

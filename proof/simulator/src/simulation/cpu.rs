@@ -23,6 +23,8 @@ pub(super) struct Cpu {
     credit_us: f64,
     /// The work that each thread has yet to do.
     left_us: [f64; 3],
+    /// Whether the other threads wait while the host has work.
+    is_host_first: bool,
     used_us: f64,
     now: Moment,
 }
@@ -36,6 +38,7 @@ impl Cpu {
             cores: Self::UNLIMITED,
             credit_us: 0.0,
             left_us: [0.0; 3],
+            is_host_first: false,
             used_us: 0.0,
             now: Moment(0),
         }
@@ -44,6 +47,10 @@ impl Cpu {
     pub fn allow(&mut self, now: Moment, cores: f64) {
         self.advance(now);
         self.cores = cores;
+    }
+
+    pub fn put_host_first(&mut self, is_first: bool) {
+        self.is_host_first = is_first;
     }
 
     /// Gives a thread more to do.
@@ -67,7 +74,7 @@ impl Cpu {
 
     /// When a thread will finish, or else slow down, if none is given more meanwhile.
     pub fn next_change(&self) -> Option<Moment> {
-        let least_us = self.left_us.into_iter().filter(|left| *left > 0.0).reduce(f64::min)?;
+        let least_us = self.running().map(|it| self.left_us[it]).reduce(f64::min)?;
         let overdraft = self.speed() * self.busy_threads() - self.cores;
         let credit_lasts_us = if self.credit_us > 0.0 && overdraft > 0.0 {
             self.credit_us / overdraft
@@ -83,7 +90,9 @@ impl Cpu {
             let elapsed_us = (until.0 - self.now.0) as f64;
             let each_us = elapsed_us * self.speed();
             let done_us = each_us * self.busy_threads();
-            self.left_us = self.left_us.map(|left| (left - each_us).max(0.0));
+            for thread in self.running() {
+                self.left_us[thread] = (self.left_us[thread] - each_us).max(0.0);
+            }
             let most_credit_us = self.cores * BURST.as_micros() as f64;
             let credit_us =
                 (self.credit_us + self.cores * elapsed_us - done_us).min(most_credit_us);
@@ -94,7 +103,13 @@ impl Cpu {
     }
 
     fn busy_threads(&self) -> f64 {
-        self.left_us.iter().filter(|left| **left > 0.0).count() as f64
+        self.running().count() as f64
+    }
+
+    /// The threads that are getting on with their work.
+    fn running(&self) -> impl Iterator<Item = usize> + use<> {
+        let (left_us, is_host_alone) = (self.left_us, self.is_host_first && self.is_busy(Thread::Host));
+        (0..3).filter(move |&it| left_us[it] > 0.0 && (it == Thread::Host as usize || !is_host_alone))
     }
 
     /// The share of a core that each busy thread has.
