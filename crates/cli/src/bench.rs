@@ -6,8 +6,7 @@ use std::{
     num::NonZeroU32,
     ops::Range,
     path::{Path, PathBuf},
-    thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -15,14 +14,12 @@ use clap::{ArgGroup, value_parser};
 use meridian_access::Caps;
 use meridian_bots::{
     Bench, ClusterOptions, Credentials, Distances, FaultPlan, Hiring, LinkProfile, Page,
-    ServerCores, TargetCluster, Witnesses,
+    RigOptions, ServerCores, TargetCluster, Witnesses,
 };
-use meridian_directory::{Directory, Error};
 use meridian_workloads::{Motion, Recipe, Script, Wobble, Workload};
-use meridian_world::World;
 use tempfile::TempDir;
 
-use crate::{caps, directory::Location, progress::ProgressLine};
+use crate::{caps, directory::Location, progress::ProgressLine, rig};
 
 #[derive(clap::Args)]
 #[command(group(ArgGroup::new("what").args(["workload", "script"]).required(true)))]
@@ -120,6 +117,8 @@ pub struct Args {
     #[command(flatten)]
     local: Local,
     #[command(flatten)]
+    on_rig: OnRig,
+    #[command(flatten)]
     elsewhere: Elsewhere,
     #[command(flatten)]
     directory: Location,
@@ -170,6 +169,21 @@ struct Local {
 }
 
 #[derive(clap::Args)]
+#[command(next_help_heading = "Servers on a rig")]
+struct OnRig {
+    /// Run each of the --servers on a machine of its own, with the bots of its land. The machines come
+    /// here, by `meridian rig join`. The next two ports are used too.
+    #[arg(long, value_name = "ADDRESS", requires_all = ["servers", "machines", "tls"])]
+    #[arg(conflicts_with_all = ["join", "listen", "workers", "uneven", "server_binary", "attackers", "server_cores", "server_load", "slow_time"])]
+    rig: Option<SocketAddr>,
+    /// How many will come, spares included. `meridian rig size` tells how many to start.
+    #[arg(long, value_name = "N", requires = "rig")]
+    machines: Option<usize>,
+    #[command(flatten)]
+    limits: rig::MachineLimits,
+}
+
+#[derive(clap::Args)]
 #[command(next_help_heading = "Other machines")]
 struct Elsewhere {
     /// Use a running cluster, whose world is still empty. Name all its servers, with commas, or
@@ -216,18 +230,20 @@ pub fn run(mut args: Args) -> Result<()> {
     let (script, overload_ms) = args.script(seed)?;
     let caps = args.fit_caps_to(&script)?;
     // Logs from elsewhere come when the run is over, and the check needs the memory.
-    let history = match args.elsewhere.listen {
+    let history = match args.elsewhere.listen.or(args.on_rig.rig) {
         Some(_) => Folder::new(args.record.as_deref(), folder_on_a_real_disk)?,
         None => Folder::new(args.record.as_deref(), meridian_bots::history_folder)?,
     };
     let data = Folder::new(args.local.data.as_deref(), folder_on_a_real_disk)?;
     let Elsewhere { listen, workers, meters, beside_servers, real_round_trip, .. } = args.elsewhere;
+    let beside_servers = beside_servers || args.on_rig.rig.is_some();
     let real_round_trip = Duration::from_millis(real_round_trip.into());
     if let Some(servers) = args.elsewhere.create_on {
-        create_world(&args.directory.open()?, &script.world, servers)?;
+        eprintln!("waiting for {servers} servers");
+        meridian_bots::create_world(&args.directory.open()?, &script.world, servers, || Ok(()))?;
     }
     let target = args.target(&data.path)?;
-    let expects_faults = target.local().is_some_and(|it| it.faults.has_steps());
+    let expects_faults = target.faults().is_some_and(FaultPlan::has_steps);
     let LinkProfile { links, narrow } = args.links;
     let bench = Bench {
         binary: env::current_exe()?,
@@ -372,6 +388,17 @@ impl Args {
         let Some(servers) = local.servers.map(usize::from) else { return self.joined_target() };
         let faults =
             local.faults.as_ref().map(|name| FaultPlan::load(name, servers)).transpose()?;
+        if let OnRig { rig: Some(listen), machines: Some(machines), limits } = self.on_rig {
+            return Ok(TargetCluster::Rig(RigOptions {
+                listen,
+                machines,
+                servers,
+                limits: limits.into(),
+                folder: folder.to_owned(),
+                serve_args: local.serve_arg.clone(),
+                faults: faults.unwrap_or_default(),
+            }));
+        }
         Ok(TargetCluster::Local(ClusterOptions {
             binary: local.server_binary.clone().map_or_else(env::current_exe, Ok)?,
             servers,
@@ -388,33 +415,6 @@ impl Args {
             faults: faults.unwrap_or_default(),
         }))
     }
-}
-
-/// Waits for the directory and the servers to start, and then until they are all ready.
-fn create_world(directory: &Directory, world: &World, servers: usize) -> Result<()> {
-    const PATIENCE: Duration = Duration::from_secs(300);
-    const PAUSE: Duration = Duration::from_millis(500);
-    eprintln!("waiting for {servers} servers");
-    let deadline = Instant::now() + PATIENCE;
-    let ledger = loop {
-        match directory.create(world, servers, PAUSE) {
-            Err(error @ Error::WorldExists(_)) => return Err(error.into()),
-            Err(_) if Instant::now() < deadline => thread::sleep(PAUSE),
-            created => break created?,
-        }
-    };
-    let config = ureq::Agent::config_builder().proxy(None).timeout_global(Some(4 * PAUSE));
-    let agent: ureq::Agent = config.build().into();
-    for url in ledger.listings.values().map(|it| format!("{}/ready", it.profile.admin_url)) {
-        while let Err(error) = agent.get(&url).call() {
-            ensure!(
-                Instant::now() < deadline,
-                "{url} fails ({error}); see that server's log, and its --admin"
-            );
-            thread::sleep(PAUSE);
-        }
-    }
-    Ok(())
 }
 
 /// An empty folder: the one that the user named, or else one that is removed with this.
@@ -441,7 +441,7 @@ fn empty_folder(path: &Path) -> Result<PathBuf> {
 }
 
 /// /tmp is often in memory, where an fsync costs nothing and the figures would flatter.
-fn folder_on_a_real_disk() -> std::io::Result<TempDir> {
+pub fn folder_on_a_real_disk() -> std::io::Result<TempDir> {
     let mut folder = tempfile::Builder::new();
     folder.prefix("meridian-bench-").tempdir_in("/var/tmp").or_else(|_| folder.tempdir())
 }

@@ -27,6 +27,7 @@ mod progress;
 mod recover;
 mod reload;
 mod restore_directory;
+mod rig;
 mod salvage;
 mod script;
 mod security;
@@ -111,6 +112,8 @@ enum Command {
     Bench(Box<bench::Args>),
     /// Play bots for a `meridian bench` on another machine.
     Bots(bots::Args),
+    /// Size the machines for a `meridian bench --rig`, or be one of them.
+    Rig(rig::Args),
     /// Generate or check a bot script.
     Script(script::Args),
     /// Carry links between servers for a `meridian bench`, which starts this itself.
@@ -141,6 +144,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Demo(args) => demo::run(args),
         Command::Bench(args) => bench::run(*args),
         Command::Bots(args) => bots::run(args),
+        Command::Rig(args) => rig::run(args),
         Command::Script(args) => script::run(args),
         Command::Proxy => meridian_bots::carry_links(),
     }

@@ -79,6 +79,8 @@ impl Drop for ProgressLine {
 
 fn name(stage: Stage) -> &'static str {
     match stage {
+        Stage::AwaitingMachines => "waiting for machines",
+        Stage::Probing => "probing machines",
         Stage::StartingServers => "starting servers",
         Stage::AwaitingWorkers => "waiting for workers",
         Stage::SettingUp => "setting up",

@@ -59,8 +59,11 @@ fn all_said(output: &Output) -> String {
 /// Runs a bench in `folder` with every avatar a witness, and returns its figures if they are safe.
 fn check_in(folder: &Path, words: &str) -> Value {
     let words = format!("bench {words} --witnesses all --json figures.json");
-    let output = meridian(folder, &words).output().unwrap();
-    let said = all_said(&output);
+    check_figures(folder, &meridian(folder, &words).output().unwrap())
+}
+
+fn check_figures(folder: &Path, output: &Output) -> Value {
+    let said = all_said(output);
     let json = fs::read(folder.join("figures.json")).expect(&said);
     let figures: Value = serde_json::from_slice(&json).unwrap();
     assert!(NEVER_BROKEN.iter().all(|key| figures["violations"][key] == 0), "{said}");
@@ -428,6 +431,58 @@ fn a_run_that_loses_a_worker_from_elsewhere_has_figures_and_is_invalid() {
 }
 
 /// A mouse, a giant, and one who teleports a hundred times a second.
+/// A crowd of 200 alone would make about 10,000 packets a second, and each machine carries 5,000.
+#[test]
+fn a_rig_carries_a_crowd_in_few_packets_and_kills_its_owner_and_cuts_a_machine_off() {
+    let folder = tempdir().unwrap();
+    let plan = "steps = [{ at_s = 1, do = 'kill', to = 'busiest-owner', for_s = 2 },\n\
+                { at_s = 8, do = 'cut', to = [3], for_s = 3 }]";
+    fs::write(folder.path().join("plan.toml"), plan).unwrap();
+    let words = "6 5000 50 concert --scale 0.01 --fans 200 --seconds 12 --servers 4 --tls --links 40 \
+                 --witnesses 20 --faults plan.toml --data data --json figures.json";
+    let mut script =
+        Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/rehearse-rig"));
+    script.current_dir(&folder).env("MERIDIAN", MERIDIAN).args(words.split_whitespace());
+    let figures = check_figures(folder.path(), &script.output().unwrap());
+    assert_eq!(figures["crashes"], serde_json::json!([]));
+
+    let read = |name: &str| fs::read_to_string(folder.path().join("data").join(name)).unwrap();
+    assert_eq!(read("machines.txt").matches("left out").count(), 1);
+    let machines = figures["machines"].as_array().unwrap();
+    let plays_the_crowd = |it: &&Value| it["servers"][0].is_null() && it["workers"] != 0;
+    let [crowd] = Vec::from_iter(machines.iter().filter(plays_the_crowd))[..] else {
+        panic!("{machines:?}")
+    };
+    let [real, tunnelled] =
+        ["packets_per_s", "tunnelled_packets_per_s"].map(|key| crowd[key].as_f64().unwrap());
+    assert!(real < 1500.0 && tunnelled > 2.0 * real, "{crowd}");
+
+    let (_, killed) = figures["faults"][0].as_str().unwrap().split_once("kill server ").unwrap();
+    let log = read(&format!("server-{}.log", &killed[..1]));
+    assert_eq!(log.matches("serving `concert`").count(), 2, "{log}");
+    // The kernel of a server that is merely slow would still answer.
+    let log = read("server-3.log");
+    for peer in 0..3 {
+        assert!(
+            log.contains(&format!("a link ended peer={peer} failure=Connection timed out")),
+            "{log}"
+        );
+    }
+}
+
+#[test]
+fn a_rig_refuses_too_few_machines_and_faults_that_it_cannot_inject_before_it_waits_for_any() {
+    let folder = tempdir().unwrap();
+    let port = Port::reserve().unwrap();
+    let rig = format!("bench city --scale 0.01 --servers 4 --tls --rig {}", port.address());
+    for (more, why) in
+        [("--machines 3", "needs 4 machines"), ("--machines 4 --faults wipe", "may only kill")]
+    {
+        let said = all_said(&meridian(folder.path(), &format!("{rig} {more}")).output().unwrap());
+        assert!(said.contains(why), "{said}");
+    }
+}
+
 fn write_script_beyond_the_caps(folder: &Path) {
     let mut moves = MOVES.to_owned()
         + "5,avatar,spawn,0,96000,50000,0,1,0\n6,avatar,spawn,0,97000,50000,0,500000,0\n\

@@ -16,4 +16,5 @@ pub use directory::LocalDirectory;
 pub use keys::{Keys, client_authority, key_file, read_secret, read_signing_key, read_token_keys};
 pub use plan::{ClusterPlan, DirectoryPlan, ServerPlan};
 pub use port::Port;
+pub use process::{Process, last_words};
 pub use server::LEFT_LAST_COPIES;

@@ -17,11 +17,12 @@ use rustix::{
 ///
 /// It must end when its stdin does, which happens however this process ends. It has a process
 /// group of its own, so that Ctrl-C reaches only this one.
-pub(crate) struct Process {
+pub struct Process {
     child: Child,
 }
 
 impl Process {
+    /// Starts `command`, with all its output added to `log`.
     pub fn spawn(command: &mut Command, log: &Path) -> anyhow::Result<Self> {
         let log = File::options().create(true).append(true).mode(0o600).open(log);
         let log = log.context("can't open a log file")?;
@@ -30,7 +31,7 @@ impl Process {
         Ok(Self { child })
     }
 
-    pub fn pid(&self) -> u32 {
+    pub(crate) fn pid(&self) -> u32 {
         self.child.id()
     }
 
@@ -39,6 +40,7 @@ impl Process {
         self.child.try_wait().ok().flatten()
     }
 
+    /// Sends it `signal`, unless it has ended.
     pub fn signal(&mut self, signal: Signal) {
         if self.exit().is_none() {
             let _ = kill_process(Pid::from_child(&self.child), signal);
@@ -69,7 +71,7 @@ pub(crate) fn on_cores<T>(count: usize, work: impl FnOnce() -> T) -> std::io::Re
 }
 
 /// The end of a log, for an error message.
-pub(crate) fn last_words(log: &Path) -> String {
+pub fn last_words(log: &Path) -> String {
     let text = fs::read_to_string(log).unwrap_or_default();
     let lines: Vec<_> = text.lines().collect();
     format!("{} ends:\n{}", log.display(), lines[lines.len().saturating_sub(6)..].join("\n"))

@@ -1,34 +1,30 @@
 //! Dealing a script's tracks out to workers.
 
-use std::{array, collections::BTreeMap, rc::Rc};
+use std::{mem, rc::Rc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use meridian_workloads::{Key, Kind, Script, Step, Track};
+use meridian_workloads::{Kind, Script, Step, Track};
 use meridian_world::{HashMap, HashSet, ObjectId, RegionId};
 
 use crate::{
     Hiring,
+    casts::{Actor, Cast, Casts},
     link::{Role, Share},
     machines::Machine,
 };
 
 // What one worker is given. Each keeps it to well under half a core, so that it stays on time.
-const CHANGES_PER_S_A_WORKER: f64 = 120_000.0;
+pub const CHANGES_PER_S_A_WORKER: f64 = 120_000.0;
 const VIEWERS_A_WORKER: f64 = 1_500.0;
 /// After a fault, many viewers at once each dial three servers and list their whole sets. One
 /// worker must get through its share of that before the others' frames have waited for 100 ms.
 const VIEWERS_A_WORKER_UNDER_FAULTS: f64 = 400.0;
-const WITNESSES_A_WORKER: f64 = 120.0;
+pub const WITNESSES_A_WORKER: f64 = 120.0;
 /// A viewer that is looking for a server holds up to five sockets, and a process may have 20,000.
 const MAX_AVATARS_A_WORKER: usize = 3_900;
 const CHANGES_PER_S_A_CONNECTION: f64 = 10_000.0;
-/// A machine's land has a crowd if it has so many times the avatars of the median machine's.
-const CROWD_OVER_TYPICAL: usize = 5;
 /// So that an object and its rivals are written to on different connections.
 const LANES_FOR_RIVALS: usize = 3;
-
-/// All the tracks of one id. They stay together, since they must know of each other.
-type Actor<'a> = &'a [Track];
 
 /// A script's ids, by the role of the workers that will play them.
 pub struct Assignment<'a> {
@@ -39,6 +35,7 @@ pub struct Assignment<'a> {
     belongings: Rc<HashMap<ObjectId, Vec<Track>>>,
     described: Rc<[ObjectId]>,
     is_beside_servers: bool,
+    set_up_span: Duration,
     /// The avatars that are played away from their land all the same.
     fans: HashSet<ObjectId>,
 }
@@ -46,29 +43,27 @@ pub struct Assignment<'a> {
 impl<'a> Assignment<'a> {
     /// Casts for as many workers as `hiring` asks for, or for as many as the load needs.
     pub fn new(script: &'a Script, witnesses: &HashSet<ObjectId>, hiring: &Hiring) -> Result<Self> {
-        let actors = script.tracks.chunk_by(|one, next| one.id == next.id);
-        let actors = actors.filter(|actor| actor[0].player().is_none());
-        let (avatars, objects): (Vec<_>, Vec<_>) =
-            actors.partition(|actor| actor.iter().any(|track| track.kind == Kind::Avatar));
-        let (witnesses, viewers): (Vec<_>, Vec<_>) =
-            avatars.into_iter().partition(|actor| witnesses.contains(&actor[0].id));
         Ok(Self {
             script,
-            roles: Self::cast(script, [objects, viewers, witnesses], hiring)?,
+            roles: Self::cast(script, cast_of(script, witnesses), hiring)?,
             belongings: script.belongings().into(),
             described: attached_ids(script).into(),
             is_beside_servers: false,
+            set_up_span: Duration::ZERO,
             fans: HashSet::default(),
         })
     }
 
     fn cast(
         script: &Script,
-        [objects, viewers, witnesses]: [Vec<Actor<'a>>; 3],
+        Cast { objects, viewers, witnesses, .. }: Cast<'a>,
         hiring: &Hiring,
     ) -> Result<[(Role, Vec<Actor<'a>>, usize); 3]> {
         let viewers_a_worker = match hiring {
-            Hiring { workers: None, expects_faults: true, .. } => VIEWERS_A_WORKER_UNDER_FAULTS,
+            Hiring { workers: None, expects_faults: true, .. }
+            | Hiring { beside_servers: true, expects_faults: true, .. } => {
+                VIEWERS_A_WORKER_UNDER_FAULTS
+            }
             _ => VIEWERS_A_WORKER,
         };
         let loads = [
@@ -85,40 +80,47 @@ impl<'a> Assignment<'a> {
     }
 
     /// One assignment for each of the `machines` that has workers, with the bots of its servers.
+    /// Those without servers play the crowds.
     pub fn by_machine(
         self,
         machines: &[Machine],
+        expects_faults: bool,
         near: impl Fn(RegionId) -> usize,
     ) -> Result<Vec<Self>> {
         let Self { script, roles, belongings, described, .. } = self;
-        let staffed = Vec::from_iter(machines.iter().filter(|machine| machine.workers > 0));
+        let staffed = || machines.iter().filter(|machine| machine.workers > 0);
+        let (beside, apart): (Vec<_>, Vec<_>) = staffed().partition(|it| !it.servers.is_empty());
         let machine_of = |region| {
             let server = near(region);
-            let machine = staffed.iter().position(|it| it.servers.contains(&server));
+            let machine = beside.iter().position(|it| it.servers.contains(&server));
             machine
                 .with_context(|| format!("no worker runs beside server {server}; start some there"))
         };
         let homes = script.world.land.regions().map(machine_of).collect::<Result<Vec<_>>>()?;
-        let mut casts = vec![array::from_fn(|_| Vec::new()); staffed.len()];
-        for (position, (role, actors, _)) in roles.into_iter().enumerate() {
-            for actor in actors {
-                casts[home(script, role, actor, &homes)][position].push(actor);
-            }
-        }
-        let fans = spread_crowds(&mut casts);
-        let assign = |((machine, actors), fans): ((&Machine, _), _)| {
-            let hiring = Hiring { workers: Some(machine.workers), ..Hiring::default() };
-            let roles = Self::cast(script, actors, &hiring);
+        let [objects, viewers, witnesses] = roles.map(|(_, actors, _)| actors);
+        let all = Cast { objects, viewers, witnesses, ..Cast::default() };
+        let casts = Casts::new(script, all, &homes, beside.len());
+        let set_up_span = casts.set_up_span();
+        let mut casts = casts.finish(apart.len());
+        let mut casts = [casts.split_off(beside.len()), casts].map(Vec::into_iter);
+        let assign = |machine: &Machine| {
+            let mut cast =
+                casts[usize::from(!machine.servers.is_empty())].next().unwrap_or_default();
+            let (workers, fans) = (Some(machine.workers), mem::take(&mut cast.fans));
+            let hiring =
+                Hiring { workers, expects_faults, beside_servers: true, ..Hiring::default() };
             Ok(Self {
                 script,
-                roles: roles.with_context(|| format!("on {}", machine.address))?,
+                roles: Self::cast(script, cast, &hiring)
+                    .with_context(|| format!("on {}", machine.address))?,
                 belongings: belongings.clone(),
                 described: described.clone(),
                 is_beside_servers: true,
+                set_up_span,
                 fans,
             })
         };
-        staffed.into_iter().zip(casts).zip(fans).map(assign).collect()
+        staffed().map(assign).collect()
     }
 
     pub fn worker_count(&self) -> usize {
@@ -163,6 +165,8 @@ impl<'a> Assignment<'a> {
                 script: Script { tracks, world: script.world.clone(), ..*script },
                 entries,
                 is_beside_servers: self.is_beside_servers,
+                set_up_span: self.set_up_span,
+                crossings: None,
                 urls: urls.to_vec(),
                 part: None,
                 described: self.described.to_vec(),
@@ -180,46 +184,15 @@ impl<'a> Assignment<'a> {
     }
 }
 
-/// Deals the avatars of each machine with a crowd out to all, and returns those that each has got.
-/// Most will be connected to helpers, and no one machine could play them.
-fn spread_crowds(casts: &mut [[Vec<Actor>; 3]]) -> Vec<HashSet<ObjectId>> {
-    let counts = Vec::from_iter(casts.iter().map(|[_, viewers, _]| viewers.len()));
-    let typical = *counts.clone().select_nth_unstable((counts.len() - 1) / 2).1;
-    let most = (CROWD_OVER_TYPICAL * typical).max(VIEWERS_A_WORKER as usize);
-    let mut fans = vec![HashSet::default(); casts.len()];
-    for crowded in (0..casts.len()).filter(|&machine| counts[machine] > most) {
-        for role in [1, 2] {
-            let actors = std::mem::take(&mut casts[crowded][role]);
-            for (actor, machine) in actors.into_iter().zip((0..counts.len()).cycle()) {
-                fans[machine].insert(actor[0].id);
-                casts[machine][role].push(actor);
-            }
-        }
-    }
-    fans
-}
-
-/// The machine that an actor will be connected to for most of the timed part, given each region's.
-///
-/// An object keeps the connection on which it spawned. An avatar's connection follows it about,
-/// and in the city it is away from where it began for twice as long as from this machine.
-fn home(script: &Script, role: Role, actor: Actor, machines: &[usize]) -> usize {
-    let machine = |key: &Key| machines[script.world.land.region_at(key.place).index()];
-    let timed_ms = |t_ms: u32| t_ms.clamp(script.warmup_ms, script.duration_ms);
-    let keys = &actor[0].keys;
-    if role == Role::Writers {
-        return keys.first().map_or(0, machine);
-    }
-    let mut stays_ms = BTreeMap::<usize, u32>::new();
-    for (position, key) in keys.iter().enumerate() {
-        let next = keys.get(position + 1);
-        let leg_ms = timed_ms(next.map_or(u32::MAX, |it| it.t_ms)) - timed_ms(key.t_ms);
-        let end = next.filter(|it| matches!(it.step, Step::Glide { .. })).unwrap_or(key);
-        for half in [key, end] {
-            *stays_ms.entry(machine(half)).or_default() += leg_ms / 2;
-        }
-    }
-    stays_ms.into_iter().max_by_key(|&(_, stay_ms)| stay_ms).map_or(0, |(machine, _)| machine)
+/// All of a script's actors, by their roles.
+pub fn cast_of<'a>(script: &'a Script, witnesses: &HashSet<ObjectId>) -> Cast<'a> {
+    let actors = script.tracks.chunk_by(|one, next| one.id == next.id);
+    let actors = actors.filter(|actor| actor[0].player().is_none());
+    let (avatars, objects): (Vec<_>, Vec<_>) =
+        actors.partition(|actor| actor.iter().any(|track| track.kind == Kind::Avatar));
+    let (witnesses, viewers) =
+        avatars.into_iter().partition(|actor| witnesses.contains(&actor[0].id));
+    Cast { objects, viewers, witnesses, ..Cast::default() }
 }
 
 /// The objects that are ever attached, and their parents.
@@ -270,7 +243,7 @@ fn lanes(script: &Script, tracks: &[Track], entries: &[usize]) -> usize {
 }
 
 /// About how many changes a second these tracks make, over the whole script.
-fn changes_per_s<'a>(script: &Script, tracks: impl Iterator<Item = &'a Track>) -> f64 {
+pub fn changes_per_s<'a>(script: &Script, tracks: impl Iterator<Item = &'a Track>) -> f64 {
     let legs = tracks.flat_map(|track| track.keys.windows(2));
     let thousandths =
         legs.filter(|leg| leg[0].t_ms < script.duration_ms).map(|leg| match leg[1].step {
@@ -336,7 +309,9 @@ mod tests {
             let machine = |(servers, workers)| Machine { servers, workers, ..Machine::default() };
             let machines = [(vec![], 0), (vec![2, 3], workers[0]), (vec![0, 1], workers[1])];
             let whole = Assignment::new(&script, &witnesses, &Hiring::default()).unwrap();
-            whole.by_machine(&machines.map(machine), near).map_err(|error| format!("{error:#}"))
+            whole
+                .by_machine(&machines.map(machine), false, near)
+                .map_err(|error| format!("{error:#}"))
         };
         assert!(by_machine([3, 0]).err().unwrap().starts_with("no worker runs beside server 0"));
         assert!(by_machine([3, 2]).err().unwrap().ends_with("needs at least 3 workers"));
@@ -367,9 +342,26 @@ mod tests {
         let machines =
             [0, 1, 2, 3].map(|it| Machine { servers: vec![it], workers: 3, ..Machine::default() });
         let whole = Assignment::new(&script, &HashSet::default(), &Hiring::default()).unwrap();
-        let parts = whole.by_machine(&machines, |region| region.index() / 4).unwrap();
+        let parts = whole.by_machine(&machines, false, |region| region.index() / 4).unwrap();
         let viewers = Vec::from_iter(parts.iter().map(|it| it.roles[1].1.len()));
         assert!(viewers.iter().all(|count| (500..800).contains(count)), "{viewers:?}");
+    }
+
+    #[test]
+    fn machines_without_servers_play_all_of_a_crowd_and_no_machine_has_many_witnesses() {
+        let script = Recipe { scale: 0.1, ..Recipe::new(Workload::Concert) }.generate().unwrap();
+        let servers = [vec![], vec![0], vec![1], vec![], vec![2], vec![3]];
+        let machines = servers.map(|servers| Machine { servers, workers: 3, ..Machine::default() });
+        let mut witnesses = Witnesses(10).choose(&script, 1);
+        let is_far_off = |it: &&Track| script.world.land.region_at(it.keys[0].place).index() >= 12;
+        let avatars = script.tracks.iter().filter(|it| it.kind == Kind::Avatar);
+        witnesses.extend(avatars.filter(is_far_off).take(40).map(|it| it.id));
+        let whole = Assignment::new(&script, &witnesses, &Hiring::default()).unwrap();
+        let parts = whole.by_machine(&machines, false, |region| region.index() / 4).unwrap();
+        let has_fans = Vec::from_iter(parts.iter().map(|it| it.fans.len() > 1000));
+        assert_eq!(has_fans, [true, false, false, true, false, false]);
+        let witnesses = Vec::from_iter(parts.iter().map(|it| it.roles[2].1.len()));
+        assert!(witnesses.iter().all(|&count| count <= 24), "{witnesses:?}");
     }
 
     #[test]

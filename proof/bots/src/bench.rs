@@ -17,7 +17,7 @@ use meridian_workloads::{Kind, Script, Wobble};
 use meridian_world::{HashSet, Moment, ObjectId, Refusal};
 
 use crate::{
-    Distances, FaultCosts, Figures, Hiring, Progress, Pulse, Stage, TargetCluster, Watcher,
+    Distances, FaultCosts, Figures, Hiring, Progress, Pulse, Sizing, Stage, TargetCluster, Watcher,
     Witnesses,
     assignment::busiest_region,
     attackers::Attackers,
@@ -30,6 +30,7 @@ use crate::{
     figures::Observed,
     link::FirstRefusal,
     parcels,
+    rig::Rig,
     scraper::Scraper,
 };
 
@@ -74,9 +75,10 @@ pub struct Bench {
     pub metrics: Option<PathBuf>,
 }
 
-/// The servers of a run, once they are ready. Only a local cluster has the first two.
+/// The servers of a run, once they are ready. A joined cluster has only `urls`.
 struct Opened {
     cluster: Option<LocalCluster>,
+    rig: Option<Rig>,
     injector: Option<FaultInjector>,
     urls: Vec<String>,
 }
@@ -86,29 +88,31 @@ impl Bench {
     ///
     /// A broken promise is a figure. An error means that there are no figures.
     pub fn run(&self, script: Script, watcher: Watcher) -> Result<Figures> {
-        watcher(Progress::at(Stage::StartingServers))?;
-        if let TargetCluster::Local(local) = &self.target {
+        if let Some(faults) = self.target.faults() {
             let timed_ms = script.duration_ms - script.warmup_ms;
-            local.faults.check_room(Duration::from_millis(timed_ms.into()))?;
+            faults.check_room(Duration::from_millis(timed_ms.into()))?;
         }
         let (mut run, observed) = self.record(script, watcher)?;
-        // The run's clock starts before a local cluster does.
-        run.founded_at = matches!(self.target, TargetCluster::Local(_)).then_some(Moment(0));
+        // The run's clock starts before the bench's own servers do.
+        run.founded_at = self.target.faults().map(|_| Moment(0));
         let history = History::complete(&self.history, &run)?;
-        let measured = self.hiring.listen.map(|_| Figures::before_the_check(self, &run, &observed));
+        let is_elsewhere = self.hiring.listen.is_some() || self.hiring.beside_servers;
+        let measured = is_elsewhere.then(|| Figures::before_the_check(self, &run, &observed));
         watcher(Progress { measured, ..Progress::at(Stage::Checking) })?;
         Ok(Figures::new(self, &run, &observed, meridian_checker::check(&history)?))
     }
 
     fn record(&self, script: Script, watcher: Watcher) -> Result<(Run, Observed)> {
         let clock = Clock::start();
-        let Opened { mut cluster, injector, urls } = self.open(clock, &script)?;
+        let Opened { mut cluster, mut rig, injector, urls } = self.open(clock, &script, watcher)?;
+        let hiring = rig.as_ref().map_or_else(|| Ok(self.hiring.clone()), Rig::hiring)?;
         let mut conductor = self.conductor(clock, cluster.as_mut(), watcher)?;
+        rig.iter_mut().try_for_each(|rig| conductor.take_rig(rig))?;
         conductor.injector = injector;
         parcels::lay_out(conductor.credentials.service(&urls, &script.world)?, self.parcels)?;
         let witnesses = self.choose_witnesses(&script, urls.len());
         let (viewers, timed_ms) = (mean_viewers(&script), script.warmup_ms..script.duration_ms);
-        let set_up = conductor.set_up(&self.binary, &self.hiring, &script, &witnesses, &urls)?;
+        let set_up = conductor.set_up(&self.binary, &hiring, &script, &witnesses, &urls)?;
         check_set_up(&set_up)?;
 
         let has_subscribers = has_subscribers(&script);
@@ -135,7 +139,7 @@ impl Bench {
         let ends = scraper.ends();
         let Returns { mut totals, machines, clock_error_us } = crew.finish()?;
         let injected = self.injected(injector, &clock, start)?;
-        let crashes = injected.crashes(self.target.names(), &ends);
+        let crashes = rig.map_or_else(|| injected.crashes(self.target.names(), &ends), Rig::finish);
         let Injected { faults, mut excuses, splits, hiccups } = injected;
         excuses.extend(attackers_excuse);
         // A server that never came back would otherwise go unnoticed behind the other two copies.
@@ -179,15 +183,30 @@ impl Bench {
         self.witnesses.unwrap_or(Witnesses::usual(servers)).choose(script, self.seed)
     }
 
-    fn open(&self, clock: Clock, script: &Script) -> Result<Opened> {
+    fn open(&self, clock: Clock, script: &Script, watcher: Watcher) -> Result<Opened> {
+        let injector =
+            |proxy| Some(FaultInjector::new(clock, proxy, busiest_region(script), self.seed));
         Ok(match &self.target {
             TargetCluster::Joined { urls, .. } => {
-                Opened { cluster: None, injector: None, urls: urls.clone() }
+                watcher(Progress::at(Stage::StartingServers))?;
+                Opened { cluster: None, rig: None, injector: None, urls: urls.clone() }
             }
             TargetCluster::Local(local) => {
+                watcher(Progress::at(Stage::StartingServers))?;
                 let (cluster, proxy) = local.open(&self.binary, &script.world)?;
-                let injector = FaultInjector::new(clock, proxy, busiest_region(script), self.seed);
-                Opened { urls: cluster.urls(), cluster: Some(cluster), injector: Some(injector) }
+                Opened {
+                    urls: cluster.urls(),
+                    cluster: Some(cluster),
+                    rig: None,
+                    injector: injector(proxy),
+                }
+            }
+            TargetCluster::Rig(options) => {
+                options.faults.check_for_rig()?;
+                let sizing =
+                    Sizing::new(script, options.servers, self.distances.links, options.limits);
+                let rig = Rig::start(options, &sizing, &script.world, watcher)?;
+                Opened { urls: rig.urls(), cluster: None, rig: Some(rig), injector: injector(None) }
             }
         })
     }
@@ -216,10 +235,8 @@ impl Bench {
     }
 
     fn schedule_faults(&self, conductor: &mut Conductor, timed: &Range<Moment>) {
-        if let (Some(injector), Some(local), Some(cluster)) =
-            (&mut conductor.injector, self.target.local(), &conductor.cluster)
-        {
-            injector.schedule(&local.faults, timed, cluster);
+        if let (Some(injector), Some(faults)) = (&mut conductor.injector, self.target.faults()) {
+            injector.schedule(faults, timed, conductor.cluster.as_deref());
         }
     }
 

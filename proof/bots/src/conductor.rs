@@ -14,10 +14,11 @@ use crate::{
     clock::{Clock, after},
     cores::Cores,
     crew::Crew,
-    faults::FaultInjector,
-    link::{Phase, Pulse},
+    faults::{FaultInjector, Fleet},
+    link::{Phase, Pulse, Share},
     machines::ServerAddress,
     meter::{Meter, Sample},
+    rig::{Crossings, Rig},
     scraper::Scraper,
     usage_log::UsageLog,
 };
@@ -43,6 +44,8 @@ const LAST_LOOK: Duration = Duration::from_millis(600);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the names say it")]
 pub enum Stage {
+    AwaitingMachines,
+    Probing,
     StartingServers,
     AwaitingWorkers,
     SettingUp,
@@ -84,6 +87,8 @@ pub struct Conductor<'a> {
     pub watcher: Watcher<'a>,
     /// The servers, if they are this process's children.
     pub cluster: Option<&'a mut LocalCluster>,
+    /// The machines, if they are a rig's.
+    pub rig: Option<&'a mut Rig>,
     /// Where regions belong, if that is known.
     pub map: Option<Map>,
     pub credentials: Credentials,
@@ -111,6 +116,7 @@ impl<'a> Conductor<'a> {
             crew,
             watcher,
             cluster: None,
+            rig: None,
             map: None,
             credentials: Credentials::default(),
             injector: None,
@@ -128,6 +134,14 @@ impl<'a> Conductor<'a> {
         }
     }
 
+    /// Has it play against the servers of `rig`.
+    pub fn take_rig(&mut self, rig: &'a mut Rig) -> Result<()> {
+        (self.map, self.credentials) = (Some(rig.map()?), rig.credentials()?);
+        self.admin_urls = rig.admin_urls();
+        self.rig = Some(rig);
+        Ok(())
+    }
+
     /// Hires workers, and waits until all that spawns at 0 is in place.
     pub fn set_up(
         &mut self,
@@ -141,6 +155,7 @@ impl<'a> Conductor<'a> {
         let wanted = assignment.worker_count() + hiring.meters;
         self.crew.hire(binary, hiring, assignment.worker_count(), |hired| {
             let done = hired as f64 / wanted as f64;
+            self.rig.as_deref_mut().map_or(Ok(()), Rig::check)?;
             (self.watcher)(Progress { done, ..Progress::at(Stage::AwaitingWorkers) })
         })?;
         let address = |url: &String| ServerAddress::new(url, self.map.as_ref());
@@ -154,12 +169,10 @@ impl<'a> Conductor<'a> {
         let any = |region: RegionId| region.index() * urls.len() / land.region_count();
         let entries: Vec<_> = land.regions().map(|it| owner(it).unwrap_or(any(it))).collect();
         let near = |region: RegionId| entries[region.index()];
-        let assignments = match hiring.beside_servers {
-            true => assignment.by_machine(self.crew.line_up_by_machine(), near)?,
-            false => vec![assignment],
+        let mut shares = match hiring.beside_servers {
+            true => self.shares_by_machine(assignment, hiring, urls, near)?,
+            false => assignment.shares(urls, near),
         };
-        let mut shares =
-            Vec::from_iter(assignments.into_iter().flat_map(|it| it.shares(urls, near)));
         for share in &mut shares {
             share.passes = self.credentials.passes(&share.script)?;
             share.distances = self.distances;
@@ -192,6 +205,29 @@ impl<'a> Conductor<'a> {
                 urls[0]
             );
         }
+    }
+
+    fn shares_by_machine(
+        &mut self,
+        assignment: Assignment,
+        hiring: &Hiring,
+        urls: &[String],
+        near: impl Fn(RegionId) -> usize + Copy,
+    ) -> Result<Vec<Share>> {
+        let machines = self.crew.line_up_by_machine();
+        let assignments = assignment.by_machine(machines, hiring.expects_faults, near)?;
+        let mut shares = Vec::new();
+        for (assignment, machine) in
+            assignments.into_iter().zip(machines.iter().filter(|it| it.workers > 0))
+        {
+            let crossings = self.rig.as_ref().map(|rig| Crossings {
+                url_here: machine.servers.first().map(|&server| urls[server].clone()),
+                players_delay: rig.players_delay,
+            });
+            let own = assignment.shares(urls, near).into_iter();
+            shares.extend(own.map(|share| Share { crossings: crossings.clone(), ..share }));
+        }
+        Ok(shares)
     }
 
     /// Says when the script's time 0 is, and returns that moment.
@@ -290,15 +326,18 @@ impl<'a> Conductor<'a> {
             None => self.admin_urls.clone(),
         });
         let mut next = latest.min(self.clock.now() + TURN);
-        if let Some(cluster) = &mut self.cluster {
-            cluster.check()?;
-            if let Some(injector) = &mut self.injector {
-                if injector.next_moment().is_some_and(|due| due <= self.clock.now()) {
-                    let orders = injector.act(cluster, &pulse, &self.usage)?;
-                    orders.iter().try_for_each(|order| self.crew.tell_all(order))?;
-                }
-                next = next.min(injector.next_moment().unwrap_or(next));
+        self.cluster.as_deref_mut().map_or(Ok(()), LocalCluster::check)?;
+        if let Some(rig) = &mut self.rig {
+            rig.listen();
+        }
+        let fleet = self.cluster.as_deref_mut().map(Fleet::Local);
+        let fleet = fleet.or(self.rig.as_deref_mut().map(Fleet::Rig));
+        if let (Some(injector), Some(mut fleet)) = (&mut self.injector, fleet) {
+            if injector.next_moment().is_some_and(|due| due <= self.clock.now()) {
+                let orders = injector.act(&mut fleet, &pulse, &self.usage)?;
+                orders.iter().try_for_each(|order| self.crew.tell_all(order))?;
             }
+            next = next.min(injector.next_moment().unwrap_or(next));
         }
         let fault = self.injector.as_ref().and_then(|it| Some(it.faults().last()?.what.clone()));
         (self.watcher)(Progress { stage, done, pulse: pulse.clone(), fault, measured: None })?;

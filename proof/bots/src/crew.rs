@@ -312,8 +312,11 @@ impl Crew {
         for member in &mut self.members {
             let mut own = member.totals.take().expect("all have finished");
             own.whereabouts.machine = member.machine;
+            let machine = &mut machines[member.machine];
+            machine.time_behind = machine.time_behind.max(own.backlog.time_behind);
+            machine.server_cores = machine.server_cores.or(own.usage.map(|it| it.cores));
             if let Some(log) = own.machine_log.take() {
-                machines[member.machine].log = log;
+                machine.log = log;
             }
             totals.push(own);
         }

@@ -12,10 +12,10 @@ use crate::{metrics::MetricsLog, short, usage_log::UsageLog};
 #[derive(Clone, Copy, Debug, Serialize)]
 #[allow(missing_docs, reason = "the names are the keys of the JSON, which has its own document")]
 pub struct FaultCosts {
-    pub usual: Throughput,
+    pub usual: Option<Throughput>,
     pub overloaded: Option<Throughput>,
-    pub usual_rss_mb: f64,
-    pub peak_rss_mb: f64,
+    pub usual_rss_mb: Option<f64>,
+    pub peak_rss_mb: Option<f64>,
     pub usual_largest_mirror: u64,
     pub peak_largest_mirror: u64,
     pub views_displaced: u64,
@@ -51,11 +51,15 @@ impl FaultCosts {
         let first = starts.min()?;
         let (before, after) = (UsageLog::just_before(first), first..load_end);
         let (usual, since) = (metrics.summary(&before)?, metrics.summary(&after)?);
+        let usage = Some(usage).filter(|it| !it.is_empty());
+        let rss_mb = |span| usage.map(|it| it.peak_rss_bytes(span) as f64 / 1e6);
         Some(Self {
-            usual: Throughput::during(&before, usage),
-            overloaded: overload.map(|it| Throughput::during(&(it.from..it.until), usage)),
-            usual_rss_mb: usage.peak_rss_bytes(&before) as f64 / 1e6,
-            peak_rss_mb: usage.peak_rss_bytes(&after) as f64 / 1e6,
+            usual: usage.map(|usage| Throughput::during(&before, usage)),
+            overloaded: overload
+                .zip(usage)
+                .map(|(it, usage)| Throughput::during(&(it.from..it.until), usage)),
+            usual_rss_mb: rss_mb(&before),
+            peak_rss_mb: rss_mb(&after),
             usual_largest_mirror: usual.mirrors.max,
             peak_largest_mirror: since.mirrors.max,
             views_displaced: since.views_displaced,
@@ -66,23 +70,24 @@ impl FaultCosts {
 
 impl fmt::Display for FaultCosts {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if let Some(overloaded) = self.overloaded {
+        if let (Some(usual), Some(overloaded)) = (self.usual, self.overloaded) {
             writeln!(
                 f,
                 "  overload {:.2} cores (usually {:.2}); {} changes a second for each (usually {})",
                 overloaded.cores,
-                self.usual.cores,
+                usual.cores,
                 short(overloaded.changes_per_core_s),
-                short(self.usual.changes_per_core_s),
+                short(usual.changes_per_core_s),
             )?;
+        }
+        write!(f, "  peaks    ")?;
+        if let (Some(peak), Some(usual)) = (self.peak_rss_mb, self.usual_rss_mb) {
+            write!(f, "{peak:.0} MB (usually {usual:.0}); ")?;
         }
         writeln!(
             f,
-            "  peaks    {:.0} MB (usually {:.0}); a mirror of {} objects (usually {})",
-            self.peak_rss_mb,
-            self.usual_rss_mb,
-            self.peak_largest_mirror,
-            self.usual_largest_mirror,
+            "a mirror of {} objects (usually {})",
+            self.peak_largest_mirror, self.usual_largest_mirror,
         )?;
         writeln!(
             f,

@@ -2,6 +2,7 @@
 
 mod bots;
 mod network;
+mod stolen_cpu;
 
 use std::{collections::BTreeMap, fmt, ops::Range};
 
@@ -9,7 +10,7 @@ use meridian_checker::{Fault, Report, Run};
 use meridian_world::Moment;
 use serde::Serialize;
 
-pub use self::{bots::BotFigures, network::NetworkFigures};
+pub use self::{bots::BotFigures, network::NetworkFigures, stolen_cpu::StolenCpu};
 use crate::{
     Bench, Cause, FaultCosts, LoadSample, MirrorSizes, ServerCores, Tally, Usage, Verdict,
     attackers::AttackTallies,
@@ -112,6 +113,7 @@ pub struct Figures {
     pub calls: Option<CallFigures>,
     pub misses: Vec<Cause>,
     pub misses_by_witness: Vec<WitnessMisses>,
+    pub stolen_cpu: Option<StolenCpu>,
     pub server_loads: Vec<Vec<LoadSample>>,
     #[serde(flatten)]
     pub report: Report,
@@ -121,7 +123,9 @@ pub struct Figures {
 
 impl Figures {
     pub(crate) fn new(bench: &Bench, run: &Run, observed: &Observed, report: Report) -> Self {
-        let (bots, timed_s) = (BotFigures::new(observed), observed.timed_s());
+        let timed_s = observed.timed_s();
+        let bots = BotFigures::new(observed.totals.iter(), timed_s);
+        let misses_by_witness = observed.evidence.misses_by_witness(&report);
         let network = NetworkFigures::new(observed, report.timed_changes);
         let Observed { ref totals, usage, metrics, .. } = *observed;
         let (distances, local) = (bench.distances, bench.target.local());
@@ -175,6 +179,7 @@ impl Figures {
             viewer_bytes_per_s_max: per_s(
                 totals.iter().map(|it| it.busiest_viewer_bytes).max().unwrap_or(0),
             ),
+            stolen_cpu: StolenCpu::new(observed, &network, &misses_by_witness),
             network,
             bots,
             clock_error_ms: run.clock_error_us as f64 / 1000.0,
@@ -185,7 +190,7 @@ impl Figures {
             attacks: observed.attacks.clone(),
             calls: bench.makes_calls.then(|| CallFigures::new(totals.iter().map(|it| &it.calls))),
             misses: report.worst_misses.iter().map(|it| observed.evidence.explain(it)).collect(),
-            misses_by_witness: observed.evidence.misses_by_witness(&report),
+            misses_by_witness,
             server_loads: observed.loads.clone(),
             report,
             run: run.clone(),
@@ -372,6 +377,7 @@ impl fmt::Display for Figures {
             writeln!(f, "  BROKEN   {count} sessions: {why}")?;
         }
         write!(f, "\n{}", self.report)?;
+        self.stolen_cpu.iter().try_for_each(|it| it.fmt(f))?;
         self.write_worst_misses(f)
     }
 }

@@ -4,6 +4,7 @@ use std::{
     collections::BTreeMap,
     io::{Read, Write},
     net::{IpAddr, TcpStream},
+    thread,
     time::Duration,
 };
 
@@ -22,6 +23,7 @@ use crate::{
     causes::Whereabouts,
     machines::{MachineLog, MonitorPlan},
     passes::Passes,
+    rig::Crossings,
     tally::Tally,
     thread_meter::ThreadUsage,
     worker::Backlog,
@@ -30,6 +32,9 @@ use crate::{
 /// Both ends must be the same release, since these messages have no versions of their own.
 pub const GREETING: &str = concat!("meridian bots ", env!("CARGO_PKG_VERSION"));
 const MAX_MESSAGE_BYTES: u32 = 1 << 30;
+/// How long a process that was started before its conductor waits for it.
+const CONNECT_ATTEMPTS: u32 = 600;
+const CONNECT_PAUSE: Duration = Duration::from_millis(500);
 
 /// From the conductor to a worker, in the order in which they come.
 #[derive(Serialize, Deserialize)]
@@ -84,6 +89,10 @@ pub struct Share {
     pub entries: Vec<usize>,
     /// Whether avatars log in at their entries too. Otherwise they choose for themselves.
     pub is_beside_servers: bool,
+    /// Set-up is spread evenly over this long, unless the servers answer more slowly.
+    pub set_up_span: Duration,
+    /// On a rig, the way to the servers of other machines.
+    pub crossings: Option<Crossings>,
     /// How many connections to one server drive objects.
     pub lanes: usize,
     /// The name of this worker's part of the history. Without one, nothing is recorded.
@@ -114,6 +123,8 @@ impl Share {
             urls: self.urls.clone(),
             entries: Vec::new(),
             is_beside_servers: false,
+            set_up_span: Duration::ZERO,
+            crossings: self.crossings.clone(),
             lanes: 1,
             part: None,
             described: Vec::new(),
@@ -231,6 +242,19 @@ impl Link {
         stream.set_nonblocking(false)?;
         stream.set_nodelay(true)?;
         Ok(Self(stream))
+    }
+
+    /// Waits for the conductor that was given `address` with this `flag`.
+    pub fn dial(address: &str, flag: &str) -> Result<Self> {
+        let mut stream = TcpStream::connect(address);
+        for _ in 0..CONNECT_ATTEMPTS {
+            if stream.is_ok() {
+                break;
+            }
+            thread::sleep(CONNECT_PAUSE);
+            stream = TcpStream::connect(address);
+        }
+        Self::new(stream.with_context(|| format!("no `meridian bench {flag}` is at {address}"))?)
     }
 
     /// The addresses of this end and of the other.

@@ -65,10 +65,12 @@ impl Sample {
         cluster.pids().into_iter().enumerate().map(|(server, pid)| Self::of(server, pid?)).collect()
     }
 
-    /// Every `meridian serve` and every etcd on this machine.
-    pub fn of_all_servers() -> Vec<Self> {
+    /// Every `meridian serve` and every etcd on this machine, or only those with this `parent`.
+    pub fn of_all_servers(parent: Option<u32>) -> Vec<Self> {
         let sample = |process: Process| {
-            let (name, words) = (process.stat().ok()?.comm, process.cmdline().ok()?);
+            let stat =
+                process.stat().ok().filter(|it| parent.is_none_or(|pid| it.ppid as u32 == pid))?;
+            let (name, words) = (stat.comm, process.cmdline().ok()?);
             let serves = name == "meridian" && words.get(1).is_some_and(|word| word == "serve");
             let own_name = words.iter().skip_while(|word| *word != "--name").nth(1).cloned();
             let server = own_name.filter(|_| serves).unwrap_or_else(|| words.join(" "));

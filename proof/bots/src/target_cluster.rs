@@ -8,7 +8,7 @@ use meridian_placement::Map;
 use meridian_world::World;
 
 use crate::{
-    Credentials, FaultPlan, ServerCores,
+    Credentials, FaultPlan, RigOptions, ServerCores,
     faults::proxy::Proxy,
     preload::{self, DiskSpeed},
 };
@@ -18,6 +18,8 @@ use crate::{
 pub enum TargetCluster {
     /// New ones, on this machine.
     Local(ClusterOptions),
+    /// New ones, each on a machine of its own.
+    Rig(RigOptions),
     /// Those of a running cluster, whose world is the script's and is still empty.
     Joined {
         /// Objects are driven through these servers, so name them all.
@@ -61,23 +63,33 @@ pub struct ClusterOptions {
 impl TargetCluster {
     pub(crate) fn admin_urls(&self) -> Vec<String> {
         match self {
-            Self::Local(_) => Vec::new(),
+            Self::Local(_) | Self::Rig(_) => Vec::new(),
             Self::Joined { admin_urls, .. } => admin_urls.clone(),
         }
     }
 
-    /// Those of a joined cluster's servers. The launcher watches over a local one's.
+    /// Those of a joined cluster's servers. The bench watches over its own.
     pub(crate) fn names(&self) -> &[String] {
         match self {
-            Self::Local(_) => &[],
+            Self::Local(_) | Self::Rig(_) => &[],
             Self::Joined { names, .. } => names,
         }
     }
 
-    /// How its servers are started, if the bench starts them.
+    /// How its servers are started, if the bench starts them on this machine.
     pub fn local(&self) -> Option<&ClusterOptions> {
         match self {
             Self::Local(local) => Some(local),
+            Self::Rig(_) | Self::Joined { .. } => None,
+        }
+    }
+
+    /// What the bench does to its servers, if they are its own.
+    pub fn faults(&self) -> Option<&FaultPlan> {
+        match self {
+            Self::Local(ClusterOptions { faults, .. }) | Self::Rig(RigOptions { faults, .. }) => {
+                Some(faults)
+            }
             Self::Joined { .. } => None,
         }
     }
@@ -85,7 +97,7 @@ impl TargetCluster {
     pub(crate) fn server_cores(&self) -> ServerCores {
         match self {
             Self::Local(local) => local.cores,
-            Self::Joined { .. } => ServerCores::Shared,
+            Self::Rig(_) | Self::Joined { .. } => ServerCores::Shared,
         }
     }
 
@@ -93,7 +105,7 @@ impl TargetCluster {
     pub(crate) fn map(&self, cluster: Option<&LocalCluster>) -> Result<Option<Map>> {
         match self {
             Self::Joined { map, .. } => Ok(map.as_deref().cloned()),
-            Self::Local(_) => cluster.map(LocalCluster::map).transpose(),
+            Self::Local(_) | Self::Rig(_) => cluster.map(LocalCluster::map).transpose(),
         }
     }
 

@@ -30,6 +30,11 @@ impl UsageLog {
         Moment(now.0.saturating_sub(USUAL_SPAN.as_micros() as u64))..now
     }
 
+    /// It is, unless the servers run on this machine.
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
     /// `servers` has each server's process, if it runs.
     pub fn record(&mut self, at: Moment, servers: &[Option<Sample>], accepted_changes: u64) {
         let mut cpu_ticks = self.entries.last().map(|it| it.cpu_ticks.clone()).unwrap_or_default();

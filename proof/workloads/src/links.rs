@@ -54,6 +54,14 @@ impl Links {
         }
     }
 
+    /// No player's round trip is shorter than this.
+    pub fn shortest_round_trip(self) -> Duration {
+        match self {
+            Self::Local | Self::Fixed(_) => self.longest_round_trip(),
+            Self::Internet => Duration::from_millis(INTERNET[0].1.into()),
+        }
+    }
+
     /// No player's round trip is longer than this, jitter included.
     pub fn longest_round_trip(self) -> Duration {
         match self {

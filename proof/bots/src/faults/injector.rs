@@ -18,7 +18,7 @@ use meridian_world::{Moment, RegionId, ServerId};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 
 use super::{
-    FaultPlan, Injected,
+    FaultPlan, Fleet, Injected,
     hiccups::Hiccups,
     operator::Operator,
     plan::{Harm, Step, Target},
@@ -100,11 +100,16 @@ impl FaultInjector {
         }
     }
 
-    pub fn schedule(&mut self, plan: &FaultPlan, timed: &Range<Moment>, cluster: &LocalCluster) {
+    pub fn schedule(
+        &mut self,
+        plan: &FaultPlan,
+        timed: &Range<Moment>,
+        cluster: Option<&LocalCluster>,
+    ) {
         self.domains = plan.domains;
         self.hiccups =
             plan.hiccups.then(|| Hiccups::start(self.clock, timed.clone(), self.rng.random()));
-        self.aim_hiccups(cluster);
+        cluster.inspect(|cluster| self.aim_hiccups(cluster));
         let steps = plan.steps_within(timed.end - timed.start).into_iter();
         self.steps = steps.map(|(at, step)| (timed.start + at, step)).collect();
     }
@@ -121,48 +126,50 @@ impl FaultInjector {
     /// Does and undoes whatever is due. Returns what the workers must then be told.
     pub fn act(
         &mut self,
-        cluster: &mut LocalCluster,
+        fleet: &mut Fleet,
         pulse: &Pulse,
         usage: &UsageLog,
     ) -> Result<Vec<Order>> {
         let now = self.clock.now();
-        let map = cluster.map().or_else(|error| self.map.clone().ok_or(error))?;
+        let map = fleet.map().or_else(|error| self.map.clone().ok_or(error))?;
         self.map = Some(map.clone());
         // A throttle would wake a server that is paused next, and miss one that is restarted.
         self.throttles.clear();
         self.hiccups.iter().for_each(|hiccups| hiccups.aim_at([]));
         self.quotas.retain(|quota| quota.until.is_none_or(|until| until > now));
         if self.directory_back.take_if(|back| *back <= now).is_some() {
-            cluster.directory().restart_all()?;
+            fleet.local()?.directory().restart_all()?;
         }
         for outage in self.outages.extract_if(.., |it| it.until.is_some_and(|until| until <= now)) {
             match outage.step.harm {
-                Harm::Kill | Harm::Wipe | Harm::Rollback => cluster.restart(outage.server)?,
-                Harm::Pause => cluster.resume(outage.server),
-                Harm::SlowDisk => DiskSpeed::of(cluster.folder(), outage.server).restore()?,
+                Harm::Kill | Harm::Wipe | Harm::Rollback => fleet.restart(outage.server)?,
+                Harm::Pause => fleet.resume(outage.server),
+                Harm::SlowDisk => {
+                    DiskSpeed::of(fleet.local()?.folder(), outage.server).restore()?
+                }
                 _ => {}
             }
         }
         let mut orders = Vec::new();
         while let Some((_, step)) = self.steps.pop_front_if(|(at, _)| *at <= now) {
-            self.last_targets = self.aim(&step.to, cluster, &map, pulse);
+            self.last_targets = self.aim(&step.to, fleet, &map, pulse);
             match step.harm {
                 Harm::Join => self.operator.join(self.last_targets.len()),
                 Harm::Restart => self.operator.restart(&self.last_targets),
                 Harm::Retire => self.operator.retire(&self.last_targets),
                 Harm::StopDirectory => {
-                    cluster.directory().kill_all();
+                    fleet.local()?.directory().kill_all();
                     self.directory_back = Some(now + step.length());
                 }
                 Harm::Squeeze => self.overwhelm(&step, step.length(), Scope::Overload),
                 Harm::Reconnect => {
                     self.overwhelm(&step, RECONNECTING, Scope::Everything);
-                    let urls = cluster.urls();
+                    let urls = fleet.urls();
                     orders.push(Order::HangUp(
                         self.last_targets.iter().map(|&it| urls[it].clone()).collect(),
                     ));
                 }
-                _ => self.strike(&step, cluster, &map)?,
+                _ => self.strike(&step, fleet, &map)?,
             }
             if let Some(fraction) = step.fraction {
                 let servers = self.last_targets.clone();
@@ -172,20 +179,24 @@ impl FaultInjector {
                 self.quotas.push(Quota { servers, cores: fraction * used, until });
             }
         }
+        let ways = Vec::from_iter(self.outages.iter().flat_map(|outage| outage.ways.clone()));
+        match fleet {
+            Fleet::Local(cluster) => self.tend_local(cluster, &ways)?,
+            Fleet::Rig(rig) => rig.cut(ways.iter().map(|(way, _)| *way)),
+        }
+        self.note_stopped_regions(now, &map);
+        let urls = fleet.urls();
+        let without_clients = self.outages.iter().filter(|outage| outage.step.clients);
+        orders.push(Order::CutOff(without_clients.map(|it| urls[it.server].clone()).collect()));
+        Ok(orders)
+    }
+
+    fn tend_local(&mut self, cluster: &mut LocalCluster, ways: &[(Way, Hindrance)]) -> Result<()> {
         self.throttles = self.quotas.iter().map(|quota| self.enforce(quota, cluster)).collect();
         self.operator.work(cluster)?;
         self.aim_hiccups(cluster);
         self.worked_at = self.clock.now();
-        if let Some(proxy) = &mut self.proxy {
-            proxy.hinder(&Vec::from_iter(
-                self.outages.iter().flat_map(|outage| outage.ways.clone()),
-            ))?;
-        }
-        self.note_stopped_regions(now, &map);
-        let urls = cluster.urls();
-        let without_clients = self.outages.iter().filter(|outage| outage.step.clients);
-        orders.push(Order::CutOff(without_clients.map(|it| urls[it.server].clone()).collect()));
-        Ok(orders)
+        self.proxy.as_mut().map_or(Ok(()), |proxy| proxy.hinder(ways))
     }
 
     /// The end of a hiccup would wake a server that another fault has stopped.
@@ -200,14 +211,8 @@ impl FaultInjector {
         hiccups.aim_at(running.filter(|&(server, _)| is_well(server)));
     }
 
-    fn aim(
-        &mut self,
-        target: &Target,
-        cluster: &LocalCluster,
-        map: &Map,
-        pulse: &Pulse,
-    ) -> Vec<usize> {
-        let urls = cluster.urls();
+    fn aim(&mut self, target: &Target, fleet: &Fleet, map: &Map, pulse: &Pulse) -> Vec<usize> {
+        let urls = fleet.urls();
         let is_healthy = |server: &usize| self.outages.iter().all(|it| it.server != *server);
         let all = 0..urls.len();
         let one = match target {
@@ -228,7 +233,7 @@ impl FaultInjector {
             Target::BusiestOwner => {
                 // While the directory is down, or the region has no owner, the map is the best guess.
                 let region = self.busiest_region;
-                let owner = cluster.status().ok().and_then(|it| it.regions[region.index()].owner);
+                let owner = fleet.owner(region);
                 owner.iter().chain(map.servers_of(region)).map(|id| id.0 as usize).find(is_healthy)
             }
             Target::BusiestViewServer => {
@@ -254,24 +259,26 @@ impl FaultInjector {
         Throttle::start(awake.filter_map(|&server| pids[server]).collect(), quota.cores, usual)
     }
 
-    fn strike(&mut self, step: &Step, cluster: &mut LocalCluster, map: &Map) -> Result<()> {
+    fn strike(&mut self, step: &Step, fleet: &mut Fleet, map: &Map) -> Result<()> {
         if let Some(chore) = self.operator.unfinished() {
             bail!("a fault is due, but the plan's operations have come only as far as {chore}");
         }
         let (at, servers) = (self.clock.now(), self.last_targets.clone());
         if step.harm == Harm::Copy {
+            let cluster = fleet.local()?;
             let copy = |&server| copy_afresh(cluster.data_dir(server), &copy_of(cluster, server));
             return servers.iter().try_for_each(copy).context("can't copy a server's disk");
         }
         self.injected.faults.push(Fault { at, what: describe(step, &servers) });
         for &server in &servers {
             match step.harm {
-                Harm::Kill | Harm::Wipe | Harm::Rollback => cluster.kill(server),
-                Harm::Pause => cluster.pause(server),
+                Harm::Kill | Harm::Wipe | Harm::Rollback => fleet.kill(server),
+                Harm::Pause => fleet.pause(server),
                 _ => {}
             }
             if let Some(operations_per_s) = step.operations_per_s {
-                DiskSpeed::of(cluster.folder(), server).limit(operations_per_s.get().into())?;
+                DiskSpeed::of(fleet.local()?.folder(), server)
+                    .limit(operations_per_s.get().into())?;
             }
             let ways = ways_to_hinder(step, server, &servers, map);
             let until = step.for_s.map(|span| at + span.0);
@@ -281,6 +288,7 @@ impl FaultInjector {
                 .extend((step.harm.is_partition() && !ways.is_empty()).then_some(split));
             self.outages.push(Outage { step: step.clone(), server, until, ways });
         }
+        let Fleet::Local(cluster) = fleet else { return Ok(()) };
         for &server in &servers {
             let disk = cluster.data_dir(server);
             match step.harm {

@@ -1,6 +1,7 @@
-//! Faults: those that a plan injects into a local cluster, and those that someone else did.
+//! Faults: those that a plan injects into the bench's own servers, and those that someone else did.
 
 mod crashes;
+mod fleet;
 mod hiccups;
 mod injector;
 mod operator;
@@ -18,7 +19,7 @@ use anyhow::{Context, Result};
 use meridian_checker::{Excuse, Fault, Scope};
 use meridian_world::Moment;
 
-pub use self::{hiccups::Hiccup, injector::FaultInjector, plan::FaultPlan};
+pub use self::{fleet::Fleet, hiccups::Hiccup, injector::FaultInjector, plan::FaultPlan};
 use crate::clock::Clock;
 
 /// What was done to a cluster, as the checker must be told.

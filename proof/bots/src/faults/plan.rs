@@ -12,7 +12,7 @@ use toml::Spanned;
 
 use super::proxy;
 
-const BUILT_IN: [(&str, &str); 22] = [
+const BUILT_IN: [(&str, &str); 24] = [
     ("kill", include_str!("../../plans/kill.toml")),
     ("pause", include_str!("../../plans/pause.toml")),
     ("partition", include_str!("../../plans/partition.toml")),
@@ -35,6 +35,8 @@ const BUILT_IN: [(&str, &str); 22] = [
     ("two-slow", include_str!("../../plans/two-slow.toml")),
     ("kill-any", include_str!("../../plans/kill-any.toml")),
     ("kill-crowd", include_str!("../../plans/kill-crowd.toml")),
+    ("kill-and-cut", include_str!("../../plans/kill-and-cut.toml")),
+    ("kill-owner-and-cut", include_str!("../../plans/kill-owner-and-cut.toml")),
 ];
 
 /// What to do to a cluster, and when.
@@ -228,6 +230,20 @@ impl FaultPlan {
     /// Whether the servers must run with the library that can slow their disks.
     pub(crate) fn slows_disks(&self) -> bool {
         self.steps.iter().any(|step| step.get_ref().harm == Harm::SlowDisk)
+    }
+
+    /// Fails if it does what can only be done to servers on this machine.
+    pub(crate) fn check_for_rig(&self) -> Result<()> {
+        let can_be_done = |step: &Spanned<Step>| {
+            matches!(step.get_ref().harm, Harm::Kill | Harm::Pause | Harm::Cut | Harm::Reconnect)
+        };
+        let has_settings = self.hiccups || self.etcd_members.is_some() || self.domains.is_some();
+        ensure!(
+            self.steps.iter().all(can_be_done) && !has_settings,
+            "with --rig, a fault plan may only kill, pause, cut and reconnect, and sets no hiccups, \
+             etcd_members or domains"
+        );
+        Ok(())
     }
 
     /// Fails if a timed part of this length is too short for even the first step.

@@ -4,7 +4,6 @@ use hdrhistogram::Histogram;
 use meridian_checker::Percentiles;
 use serde::Serialize;
 
-use super::Observed;
 use crate::{link::Totals, worker::MAX_UNREAD};
 
 /// A run says nothing about the servers if over one change in a hundred left later than this.
@@ -24,17 +23,16 @@ pub struct BotFigures {
 }
 
 impl BotFigures {
-    pub(super) fn new(observed: &Observed) -> Self {
-        let totals = &observed.totals;
+    pub(super) fn new<'a>(totals: impl Iterator<Item = &'a Totals>, timed_s: f64) -> Self {
+        let totals = Vec::from_iter(totals);
         let backlogs = || totals.iter().map(|worker| worker.backlog);
         let longest_wait = backlogs().map(|it| it.longest_wait).max().unwrap_or_default();
         let time_behind = backlogs().map(|it| it.time_behind).max().unwrap_or_default();
         Self {
-            bot_cores: totals.iter().map(|it| it.cpu.as_secs_f64()).sum::<f64>()
-                / observed.timed_s(),
-            bot_lateness_ms: lateness(totals),
+            bot_cores: totals.iter().map(|it| it.cpu.as_secs_f64()).sum::<f64>() / timed_s,
+            bot_lateness_ms: lateness(&totals),
             bot_unread_ms_max: longest_wait.as_secs_f64() * 1000.0,
-            bot_share_behind: time_behind.as_secs_f64() / observed.timed_s(),
+            bot_share_behind: time_behind.as_secs_f64() / timed_s,
             lost_workers: totals.iter().filter_map(|worker| worker.loss.clone()).collect(),
         }
     }
@@ -69,7 +67,7 @@ impl BotFigures {
     }
 }
 
-fn lateness(totals: &[Totals]) -> Percentiles {
+fn lateness(totals: &[&Totals]) -> Percentiles {
     let mut all = Histogram::<u64>::new(2).expect("two digits is a legal precision");
     for &(lateness_us, count) in totals.iter().flat_map(|worker| &worker.lateness_us) {
         // The histogram grows to take any value.

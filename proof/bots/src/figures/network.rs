@@ -81,6 +81,13 @@ impl fmt::Display for NetworkFigures {
             most(|it| it.round_trip_ms.p50),
             most(|it| it.round_trip_ms.p99),
         )?;
+        writeln!(
+            f,
+            "           at most {:.0} MB/s into one, and {:.0} out; the busiest used {:.0}% of its CPU",
+            most(|it| it.mb_in_per_s_max),
+            most(|it| it.mb_out_per_s_max),
+            100.0 * most(|it| it.busy_cpu_share),
+        )?;
         let mut full = Vec::from_iter(self.machines.iter().filter(|it| it.full_share > 0.0));
         full.sort_by(|one, other| other.full_share.total_cmp(&one.full_share));
         if full.len() > PRINTED_MACHINES {

@@ -17,6 +17,7 @@ use meridian_world::{HashMap, Moment};
 use serde::Serialize;
 
 pub(crate) use self::{
+    counters::Counters,
     monitor::{MachineLog, Monitor, MonitorPlan, ServerAddress, THREAD},
     peer_traffic::Traffic,
     pinger::Ping,
@@ -38,6 +39,10 @@ pub(crate) struct Machine {
     pub servers: Vec<usize>,
     /// How many of its workers play bots.
     pub workers: usize,
+    /// The longest that one of those was behind with its reading, in all.
+    pub time_behind: Duration,
+    /// What its meter measured, if it had one.
+    pub server_cores: Option<f64>,
     pub log: MachineLog,
 }
 
@@ -50,10 +55,17 @@ pub struct MachineFigures {
     pub workers: usize,
     pub packets_per_s: f64,
     pub packets_per_s_max: f64,
+    pub tunnelled_packets_per_s: f64,
+    pub mb_in_per_s_max: f64,
+    pub mb_out_per_s_max: f64,
+    pub retransmissions_per_s: f64,
     pub round_trip_ms: Percentiles,
     pub pings_lost_share: f64,
     pub full_share: f64,
+    pub busy_cpu_share: f64,
     pub stolen_cpu_share: f64,
+    pub server_cores: Option<f64>,
+    pub bot_share_behind: f64,
 }
 
 impl Machine {
@@ -77,15 +89,24 @@ impl Machine {
         let is_full = |waits: &&[(Moment, Wait)]| {
             waits.iter().filter(|(_, wait)| wait.is_long()).count() * FULL_AT_ONE_IN >= waits.len()
         };
+        let mean = |count| ends.map_or(0.0, |(first, last)| first.per_s_until(last, count));
+        let most = |count| {
+            counters.windows(2).map(|it| it[0].per_s_until(&it[1], count)).fold(0.0, f64::max)
+        };
         MachineFigures {
             address: self.address.clone(),
             servers: self.servers.clone(),
             workers: self.workers,
-            packets_per_s: ends.map_or(0.0, |(first, last)| first.packets_per_s_until(last)),
-            packets_per_s_max: counters
-                .windows(2)
-                .map(|it| it[0].packets_per_s_until(&it[1]))
-                .fold(0.0, f64::max),
+            packets_per_s: mean(|it| it.packets),
+            packets_per_s_max: most(|it| it.packets),
+            tunnelled_packets_per_s: mean(|it| it.tunnelled_packets),
+            mb_in_per_s_max: most(|it| it.bytes_in) / 1e6,
+            mb_out_per_s_max: most(|it| it.bytes_out) / 1e6,
+            retransmissions_per_s: mean(|it| it.retransmissions),
+            server_cores: self.server_cores,
+            bot_share_behind: self.time_behind.as_secs_f64()
+                / (timed.end - timed.start).as_secs_f64().max(0.001),
+            busy_cpu_share: ends.map_or(0.0, |(first, last)| first.busy_share_until(last)),
             stolen_cpu_share: ends.map_or(0.0, |(first, last)| first.stolen_share_until(last)),
             round_trip_ms: Percentiles::of(&round_trips_us, 1000.0),
             pings_lost_share: share(pings.len() - round_trips_us.len() as usize, pings.len()),
@@ -161,7 +182,7 @@ impl fmt::Display for Wait {
 
 #[cfg(test)]
 mod tests {
-    use super::{counters::Counters, *};
+    use super::*;
 
     /// The figures of ten seconds, in which a ping to machine 0 or 2 that is sent at some
     /// millisecond takes `took_ms`. The second before them is not timed.
@@ -206,7 +227,13 @@ mod tests {
     fn counters_give_means_and_the_worst_times() {
         let counters =
             [(1, 500, 70), (9, 8500, 70), (11, 20_500, 170)].map(|(s, packets, stolen_ticks)| {
-                Counters { at: Moment(s * 1_000_000), packets, cpu_ticks: 100 * s, stolen_ticks }
+                Counters {
+                    at: Moment(s * 1_000_000),
+                    packets,
+                    cpu_ticks: 100 * s,
+                    stolen_ticks,
+                    ..Counters::default()
+                }
             });
         let log = MachineLog { counters: counters.into(), ..MachineLog::default() };
         let (machine, [start, middle, end]) =

@@ -21,6 +21,7 @@ use crate::{
     causes::{Route, Whereabouts},
     clock::{Clock, after, process_cpu},
     link::{Order, Phase, Pulse, Role, Share, Totals},
+    pace::Pace,
     tally::Tally,
 };
 
@@ -38,10 +39,6 @@ const OPEN_CREATES: u64 = 8192;
 const OPEN_LOGINS: u64 = 64;
 /// A distant login takes several round trips, so more are under way for each millisecond of one.
 const MORE_LOGINS_A_MS: u64 = 2;
-/// Beside the servers, so many times fewer are, since each server then has workers to itself. In a
-/// rush it would enlist helpers, and their viewers would go on crossing the network afterwards.
-const FEWER_CREATES_BESIDE: u64 = 12;
-const FEWER_LOGINS_BESIDE: u64 = 6;
 /// A bot is told this many servers, as a game would be. They name the others.
 const KNOWN_SERVERS: usize = 4;
 /// One connection would take over a minute to read four million objects back.
@@ -60,6 +57,7 @@ pub struct BotGroup<E> {
     share: Share,
     clock: Clock,
     schedule: Schedule,
+    set_up_pace: Pace,
     start: Option<Moment>,
     /// Each track's bot, once it has begun.
     players: Vec<Option<usize>>,
@@ -105,6 +103,10 @@ impl<E: Eyes> BotGroup<E> {
         let mut group = Self {
             clock,
             schedule: Schedule::new(&share.script, |_| true),
+            set_up_pace: Pace::new(
+                tracks.iter().filter(|it| it.player().is_none()).count(),
+                share.set_up_span,
+            ),
             start: None,
             players: vec![None; tracks.len()],
             bots: Vec::new(),
@@ -113,7 +115,11 @@ impl<E: Eyes> BotGroup<E> {
             shared: HashMap::default(),
             doorman: None,
             next_caller: 0,
-            network: Network::new(share.passes.trusted_pem.as_deref(), clock)?,
+            network: Network::new(
+                share.passes.trusted_pem.as_deref(),
+                share.crossings.clone(),
+                clock,
+            )?,
             books: Books { recorder, changes, newest, ..Books::default() },
             unsent: Vec::new(),
             due: Vec::new(),
@@ -206,14 +212,16 @@ impl<E: Eyes> BotGroup<E> {
         let logins = OPEN_LOGINS + MORE_LOGINS_A_MS * round_trip_ms;
         // A login counts as one with all that its player puts on.
         let busy_bots = self.glances.iter().filter(|glance| glance.unanswered > 0);
-        let (mut open, limit, gentler) = match self.share.role {
-            Role::Writers => (self.unanswered(), OPEN_CREATES, FEWER_CREATES_BESIDE),
-            _ => (busy_bots.count() as u64, logins, FEWER_LOGINS_BESIDE),
+        let (mut open, limit) = match self.share.role {
+            Role::Writers => (self.unanswered(), OPEN_CREATES),
+            _ => (busy_bots.count() as u64, logins),
         };
-        let limit = if self.share.is_beside_servers { limit / gentler } else { limit };
-        while open < limit {
+        while open < limit && self.set_up_pace.is_due(now) {
             let Some((track, timed)) = self.schedule.pop_due(0) else { return };
-            open += u64::from(self.share.script.tracks[track].player().is_none());
+            if self.share.script.tracks[track].player().is_none() {
+                open += 1;
+                self.set_up_pace.note_spawn();
+            }
             self.submit(track, now, timed.change);
         }
     }

@@ -8,7 +8,7 @@ use meridian_world::HashMap;
 use mio::{Events, Poll, Registry, Token};
 
 use super::by_line::ByLine;
-use crate::narrow_links::NarrowLinks;
+use crate::{narrow_links::NarrowLinks, rig::Crossing};
 
 /// As many as a process may have sockets, so that one round of reading leaves none waiting.
 const EVENTS_A_POLL: usize = 20_000;
@@ -38,6 +38,8 @@ pub enum Command {
         is_distant: bool,
         /// The most that it takes from the server, if it is narrow.
         bytes_per_s: Option<NonZeroU32>,
+        /// The tunnel to the server's machine, if it takes one.
+        crossing: Option<Crossing>,
     },
     /// Lets a distant line go on to TLS and the WebSocket upgrade.
     Upgrade,
@@ -152,8 +154,11 @@ impl Lines {
             return self.stuck.push((id, command));
         }
         let outcome = match (command, &mut line.socket) {
-            (Command::Dial { bytes_per_s, .. }, _) => {
-                let dial = |server| self.narrow_links.dial(server, bytes_per_s);
+            (Command::Dial { bytes_per_s, crossing, .. }, _) => {
+                let dial = |server| match crossing {
+                    Some(crossing) => crossing.dial(server),
+                    None => self.narrow_links.dial(server, bytes_per_s),
+                };
                 Socket::connect_with(&line.url, self.tls.as_ref(), dial)
                     .and_then(|socket| line.take(socket, self.poll.registry(), id))
             }

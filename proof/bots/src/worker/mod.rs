@@ -8,15 +8,7 @@ mod eyes;
 mod lines;
 mod network;
 
-use std::{
-    fs,
-    io::Read,
-    net::{TcpStream, UdpSocket},
-    ops::Range,
-    path::Path,
-    thread,
-    time::Duration,
-};
+use std::{fs, io::Read, net::UdpSocket, ops::Range, path::Path, thread, time::Duration};
 
 use anyhow::{Context, Result};
 use meridian_checker::Recorder;
@@ -34,9 +26,6 @@ use crate::{
 };
 
 const SAMPLE_EVERY: Duration = Duration::from_millis(250);
-/// How long a worker that was started before its conductor waits for it.
-const CONNECT_ATTEMPTS: u32 = 600;
-const CONNECT_PAUSE: Duration = Duration::from_millis(500);
 const LOG_PIECE_BYTES: u64 = 1 << 20;
 /// The fastest level of compression.
 const LOG_LEVEL: i32 = 1;
@@ -55,7 +44,7 @@ trait Work {
 /// Logs go straight to `history` if that is the conductor's own folder. Otherwise they are kept
 /// here while the run lasts, and sent afterwards.
 pub fn work(address: &str, history: Option<&Path>, is_meter: bool) -> Result<()> {
-    let mut link = connect(address)?;
+    let mut link = Link::dial(address, "--listen")?;
     let ping_socket = UdpSocket::bind((link.addresses()?[0], 0))?;
     let ping_port = ping_socket.local_addr()?.port();
     link.send(&Word::Hello { greeting: GREETING.to_owned(), is_meter, ping_port })?;
@@ -78,18 +67,6 @@ pub fn work(address: &str, history: Option<&Path>, is_meter: bool) -> Result<()>
             _ => return Ok(()),
         }
     }
-}
-
-fn connect(address: &str) -> Result<Link> {
-    let mut stream = TcpStream::connect(address);
-    for _ in 0..CONNECT_ATTEMPTS {
-        if stream.is_ok() {
-            break;
-        }
-        thread::sleep(CONNECT_PAUSE);
-        stream = TcpStream::connect(address);
-    }
-    Link::new(stream.with_context(|| format!("no `meridian bench --listen` is at {address}"))?)
 }
 
 fn play(
@@ -200,6 +177,8 @@ fn send_logs(folder: &Path, link: &mut Link) -> Result<()> {
 struct Metering {
     timed_ms: Range<u32>,
     timed: Range<Moment>,
+    /// On a rig, it measures only the server that its own parent has started.
+    parent: Option<u32>,
     meter: Meter,
     next_sample: Moment,
 }
@@ -207,7 +186,14 @@ struct Metering {
 impl Metering {
     fn new(share: &Share) -> Self {
         let timed_ms = share.script.warmup_ms..share.script.duration_ms;
-        Self { timed_ms, timed: Range::default(), meter: Meter::default(), next_sample: Moment(0) }
+        let parent = share.crossings.as_ref().map(|_| std::os::unix::process::parent_id());
+        Self {
+            timed_ms,
+            timed: Range::default(),
+            parent,
+            meter: Meter::default(),
+            next_sample: Moment(0),
+        }
     }
 }
 
@@ -227,7 +213,7 @@ impl Work for Metering {
                 println!("the timed part has begun");
             }
             self.next_sample = now + SAMPLE_EVERY;
-            let servers = Sample::of_all_servers();
+            let servers = Sample::of_all_servers(self.parent);
             self.meter.record_threads(now, &servers);
             self.meter.record(now, servers);
         }
@@ -252,8 +238,13 @@ mod tests {
     #[test]
     fn a_meter_that_was_held_up_for_all_of_the_timed_part_takes_its_samples_afterwards() {
         let (meter, next_sample) = (Meter::default(), Moment(0));
-        let mut metering =
-            Metering { timed_ms: 0..100, timed: Range::default(), meter, next_sample };
+        let mut metering = Metering {
+            timed_ms: 0..100,
+            timed: Range::default(),
+            parent: None,
+            meter,
+            next_sample,
+        };
         metering.turn(Moment(1)).unwrap();
         assert_eq!(metering.next_sample, Moment(0));
         metering.obey(Order::Start(Moment(2)));

@@ -2,6 +2,7 @@
 //!
 //! The sockets themselves have no delay. What a distant bot does reaches its socket half a round
 //! trip later, and what is read from the socket reaches the bot half a round trip after that.
+//! Only a rig's tunnels have a delay of their own, and as much less is then added here.
 
 use std::{
     cell::LazyCell,
@@ -19,7 +20,7 @@ use super::{
     by_line::ByLine,
     lines::{Command, LineId, Lines, News},
 };
-use crate::clock::Clock;
+use crate::{clock::Clock, rig::Crossings};
 
 /// The worker sleeps at least this long, so that what falls due close together shares a wake-up.
 const GRAIN: Duration = Duration::from_micros(400);
@@ -27,6 +28,7 @@ const GRAIN: Duration = Duration::from_micros(400);
 /// Carries each connection's traffic, in order, with the latency of its bot.
 pub struct Network {
     lines: Lines,
+    crossings: Option<Crossings>,
     clock: Clock,
     /// The connections of distant bots, until those bots are done with them.
     paths: ByLine<Path>,
@@ -44,9 +46,17 @@ pub struct BotAction {
 
 struct Path {
     latency: Latency,
+    /// The part of that, each way, that a tunnel provides.
+    provided: Duration,
     /// When the last thing that was sent each way is due, so that the next can't overtake it.
     last_outbound: Moment,
     last_inbound: Moment,
+}
+
+impl Path {
+    fn one_way(&self) -> Duration {
+        self.latency.one_way(rand::random()) - self.provided
+    }
 }
 
 enum Transit {
@@ -65,11 +75,12 @@ struct InFlight {
 
 impl InFlight {
     fn send(&mut self, now: Moment, id: LineId, path: &mut Path, transit: Transit) {
+        let one_way = path.one_way();
         let last = match transit {
             Transit::Outbound(_) => &mut path.last_outbound,
             Transit::Inbound(_) => &mut path.last_inbound,
         };
-        *last = (now + path.latency.one_way(rand::random())).max(*last);
+        *last = (now + one_way).max(*last);
         self.add(*last, id, transit);
     }
 
@@ -87,9 +98,19 @@ impl InFlight {
 }
 
 impl Network {
-    pub fn new(trusted_pem: Option<&str>, clock: Clock) -> anyhow::Result<Self> {
+    pub fn new(
+        trusted_pem: Option<&str>,
+        crossings: Option<Crossings>,
+        clock: Clock,
+    ) -> anyhow::Result<Self> {
         let lines = Lines::new(trusted_pem)?;
-        Ok(Self { lines, clock, paths: ByLine::default(), in_flight: InFlight::default() })
+        Ok(Self {
+            lines,
+            crossings,
+            clock,
+            paths: ByLine::default(),
+            in_flight: InFlight::default(),
+        })
     }
 
     /// Lets nothing pass to or from exactly these servers, but for what is already on its way back.
@@ -140,6 +161,7 @@ impl Network {
             Action::Open(it, url) => (
                 it,
                 Command::Dial {
+                    crossing: self.crossings.as_ref().and_then(|it| it.to(&url, latency)),
                     url,
                     is_distant: !latency.is_local(),
                     bytes_per_s: latency.bytes_per_s(),
@@ -152,12 +174,14 @@ impl Network {
         if latency.is_local() {
             return self.lines.obey(id, command);
         }
-        if let Command::Dial { .. } = command {
-            self.paths.insert(id, Path { latency, last_outbound: now, last_inbound: now });
-            // The real handshakes take no time. So they wait until the last of them would reach
-            // the server, and its answer completes the three round trips.
-            let legs = (1..2 * Latency::HANDSHAKES).map(|_| latency.one_way(rand::random()));
-            self.in_flight.add(now + legs.sum(), id, Transit::Outbound(Command::Upgrade));
+        if let Command::Dial { crossing, .. } = command {
+            let provided = crossing.map_or(Duration::ZERO, |it| it.provided);
+            let path = Path { latency, provided, last_outbound: now, last_inbound: now };
+            // The real handshakes take no time but a tunnel's, and TCP's own goes ahead. The others wait
+            // until the last of them would reach the server, and its answer completes the three round trips.
+            let legs: Duration = (1..2 * Latency::HANDSHAKES).map(|_| path.one_way()).sum();
+            self.paths.insert(id, path);
+            self.in_flight.add(now + legs + 2 * provided, id, Transit::Outbound(Command::Upgrade));
         }
         let is_last = matches!(command, Command::Close);
         if let Some(path) = self.paths.get_mut(id) {
@@ -240,7 +264,7 @@ mod tests {
     /// it heard each piece of news, up to the end of the connection.
     fn play(url: String, clock: Clock) -> Vec<Moment> {
         let latency = Links::Fixed(2 * HALF_TRIP.as_millis() as u16).latency(0, 0);
-        let mut network = Network::new(None, clock).unwrap();
+        let mut network = Network::new(None, None, clock).unwrap();
         network.act(clock.now(), 0, latency, Action::Open(CONNECTION, url));
         let mut heard = Vec::new();
         loop {
