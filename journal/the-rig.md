@@ -27,7 +27,7 @@ Once the delay is fixed, a longer one costs nothing, up to the players' own 20 m
 
 **Services have a second tunnel**, of 2 ms. The crowd's writers have about 26 connections, which each send every 2 ms. When the crowd's owner dies they all move to another machine, which we estimate at 20,000 packets a second.
 
-**A cut** routes the servers' port into a tunnel, which drops it. The last script used `nft`, which these machines lack. A route also vanishes with its device, so nothing is left cut off.
+**A cut** routes the servers' port into a tunnel, which drops it. The last script needed `nft`, which few images have. A route also vanishes with its device, so nothing is left cut off.
 
 ## Where a crowd is played
 

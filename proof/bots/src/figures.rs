@@ -51,6 +51,10 @@ impl Observed {
         }
     }
 
+    fn all_threads(&self) -> Vec<ThreadUsage> {
+        self.threads.iter().chain(self.totals.iter().flat_map(|it| &it.threads)).cloned().collect()
+    }
+
     fn timed_s(&self) -> f64 {
         (self.timed.end - self.timed.start).as_secs_f64().max(0.001)
     }
@@ -123,16 +127,14 @@ pub struct Figures {
 
 impl Figures {
     pub(crate) fn new(bench: &Bench, run: &Run, observed: &Observed, report: Report) -> Self {
-        let timed_s = observed.timed_s();
-        let bots = BotFigures::new(observed.totals.iter(), timed_s);
+        let (bots, timed_s) = (BotFigures::new(observed, |_| true), observed.timed_s());
         let misses_by_witness = observed.evidence.misses_by_witness(&report);
         let network = NetworkFigures::new(observed, report.timed_changes);
         let Observed { ref totals, usage, metrics, .. } = *observed;
         let (distances, local) = (bench.distances, bench.target.local());
         let (tally, broken_sessions) = add_up(totals);
         let per_s = |count: u64| count as f64 / timed_s;
-        let mut threads = observed.threads.clone();
-        threads.extend(totals.iter().flat_map(|meter| meter.threads.clone()));
+        let threads = observed.all_threads();
         let busiest_thread = threads.iter().max_by(|one, other| one.cores.total_cmp(&other.cores));
         let slowness = |server: &str| Some(local?.slowness(server.parse().ok()?));
         let describe = |it: &Fault| format!("{:.1} s: {}", it.at.0 as f64 / 1e6, it.what);

@@ -5,7 +5,7 @@ use meridian_trace::{Commit, Feeding, SlowStep, Step, Task, Thread, Trace};
 use meridian_world::{RegionId, Stamp};
 
 use super::*;
-use crate::machines::{MachineLog, Ping};
+use crate::machines::{Counters, MachineLog, Ping};
 
 const REGION: RegionId = RegionId(3);
 /// The servers' clocks are this far ahead of the run's.
@@ -118,7 +118,7 @@ fn machine(server: usize, queued_at_ms: u64, queued_ms: u64) -> Machine {
         |(ms, took_ms)| Ping { to: 0, sent: at(ms), took: Some(Duration::from_millis(took_ms)) };
     let pings = [(0, 1), (queued_at_ms, 1 + queued_ms)].map(ping).into();
     let log = MachineLog { pings, ..MachineLog::default() };
-    Machine { address: format!("host-{server}"), servers: vec![server], workers: 0, log }
+    Machine { address: format!("host-{server}"), servers: vec![server], log, ..Machine::default() }
 }
 
 #[test]
@@ -150,8 +150,30 @@ fn each_witness_has_its_misses_counted_by_the_server_that_it_was_on() {
     let (by_server, by_owner) = ([(0, 5), (1, 8)].into(), [].into());
     assert_eq!(
         all,
-        [WitnessMisses { witness: ObjectId(8), machine: Some(4), count: 13, by_server, by_owner }]
+        [WitnessMisses { witness: ObjectId(8), machine: Some(4), count: 13, beside_stolen_cpu: 0, by_server, by_owner }]
     );
+}
+
+#[test]
+fn a_miss_is_put_beside_stolen_cpu_only_on_its_own_way_and_at_its_own_time() {
+    let beside_stolen_cpu = |robbed_server| {
+        let counters = [(0, 0), (2, 0), (4, 100), (6, 100), (8, 100)].map(|(s, stolen_ticks)| {
+            Counters { at: at(s * 1000), cpu_ticks: 100 * s, stolen_ticks, ..Counters::default() }
+        });
+        let log = MachineLog { counters: counters.into(), ..MachineLog::default() };
+        let robbed = Machine { servers: vec![robbed_server], log, ..Machine::default() };
+        let route = Route { ids: vec![ObjectId(8)], servers: vec![(at(0), "a".into())] };
+        let evidence = Evidence {
+            urls: vec!["a".into(), "b".into()],
+            workers: vec![Whereabouts { routes: vec![route], ..Default::default() }],
+            machines: vec![Machine::default(), robbed],
+            ..Default::default()
+        };
+        let counts = (0..7).map(|second| ((ObjectId(8), second, REGION), 1 << second));
+        let report = meridian_checker::Report { miss_counts: counts.collect(), ..Default::default() };
+        evidence.misses_by_witness(&report)[0].beside_stolen_cpu
+    };
+    assert_eq!([0, 1].map(beside_stolen_cpu), [0b11100, 0]);
 }
 
 #[test]

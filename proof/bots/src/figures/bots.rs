@@ -4,6 +4,7 @@ use hdrhistogram::Histogram;
 use meridian_checker::Percentiles;
 use serde::Serialize;
 
+use super::Observed;
 use crate::{link::Totals, worker::MAX_UNREAD};
 
 /// A run says nothing about the servers if over one change in a hundred left later than this.
@@ -23,8 +24,10 @@ pub struct BotFigures {
 }
 
 impl BotFigures {
-    pub(super) fn new<'a>(totals: impl Iterator<Item = &'a Totals>, timed_s: f64) -> Self {
-        let totals = Vec::from_iter(totals);
+    /// Of the workers that `count`.
+    pub(super) fn new(observed: &Observed, count: impl Fn(&Totals) -> bool) -> Self {
+        let totals = Vec::from_iter(observed.totals.iter().filter(|it| count(it)));
+        let timed_s = observed.timed_s();
         let backlogs = || totals.iter().map(|worker| worker.backlog);
         let longest_wait = backlogs().map(|it| it.longest_wait).max().unwrap_or_default();
         let time_behind = backlogs().map(|it| it.time_behind).max().unwrap_or_default();

@@ -31,11 +31,7 @@ impl StolenCpu {
         let machines = Vec::from_iter(
             (0..all.len()).filter(|&it| has_lost(it)).map(|it| all[it].address.clone()),
         );
-        let workers = observed
-            .totals
-            .iter()
-            .filter(|it| it.loss.is_some() || !has_lost(it.whereabouts.machine));
-        let bots = BotFigures::new(workers, observed.timed_s());
+        let bots = BotFigures::new(observed, |it| it.loss.is_some() || !has_lost(it.whereabouts.machine));
         let mut network = network.clone();
         network.machines.retain(|it| !machines.contains(&it.address));
         (!machines.is_empty()).then(|| Self {
