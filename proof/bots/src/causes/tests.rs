@@ -150,7 +150,14 @@ fn each_witness_has_its_misses_counted_by_the_server_that_it_was_on() {
     let (by_server, by_owner) = ([(0, 5), (1, 8)].into(), [].into());
     assert_eq!(
         all,
-        [WitnessMisses { witness: ObjectId(8), machine: Some(4), count: 13, beside_stolen_cpu: 0, by_server, by_owner }]
+        [WitnessMisses {
+            witness: ObjectId(8),
+            machine: Some(4),
+            count: 13,
+            beside_stolen_cpu: 0,
+            by_server,
+            by_owner
+        }]
     );
 }
 
@@ -170,7 +177,8 @@ fn a_miss_is_put_beside_stolen_cpu_only_on_its_own_way_and_at_its_own_time() {
             ..Default::default()
         };
         let counts = (0..7).map(|second| ((ObjectId(8), second, REGION), 1 << second));
-        let report = meridian_checker::Report { miss_counts: counts.collect(), ..Default::default() };
+        let report =
+            meridian_checker::Report { miss_counts: counts.collect(), ..Default::default() };
         evidence.misses_by_witness(&report)[0].beside_stolen_cpu
     };
     assert_eq!([0, 1].map(beside_stolen_cpu), [0b11100, 0]);

@@ -31,7 +31,8 @@ impl StolenCpu {
         let machines = Vec::from_iter(
             (0..all.len()).filter(|&it| has_lost(it)).map(|it| all[it].address.clone()),
         );
-        let bots = BotFigures::new(observed, |it| it.loss.is_some() || !has_lost(it.whereabouts.machine));
+        let bots =
+            BotFigures::new(observed, |it| it.loss.is_some() || !has_lost(it.whereabouts.machine));
         let mut network = network.clone();
         network.machines.retain(|it| !machines.contains(&it.address));
         (!machines.is_empty()).then(|| Self {
