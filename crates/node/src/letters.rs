@@ -96,6 +96,11 @@ impl FromViews {
     pub fn is_urgent(&self) -> bool {
         !(self.messages.is_empty() && self.lookups.is_empty())
     }
+
+    /// How many messages it has for sessions. Nearly all are frames.
+    pub fn message_count(&self) -> usize {
+        self.messages.len()
+    }
 }
 
 /// How the views stand, after one of their steps.

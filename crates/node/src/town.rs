@@ -293,11 +293,15 @@ impl Town {
             front.step(now);
             std::iter::from_fn(|| front.poll_views()).for_each(|it| views.handle_front(now, it));
             views.take_feeds(now);
-            views.step(now, &Inline);
+            let (to_front, ahead) = std::sync::mpsc::channel();
+            views.step(now, &Inline, |part| to_front.send(part).expect("the front is there"));
             views.admit(&Inline, || true);
             let frames = self.time_of_a_view * views.server().viewers().count() as u32;
             views.handle_step_times(now, frames, StepTimes { frames, ..StepTimes::default() });
-            views.poll_front().into_iter().for_each(|news| front.handle_views(now, news));
+            ahead
+                .try_iter()
+                .chain(views.poll_front())
+                .for_each(|news| front.handle_views(now, news));
             self.farewells.extend(std::iter::from_fn(|| front.poll_closed()));
             let relayed = std::iter::from_fn(|| front.poll_packet());
             self.relayed.extend(relayed.filter(|(to, _)| to.0 < 2).map(|(_, it)| (at, it)));

@@ -1,5 +1,7 @@
 //! Writing frames, on as many threads as they are worth.
 
+use std::{iter, mem};
+
 use bytes::{Bytes, BytesMut};
 use meridian_relay::{FromView, ViewId};
 use meridian_view::{Scratch, Viewer};
@@ -13,6 +15,9 @@ use crate::{
 
 /// A message, after the session that it is for.
 pub(crate) type Letter = ((ServerId, ViewId), FromView);
+
+/// Takes letters away while a step is still under way. Any of the step's threads may call it.
+pub type HandOver<'a> = &'a (dyn Fn(Vec<Letter>) + Sync);
 
 /// A view that is due.
 pub(crate) struct Due<'a> {
@@ -28,8 +33,8 @@ impl AsMut<Viewer> for Due<'_> {
 }
 
 /// The working memory of each thread, kept from step to step.
-#[derive(Default)]
 pub(crate) struct FrameWriter {
+    me: ServerId,
     jobs: Vec<Job>,
 }
 
@@ -39,6 +44,7 @@ struct Job {
     frame: Vec<u8>,
     arena: Arena,
     frames: Vec<Letter>,
+    bytes: FrameBytes,
     /// For each view that lacks any.
     missing: Vec<Vec<ObjectId>>,
 }
@@ -65,19 +71,34 @@ impl Arena {
 /// What some views' turns came to.
 #[derive(Default)]
 pub(crate) struct Written {
+    /// Those that were not handed over.
     pub frames: Vec<Letter>,
+    pub bytes: FrameBytes,
     pub holdbacks: u64,
 }
 
+/// The size of some frames.
+#[derive(Default)]
+pub(crate) struct FrameBytes {
+    pub all: u64,
+    /// Of those whose sessions are on other servers.
+    pub relayed: u64,
+}
+
 impl FrameWriter {
+    pub fn new(me: ServerId) -> Self {
+        Self { me, jobs: Vec::new() }
+    }
+
     /// Writes the frames of views that were in the last step. `piece` says how many of those that are
-    /// left one thread should take next.
+    /// left one thread should take next. If there is a `hand_over`, it gets each piece's frames at once.
     pub fn write(
         &mut self,
         state: &mut MirrorState,
         due: &mut [Due],
         workers: &impl Workers,
         piece: impl Fn(&[Due]) -> usize + Sync,
+        hand_over: Option<HandOver>,
     ) -> Written {
         self.jobs.resize_with(workers.count(), Job::default);
         let mirror = Mirrored {
@@ -86,12 +107,19 @@ impl FrameWriter {
             newest_entry: state.mirror.newest_entry(),
             first_bookmark: state.first_bookmark(),
         };
-        workers.share(due, &mut self.jobs, piece, |job, due| job.write(mirror, due));
+        workers.share(due, &mut self.jobs, piece, |job, due| {
+            job.write(self.me, mirror, due);
+            if let Some(hand_over) = hand_over.filter(|_| !job.frames.is_empty()) {
+                hand_over(job.frames.drain(..).collect());
+            }
+        });
 
         due.iter().for_each(|it| state.view.note_turn(it.view.viewer()));
         let mut written = Written::default();
         for job in &mut self.jobs {
             written.frames.append(&mut job.frames);
+            written.bytes.all += mem::take(&mut job.bytes.all);
+            written.bytes.relayed += mem::take(&mut job.bytes.relayed);
             for (region, floor) in job.scratch.drain_awaited() {
                 written.holdbacks += 1;
                 state.mirror.await_stamp(region, floor);
@@ -107,8 +135,24 @@ pub(crate) fn neighbours(due: &[Due]) -> usize {
     Viewer::count_for_one_thread(due.iter().map(|it| it.view.viewer()))
 }
 
+/// A late step serves the viewers of several. This puts those of the earliest first, and parts no neighbours.
+pub(crate) fn longest_waiting_first(due: &mut Vec<Due>) {
+    let mut last_turns = Vec::with_capacity(due.len());
+    for row in due.chunk_by(|one, next| one.view.viewer().is_with(next.view.viewer())) {
+        // The median of three, since a viewer that has just sat down had its last turn in another step than the rest.
+        let mut some = [0, row.len() / 2, row.len() - 1].map(|at| row[at].view.viewer().looked());
+        some.sort_unstable();
+        last_turns.extend(iter::repeat_n(some[1], row.len()));
+    }
+    if !last_turns.is_sorted() {
+        let mut keyed = Vec::from_iter(last_turns.into_iter().zip(due.drain(..)));
+        keyed.sort_by_key(|(last_turn, _)| *last_turn);
+        due.extend(keyed.into_iter().map(|(_, it)| it));
+    }
+}
+
 impl Job {
-    fn write(&mut self, mirror: Mirrored, due: &mut [Due]) {
+    fn write(&mut self, me: ServerId, mirror: Mirrored, due: &mut [Due]) {
         let memory = (&mut self.scratch, &mut self.frame);
         mirror.view.write_frames(
             due,
@@ -117,6 +161,8 @@ impl Job {
                 let Due { view, is_fed } = due;
                 let session = view.session();
                 view.send_frames(mirror, (scratch, out), |header, frame| {
+                    self.bytes.all += frame.len() as u64;
+                    self.bytes.relayed += if session.0 == me { 0 } else { frame.len() as u64 };
                     self.frames.push((session, FromView::Frame(header, self.arena.copy(frame))));
                 });
                 out.clear();

@@ -17,5 +17,6 @@ mod review;
 mod server;
 mod view_table;
 
+pub use frames::HandOver;
 pub use review::Review;
 pub use server::{Conditions, Served, ViewCounters, ViewServer};
