@@ -5,10 +5,15 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use meridian_mesh::Load;
 use meridian_world::{Moment, ServerId, timing};
 
 /// A publisher that has delivered on so many beats in a row is waited for on the next.
 const STEADY_BEATS: u8 = 4;
+/// Beats are served together only if that should take no longer than this, in percent of a step.
+const LONGEST_MERGED_STEP: Load = Load(180);
+/// For each beat that is served. Beyond this the view's clock falls behind too, so no view is taken for abandoned.
+const MOST_PUT_OFF: u32 = 2;
 
 /// All its moments are the steady clock's.
 pub(crate) struct Cadence {
@@ -50,11 +55,30 @@ pub(crate) struct Stride {
     pub is_cued: bool,
 }
 
+/// How a step makes up for the beats that have gone by since the last.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Portion {
+    /// It serves so many beats' viewers. Nobody is served twice, so that is at most a tick.
+    pub served: u32,
+    /// Everyone else's turn comes so many beats later.
+    pub put_off: u32,
+}
+
 impl Stride {
-    /// How many beats' viewers it serves. Nobody is served twice, so that is at most a `tick`.
-    pub fn beats(self, tick: u32) -> u32 {
-        (1 + self.missed).min(tick)
+    /// A server with time to spare serves all who are due. On one that has none, such a step would only make the
+    /// next longer, until each took a whole tick and its last frames were a tick old. So that one's steps stay short,
+    /// and its tick grows by as much as it is short of time. See journal/no-cliff.md.
+    pub fn portion(self, tick: u32, load: Load) -> Portion {
+        let passed = (1 + self.missed).min(tick);
+        let most = u32::from(LONGEST_MERGED_STEP.0 / load.0.max(1)).max(1);
+        let served = if self.is_cued { passed.min(most) } else { passed };
+        Portion { served, put_off: (passed - served).min(MOST_PUT_OFF * served) }
     }
+}
+
+/// How many times as slowly as the real one the view's clock goes, at a high `load`.
+pub(crate) fn slowdown_of_clock(load: Load) -> f32 {
+    f32::from(load.0) / f32::from(Load::FULL.0) / (1 + MOST_PUT_OFF) as f32
 }
 
 impl Cadence {
@@ -198,6 +222,16 @@ mod tests {
         assert!(cadence.begin(at(31), at(20)).is_cued && !cadence.begin(at(231), at(20)).is_cued);
         let looks = [20, 100].map(|ms| cadence.next_look(at(ms), timing::WAIT_FOR_FRONT));
         assert_eq!(looks, [431, 251].map(at));
+    }
+
+    #[test]
+    fn a_late_step_serves_only_as_many_beats_as_leave_it_short() {
+        let portion = |(missed, load)| {
+            let it = Stride { missed, is_cued: true, ..Stride::default() }.portion(5, Load(load));
+            [it.served, it.put_off]
+        };
+        let cases = [(0, 500), (47, 0), (3, 60), (1, 110), (47, 2000)];
+        assert_eq!(cases.map(portion), [[1, 0], [5, 0], [3, 1], [1, 1], [1, 2]]);
     }
 
     #[test]

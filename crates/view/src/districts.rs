@@ -5,7 +5,7 @@
 use std::sync::{Mutex, OnceLock};
 
 use crate::{
-    Config, Step, UNPOISONED,
+    Beats, Config, Step, UNPOISONED,
     lists::{LIST_COUNT, NEAR},
     rota::{Beat, Offer},
     stagger::Turn,
@@ -19,23 +19,23 @@ pub(crate) struct District {
     distant: OnceLock<Box<[SharedTracks]>>,
     beat: Mutex<Beat>,
     offer: Option<Offer>,
-    /// The last step that was opened for a turn, and the first after that which may be.
+    /// The last step that was opened for a turn, and the first beat after that which may be.
     opened: Step,
-    due: Step,
+    due: Beats,
 }
 
 impl District {
     /// Opens step `now` for a turn, if one is due. Returns whether this call has done so.
     #[inline]
-    pub fn open_if_due(&mut self, turn: Turn, now: Step, config: &Config) -> bool {
-        if now < self.due {
+    pub fn open_if_due(&mut self, turn: Turn, (now, beat): (Step, Beats), config: &Config) -> bool {
+        if beat < self.due {
             return false;
         }
         self.offer = self.beat.get_mut().expect(UNPOISONED).offer([self.opened, now], config);
         if self.offer.is_none() {
             self.distant.take();
         }
-        (self.opened, self.due) = (now, turn.next_step(now));
+        (self.opened, self.due) = (now, turn.next_beat(beat));
         true
     }
 

@@ -58,7 +58,8 @@ impl View {
             return;
         }
         let sees_any = |from: Viewpoint| places.iter().any(|(pose, layer)| from.sees(pose, *layer));
-        let soonest = |viewer: &Viewer| (self.now + 1).max(viewer.looked + SHORTEST_GAP);
+        let wait = |viewer: &Viewer| (viewer.looked + SHORTEST_GAP).saturating_sub(self.now).max(1);
+        let soonest = |viewer: &Viewer| self.beat() + wait(viewer);
         let waiting = viewers.filter(|viewer| {
             soonest(viewer) < viewer.due
                 && viewer.ration.can_afford_extra_frame()

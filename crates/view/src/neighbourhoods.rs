@@ -16,7 +16,7 @@ use meridian_world::{HashMap, Place};
 use slab::Slab;
 
 use crate::{
-    Config, Step, UNPOISONED, Viewer, districts::District, row::Row, stagger::Turn,
+    Beats, Config, Step, UNPOISONED, Viewer, districts::District, row::Row, stagger::Turn,
     tracks::SpareTables,
 };
 
@@ -134,7 +134,13 @@ impl Neighbourhoods {
 
     /// Has a viewer sit among those that have this `turn`. Returns whether they are served `now`.
     #[inline]
-    pub fn attend(&mut self, viewer: &mut Viewer, turn: Turn, now: Step, config: &Config) -> bool {
+    pub fn attend(
+        &mut self,
+        viewer: &mut Viewer,
+        turn: Turn,
+        (now, beat): (Step, Beats),
+        config: &Config,
+    ) -> bool {
         let seating = match viewer.seating.filter(|it| it.turn == turn) {
             Some(seating) => seating,
             None => {
@@ -145,7 +151,7 @@ impl Neighbourhoods {
             }
         };
         let district = &mut self.districts[seating.district];
-        if district.open_if_due(turn, now, config) {
+        if district.open_if_due(turn, (now, beat), config) {
             self.open.push(seating.district);
         }
         if !district.is_open(now) {

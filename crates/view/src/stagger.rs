@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use meridian_index::Square;
 use meridian_world::HashMap;
 
-use crate::Step;
+use crate::{Beats, Step};
 
 /// So many viewers of one cell go together, however full their step is.
 const BATCH: u32 = 128;
@@ -71,8 +71,8 @@ impl Turn {
         Self { square: self.square.map(|it| it >> DISTRICT_BITS), ..self }
     }
 
-    /// Its first step after `now`.
-    pub fn next_step(self, now: Step) -> Step {
+    /// Its first beat after `now`.
+    pub fn next_beat(self, now: Beats) -> Beats {
         now + self.tick - (now + self.tick - self.phase as Step) % self.tick
     }
 }

@@ -5,7 +5,7 @@ use meridian_protocol::frame::Values;
 use meridian_world::{Layers, ObjectId, Place, Stamp, Version};
 
 use crate::{
-    Key, Standpoint, Step,
+    Beats, Key, Standpoint, Step,
     admission::Admission,
     clearance::{Clearance, Reveals},
     hearing::Hearing,
@@ -46,7 +46,7 @@ pub struct Viewer {
     pub(crate) last_packed_ms: u64,
     /// That of its next frame.
     pub(crate) turn: Option<Turn>,
-    pub(crate) due: Step,
+    pub(crate) due: Beats,
     /// Until this step, it is due at every one if its arrival isn't complete.
     pub(crate) hurried_until: Step,
     /// Where its last frame was seen from, at which version of its avatar and at what time, and until which step it counts as riding.

@@ -16,6 +16,8 @@ struct Crowd {
     tick: u64,
     /// So many count as the nearest.
     nearest: usize,
+    /// So many steps put the turn off in each tick.
+    put_off: u64,
 }
 
 /// The worst of a few seconds. Ages are in ticks, which are also versions.
@@ -32,7 +34,7 @@ impl Crowd {
         let mut stage = Stage::new();
         let mut client = stage.connect(AVATAR, 0, Set::default());
         client.viewer.set_budget(budget_bytes_per_s);
-        let mut crowd = Self { stage, client, size, place, tick: 0, nearest: 200 };
+        let mut crowd = Self { stage, client, size, place, tick: 0, nearest: 200, put_off: 0 };
         crowd.play(4, size);
         crowd
     }
@@ -46,6 +48,7 @@ impl Crowd {
         for _ in 0..ticks {
             self.tick += 1;
             (1..=movers).for_each(|id| self.stage.put(id, (self.place)(id, self.tick)));
+            (0..self.put_off).for_each(|_| self.stage.view.put_turns_off());
             (0..4).for_each(|_| self.stage.step([]));
             self.stage.step([&mut self.client]);
             figures.bytes_per_s += self.client.written.bytes * TICKS_PER_S / ticks;
@@ -114,6 +117,31 @@ fn a_crowded_viewer_gets_its_nearest_at_once_and_the_rest_in_turn() {
         assert!(figures.bytes_per_s < 170_000, "{figures:?}");
         assert!(crowd.client.viewer.is_throttled());
     }
+}
+
+#[test]
+fn while_turns_are_put_off_a_crowds_distant_objects_keep_their_pace() {
+    let mut crowd = Crowd { put_off: 3, ..Crowd::new(4_000, 0, tower) };
+    crowd.play(2, crowd.size);
+    let figures = crowd.play(5, crowd.size);
+    let age_ms = figures.age * (5 + crowd.put_off) * 20;
+    assert!(figures.nearest_age == 0 && age_ms <= 1_700, "{figures:?}");
+}
+
+#[test]
+fn a_turn_that_is_put_off_comes_so_many_steps_later() {
+    let Crowd { mut stage, mut client, .. } = Crowd::new(300, 0, tower);
+    let mut wait_for_turn = |put_off| {
+        let began = stage.view.steps();
+        (0..put_off).for_each(|_| stage.view.put_turns_off());
+        while !stage.view.is_due(&client.viewer) {
+            stage.step([]);
+        }
+        stage.step([&mut client]);
+        stage.view.steps() - began
+    };
+    wait_for_turn(0);
+    assert_eq!([0, 1, 7, 0].map(wait_for_turn), [5, 6, 12, 5]);
 }
 
 #[test]
