@@ -1,11 +1,21 @@
 //! What gives way when a server has more than it can do, and in what order.
+//!
+//! It measures the time that the front's and the views' steps take, and hears the cluster's median load. From those it
+//! works out one [`Policy`] in each step, which the rest of the server only reads. All of it ends as the steps grow short.
+//!
+//! A slow server works in *rounds*. In each, a viewer gets one frame and one message, and a writer one turn to send its
+//! newest moves. So a round costs the same however long it lasts. `journal/rounds.md` has the figures.
 
 use std::time::Duration;
 
 use meridian_mesh::{Load, LoadMeter};
-use meridian_world::{Moment, timing, trial};
+use meridian_world::{Moment, timing};
 
 const PUSHING_BACK_FROM: Load = Load(2 * Load::FAR_BEHIND.0);
+/// Each step costs an entry and its fsyncs, however little is in it. Fewer would slow a change's hops.
+const MOST_STEPS_A_ROUND: u32 = 25;
+/// A round is slower than its server's load says, since the threads take turns.
+const ROUNDS_OF_SILENCE: u32 = 3;
 
 /// Each level also does what those before it do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,90 +31,88 @@ pub enum OverloadLevel {
     PushingBack,
 }
 
-/// A front's load, and the level that follows from it.
+/// All that a server does differently for its load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Policy {
+    /// What is giving way.
+    pub level: OverloadLevel,
+    /// How well the front and the views keep up.
+    pub load: Load,
+    /// About how long a round takes, while the server works in rounds.
+    pub round: Option<Duration>,
+    /// The least time from one of the front's steps to the next.
+    pub step: Duration,
+    /// What clients are to put up with. If it is over the usual, they dial no spares.
+    pub silence: Duration,
+    /// Whether steps overrun or timeouts are stretched, so that no client can be timed.
+    pub is_late: bool,
+    /// Whether steps are so slow that all input waits for about a second or more, however little of it there is.
+    pub is_slow_to_read: bool,
+}
+
+impl Policy {
+    /// Whether distant objects are slowed.
+    pub fn is_rationing(&self) -> bool {
+        self.level >= OverloadLevel::Rationing
+    }
+}
+
+/// A front's load, and the policy that follows from it. All its moments are the steady clock's.
 pub struct Overload {
     step: Duration,
     last_step: Option<Moment>,
     last_took: Duration,
+    /// Whether the step under way began a tick or more after the last. That is no load yet, but the next may be
+    /// too long for any warning.
+    is_step_slow: bool,
+    /// Until then clients stay warned, since each warning costs a message to every one.
+    warned_until: Moment,
     load: LoadMeter,
     /// The same, but a step in which regions were behind with their answers counts as a very slow
     /// one. That may be another machine's fault, so it isn't part of this one's load.
     pressure: LoadMeter,
     /// That of the thread that runs the views.
     views_load: Load,
-    level: OverloadLevel,
+    /// The median of all servers'. Hosts see an overload within a few heartbeats, and a front only after two slow steps.
     cluster_load: Load,
-    is_late: bool,
-    planned: Duration,
+    policy: Policy,
 }
 
 impl Overload {
     /// For a server that should step this often.
     pub fn new(step: Duration) -> Self {
-        let (meter, level) = (LoadMeter::new(step), OverloadLevel::None);
+        let meter = LoadMeter::new(step);
         Self {
             step,
             last_step: None,
             last_took: Duration::ZERO,
+            is_step_slow: false,
+            warned_until: Moment(0),
             load: meter,
             pressure: meter,
             views_load: Load(0),
-            level,
             cluster_load: Load(0),
-            is_late: false,
-            planned: step,
+            policy: Policy {
+                level: OverloadLevel::None,
+                load: Load(0),
+                round: None,
+                step,
+                silence: timing::CLIENT_SILENCE,
+                is_late: false,
+                is_slow_to_read: false,
+            },
         }
     }
 
-    /// A step begins, by the steady clock.
+    /// A step begins.
     pub fn note_step(&mut self, now: Moment, has_backlog: bool) {
         let stride = now - self.last_step.replace(now).unwrap_or(now);
         // A thread that is starved while it sleeps has short steps that begin late.
-        let took = self.last_took.max(stride.saturating_sub(self.planned));
+        let took = self.last_took.max(stride.saturating_sub(self.policy.step));
         self.load.record(stride, took);
         self.pressure.record(stride, if has_backlog { Duration::MAX } else { took });
-        self.level = match self.pressure.load().max(self.views_load) {
-            load if load >= PUSHING_BACK_FROM => OverloadLevel::PushingBack,
-            load if load >= Load::FAR_BEHIND => OverloadLevel::RefusingLogins,
-            load if load >= Load::OVERLOADED => OverloadLevel::Rationing,
-            // Rationed steps are lighter, so it doesn't stop where it began.
-            load if load >= Load::BEHIND => self.level.min(OverloadLevel::Rationing),
-            _ => OverloadLevel::None,
-        };
-        self.planned = self.step.max(self.round() * 10 / trial::get("perround", 250) as u32);
-        if !trial::on("beat") {
-            self.planned = self.step;
-        }
-    }
-
-    /// Most servers have this load.
-    pub fn note_cluster(&mut self, load: Load) {
-        self.cluster_load = load;
-    }
-
-    /// About how long it takes to serve everyone once.
-    pub fn round(&self) -> Duration {
-        timing::TICK * u32::from(self.load().max(self.cluster_load).0) / 100
-    }
-
-    /// Time between steps.
-    pub fn planned(&self) -> Duration {
-        self.planned
-    }
-
-    /// In rounds.
-    pub fn is_in_rounds(&self) -> bool {
-        self.is_overloaded() || self.cluster_load > Load::OVERLOADED
-    }
-
-    /// Late.
-    pub fn set_late(&mut self, is_late: bool) {
-        self.is_late = is_late;
-    }
-
-    /// Slow.
-    pub fn is_slow(&self) -> bool {
-        self.is_in_rounds() || self.is_late
+        self.is_step_slow = stride >= timing::TICK;
+        self.decide(now);
     }
 
     /// A step has ended.
@@ -117,25 +125,53 @@ impl Overload {
         self.views_load = load;
     }
 
-    /// How well the front and the views keep up.
-    pub fn load(&self) -> Load {
-        self.load.load().max(self.views_load)
+    /// The host has said what the `median` load of all servers is. If they are overloaded, the next step may be far off.
+    pub fn note_cluster(&mut self, now: Moment, median: Load) {
+        self.cluster_load = median;
+        if median > Load::OVERLOADED {
+            self.decide(now);
+        }
     }
 
-    /// Whether steps are so slow that all input waits for about a second or more, however little of it there is.
-    pub fn is_slow_to_read(&self) -> bool {
-        self.level == OverloadLevel::PushingBack && self.load() >= PUSHING_BACK_FROM
+    /// What to do until the next step.
+    pub fn policy(&self) -> Policy {
+        self.policy
     }
 
-    /// Whether anything has had to give way.
-    pub fn is_overloaded(&self) -> bool {
-        self.level > OverloadLevel::None
+    fn decide(&mut self, now: Moment) {
+        let level = match self.pressure.load().max(self.views_load) {
+            load if load >= PUSHING_BACK_FROM => OverloadLevel::PushingBack,
+            load if load >= Load::FAR_BEHIND => OverloadLevel::RefusingLogins,
+            load if load >= Load::OVERLOADED => OverloadLevel::Rationing,
+            // Rationed steps are lighter, so it doesn't stop where it began.
+            load if load >= Load::BEHIND => self.policy.level.min(OverloadLevel::Rationing),
+            _ => OverloadLevel::None,
+        };
+        let load = self.load.load().max(self.views_load);
+        let is_cluster_overloaded = self.cluster_load > Load::OVERLOADED;
+        let is_in_rounds =
+            self.is_step_slow || is_cluster_overloaded || level > OverloadLevel::None;
+        if is_in_rounds {
+            self.warned_until = now + timing::CLIENT_SILENCE;
+        }
+        let round = round_at(load.max(self.cluster_load));
+        // A server that is slow alone is about to send its clients away, so it asks no more of them than it must.
+        let wanted_s = (round_at(self.cluster_load) * ROUNDS_OF_SILENCE).as_secs_f32().ceil();
+        let silence = Duration::from_secs_f32(wanted_s).max(timing::SILENCE_WHEN_SLOW);
+        self.policy = Policy {
+            level,
+            load,
+            round: is_in_rounds.then_some(round),
+            step: self.step.max(round / MOST_STEPS_A_ROUND),
+            silence: if now < self.warned_until { silence } else { timing::CLIENT_SILENCE },
+            is_late: load > Load::FULL || is_cluster_overloaded,
+            is_slow_to_read: level == OverloadLevel::PushingBack && load >= PUSHING_BACK_FROM,
+        };
     }
+}
 
-    /// What is giving way now.
-    pub fn level(&self) -> OverloadLevel {
-        self.level
-    }
+fn round_at(load: Load) -> Duration {
+    timing::TICK * u32::from(load.min(Load::MAX).0) / u32::from(Load::FULL.0)
 }
 
 #[cfg(test)]
@@ -149,7 +185,7 @@ mod tests {
         for stride_ms in runs.iter().flat_map(|&(count, ms)| (0..count).map(move |_| ms)) {
             now = now + Duration::from_millis(stride_ms);
             overload.note_step(now, has_backlog);
-            levels.push(overload.level());
+            levels.push(overload.policy().level);
         }
         levels.dedup();
         levels

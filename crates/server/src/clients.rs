@@ -183,7 +183,13 @@ impl Clients {
         });
         self.intake = intake;
         let (most, wait) = (self.intake.allowance(), front.callers_wait(now));
-        let room = self.room().min(most.saturating_sub(if wait.is_zero() { self.lobby.len() } else { 0 }));
+        // Those who wait in the kernel cost nothing, so the lobby is only for those whose time there counts.
+        let is_waited_in = wait.is_some_and(|it| !it.is_zero());
+        let room = self.room().min(if is_waited_in {
+            most
+        } else {
+            most.saturating_sub(self.lobby.len())
+        });
         iter::from_fn(|| self.listener.accept()).take(room).for_each(|it| self.lobby.push(now, it));
         let arrivals = Vec::from_iter(iter::from_fn(|| self.lobby.pop(now, wait)).take(most));
         self.is_lobby_due = self.lobby.has_due(now, wait);
@@ -267,7 +273,9 @@ impl Clients {
     }
 
     fn has_arrivals(&self) -> bool {
-        self.intake.has_unserved() || self.is_lobby_due || self.listener.is_ready() && self.room() > 0
+        self.intake.has_unserved()
+            || self.is_lobby_due
+            || self.listener.is_ready() && self.room() > 0
     }
 
     /// How many more connections may be accepted now.

@@ -21,16 +21,16 @@ impl Lobby {
         self.0.push_back((now, tcp));
     }
 
-    /// Whether any caller has been here for so long a `wait`.
-    pub fn has_due(&self, now: Moment, wait: Duration) -> bool {
-        self.0.front().is_some_and(|(since, _)| now - *since >= wait)
+    /// Whether any caller has been here for so long a `wait`. Only a slow server has one.
+    pub fn has_due(&self, now: Moment, wait: Option<Duration>) -> bool {
+        self.0.front().is_some_and(|(since, _)| Some(now - *since) >= wait)
     }
 
-    /// The next such caller. Those that have hung up meanwhile are dropped.
-    pub fn pop(&mut self, now: Moment, wait: Duration) -> Option<TcpStream> {
+    /// The next such caller. Those that have hung up on a slow server are dropped.
+    pub fn pop(&mut self, now: Moment, wait: Option<Duration>) -> Option<TcpStream> {
         loop {
-            let (since, tcp) = self.0.pop_front_if(|(since, _)| now - *since >= wait)?;
-            if since == now || !has_hung_up(&tcp) {
+            let (since, tcp) = self.0.pop_front_if(|(since, _)| Some(now - *since) >= wait)?;
+            if wait.is_none() && since == now || !has_hung_up(&tcp) {
                 return Some(tcp);
             }
         }
@@ -58,7 +58,7 @@ mod tests {
     #[test]
     fn a_caller_waits_its_time_and_one_that_has_hung_up_is_dropped_unread() {
         let listener = net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let (mut lobby, wait) = (Lobby::default(), Duration::from_secs(1));
+        let (mut lobby, wait) = (Lobby::default(), Some(Duration::from_secs(1)));
         let [spare, player] = [(); 2].map(|()| {
             let mut caller = net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
             caller.write_all(b"hello").unwrap();
@@ -70,7 +70,7 @@ mod tests {
         while !has_hung_up(&lobby.0[0].1) {
             std::thread::yield_now();
         }
-        let next = lobby.pop(Moment(0) + wait, wait).unwrap();
+        let next = lobby.pop(Moment(1_000_000), wait).unwrap();
         assert_eq!((next.peer_addr().unwrap(), lobby.len()), (player.local_addr().unwrap(), 0));
     }
 }

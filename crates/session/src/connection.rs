@@ -1,7 +1,6 @@
 //! One client's connection, from its upgrade to its end.
 
-use std::time::Duration;
-
+use meridian_balancer::Policy;
 use meridian_gateway::ConnectionId;
 use meridian_protocol::{
     Features, Malformed,
@@ -171,10 +170,7 @@ impl<O: Outlet> Connection<O> {
             shared,
         )?);
         // The end of this step may be further off than the client would wait, and it would try server after server.
-        self.line.set_patience(shared.silence);
-        if shared.is_cluster_overloaded {
-            self.limit_credit();
-        }
+        self.prepare_warning(cx.real_now, cx.policy);
         self.line.speak(cx.now);
         self.line.takes_parts = Features::known(hello.features).has(Features::PARTS);
         Ok(())
@@ -212,17 +208,18 @@ impl<O: Outlet> Connection<O> {
         if self.line.is_watched() { 0 } else { self.steps_between_frames(me) as u8 }
     }
 
-    /// Has its client merge its moves, from the next message on.
-    pub(crate) fn limit_credit(&mut self) {
+    fn prepare_warning(&mut self, real_now: Moment, policy: Policy) {
         if let Stage::Session(session) = &mut self.stage {
-            session.set_credit(true, &mut self.line.notice);
+            self.line.set_patience(policy.silence);
+            session.grant_credit(&mut self.line.notice, real_now, policy);
         }
     }
 
-    /// Has its client put up with this much `silence`.
-    pub(crate) fn ask_for_patience(&mut self, now: Moment, silence: Duration) {
+    /// Tells its client at once to be patient, and to merge its moves.
+    pub(crate) fn warn(&mut self, cx: &Context) {
         if let Stage::Session(_) = &self.stage {
-            self.line.ask_for_patience(now, silence);
+            self.prepare_warning(cx.real_now, cx.policy);
+            self.line.speak(cx.now);
         }
     }
 
@@ -230,18 +227,15 @@ impl<O: Outlet> Connection<O> {
     pub(crate) fn end_step(
         &mut self,
         (now, me): (Moment, ServerId),
-        (patience, rested): (Duration, u8),
-        slow: Option<f32>,
+        (policy, stretch): (Policy, f32),
+        rested: u8,
         buffer: &mut Vec<u8>,
     ) {
         if let Stage::Session(_) = &self.stage {
-            if slow.is_some() || meridian_world::trial::on("ride") {
-                self.line.set_patience(patience);
-            } else {
-                self.line.ask_for_patience(now, patience);
-            }
+            self.line.set_patience(policy.silence);
             self.line.note_silent_steps(rested.into());
-            self.line.end_step(now, self.steps_between_frames(me), slow, buffer);
+            let rounds = policy.round.map(|round| (round, stretch));
+            self.line.end_step(now, self.steps_between_frames(me), rounds, buffer);
         }
     }
 

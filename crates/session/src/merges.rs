@@ -3,34 +3,38 @@
 //! The server grants *credit* as it reads, and not as regions answer, so a stopped region holds up no
 //! other's moves. `journal/merging-at-the-writer.md` has the figures.
 
-use std::{iter::Peekable, vec};
+use std::{iter::Peekable, time::Duration, vec};
 
 use meridian_protocol::{
     Submit,
     wire::{Merge, Notice},
 };
 use meridian_region::Replaced;
+use meridian_world::Moment;
 
 use crate::farewell::Farewell;
 
-/// What a client with the feature `MERGES` was last told.
+/// What a client with the feature `MERGES` was last told, and when by the steady clock.
 #[derive(Default)]
-pub(crate) struct Credit(u64, pub meridian_world::Moment);
+pub(crate) struct Credit {
+    below: u64,
+    since: Moment,
+}
 
 impl Credit {
-    pub fn grant_in_turn(&mut self, now: meridian_world::Moment, round: std::time::Duration, last_sequence: u64, notice: &mut Notice) {
-        if self.0 == 0 || self.0 <= last_sequence && now - self.1 >= round {
-            self.1 = now;
-            self.grant(true, last_sequence, notice);
-        }
-    }
-
-    /// Lets the client send one more round, once the changes up to `last_sequence` are all that it has
-    /// sent. With no `is_limited`, it may send freely.
-    pub fn grant(&mut self, is_limited: bool, last_sequence: u64, notice: &mut Notice) {
-        let credit = if is_limited { last_sequence.saturating_add(1) } else { 0 };
-        if std::mem::replace(&mut self.0, credit) != credit {
-            notice.credit = Some(credit);
+    /// Lets the client send once more, when the changes up to `last_sequence` are all that it has sent, and at least so
+    /// long a `gap` after the last time. With no `gap`, it may send freely.
+    pub fn grant(
+        &mut self,
+        now: Moment,
+        gap: Option<Duration>,
+        last_sequence: u64,
+        notice: &mut Notice,
+    ) {
+        let below = gap.map_or(0, |_| last_sequence.saturating_add(1));
+        let is_time = self.below == 0 || gap.is_none_or(|gap| now - self.since >= gap);
+        if below != self.below && is_time {
+            (*self, notice.credit) = (Self { below, since: now }, Some(below));
         }
     }
 }

@@ -241,7 +241,7 @@ impl Redirects {
     fn avoid_broken_link(&mut self, server: ServerId, lot: u64, cx: &Context) -> Option<Redirect> {
         // An overloaded server may only be slow to answer, and a move would add to its work.
         let is_well = |it: &Presence| it.health > Health::Slow && it.load < Load::FULL;
-        if cx.is_late || !cx.balancer.presence_of(server).is_some_and(is_well) {
+        if cx.policy.is_late || !cx.balancer.presence_of(server).is_some_and(is_well) {
             return None;
         }
         let has_stayed = self.sent_to == Some(server);

@@ -3,11 +3,11 @@
 use std::{collections::BTreeSet, mem, time::Duration};
 
 use meridian_access::{Accounts, TokenKey};
-use meridian_balancer::OverloadLevel;
+use meridian_balancer::{OverloadLevel, Policy};
 use meridian_gateway::{ConnectionId, Gateway, Pending};
 use meridian_region::{Answer, Operation, Takeover, WriterId};
 use meridian_relay::{FromView, ToView, ViewId};
-use meridian_world::{HashMap, Moment, RegionId, ServerId, World, limits, timing, trial};
+use meridian_world::{HashMap, Moment, RegionId, ServerId, World, limits, timing};
 
 use crate::{
     Config, Connection, Context, Outlet, SessionCounters, context::Shared, farewell::Farewell,
@@ -29,10 +29,8 @@ pub struct Sessions<O> {
     /// Connections with a large scan or a ruling under way.
     scanning: BTreeSet<ConnectionId>,
     closed: Vec<O>,
-    /// How many times the usual silence clients are to put up with.
-    patience: u32,
-    /// Until then this server's steps may be too slow for it to speak as often as usual.
-    behind_until: Moment,
+    /// What clients are to put up with, as of the last step.
+    silence: Duration,
 }
 
 impl<O: Outlet> Sessions<O> {
@@ -46,8 +44,7 @@ impl<O: Outlet> Sessions<O> {
             unplaced: BTreeSet::new(),
             scanning: BTreeSet::new(),
             closed: Vec::new(),
-            patience: 1,
-            behind_until: Moment(0),
+            silence: timing::CLIENT_SILENCE,
         }
     }
 
@@ -67,7 +64,7 @@ impl<O: Outlet> Sessions<O> {
         {
             self.strangers.remove(&id);
         }
-        if cx.is_slow_to_read {
+        if cx.policy.is_slow_to_read {
             self.handle_wait(id);
         }
     }
@@ -214,8 +211,8 @@ impl<O: Outlet> Sessions<O> {
     }
 
     fn review(&mut self, cx: &mut Context, id: ConnectionId) {
-        let reading = match self.wants_input(cx.now, id, cx.gateway, cx.overload) {
-            true if cx.is_slow_to_read => Reading::Slow,
+        let reading = match self.wants_input(cx.now, id, cx.gateway, cx.policy.level) {
+            true if cx.policy.is_slow_to_read => Reading::Slow,
             true => Reading::Prompt,
             false => Reading::Stopped,
         };
@@ -224,71 +221,27 @@ impl<O: Outlet> Sessions<O> {
         });
     }
 
-    /// The clock for timeouts now runs so many times slower than real time. Signs of life go by
-    /// that clock, so clients are told to put up with longer silences.
-    pub fn set_stretch(&mut self, now: Moment, stretch: f32) {
-        self.shared.accounts.set_stretch(stretch);
-        // In few steps, and down only at the end, since each costs a message to every client.
-        let needed = (stretch.ceil() as u32).next_power_of_two();
-        if needed > self.patience && !trial::on("ride") {
-            self.shared.silence = timing::CLIENT_SILENCE * needed;
-            // The end of the next step may be further off than they would wait. So may the next frame, and
-            // until they hear of credit, they add to what the step after must read.
-            self.table.wake_all();
-            for (connection, _) in self.table.awake() {
-                connection.limit_credit();
-                connection.ask_for_patience(now, self.shared.silence);
-            }
-        }
-        self.patience = if needed == 1 { 1 } else { self.patience.max(needed) };
-        self.shared.is_cluster_overloaded = needed > 1;
-    }
-
-    /// Warn.
-    pub fn warn(&mut self, now: Moment) -> bool {
-        let silence = Duration::from_millis(trial::get("onsetms", 4000));
-        let is_news = self.shared.silence <= timing::CLIENT_SILENCE + timing::TICK;
+    /// If the server has just become slow, tells every client so, and returns true. Otherwise they would all dial spares,
+    /// then give the server up, and meanwhile send more moves than it could ever read.
+    pub fn warn(&mut self, cx: &Context) -> bool {
+        let is_news = self.silence == timing::CLIENT_SILENCE && cx.policy.silence > self.silence;
         if is_news {
-            self.shared.silence = silence;
+            self.silence = cx.policy.silence;
             self.table.wake_all();
-            for (connection, _) in self.table.awake() {
-                connection.limit_credit();
-                connection.ask_for_patience(now, silence);
-            }
+            self.table.awake().for_each(|(connection, _)| connection.warn(cx));
         }
         is_news
     }
 
-    /// This server is behind with its steps. Its clients must not all dial spares on that account.
-    pub fn note_behind(&mut self, now: Moment) {
-        self.behind_until = now + timing::CLIENT_SILENCE;
-    }
-
-    /// Sends what has waited long enough for a frame, and signs of life.
-    pub fn end_step(&mut self, now: Moment, round: Option<Duration>, stretch: f32) {
-        // Any silence beyond the usual one tells clients to dial no spares.
-        let least = if now < self.behind_until {
-            timing::CLIENT_SILENCE + timing::TICK
-        } else {
-            Duration::ZERO
-        };
-        let silence = least.max(timing::CLIENT_SILENCE * self.patience);
-        let silence = match round {
-            Some(round) if trial::on("ride") && trial::on("silence") => {
-                let wanted = (round * trial::get("silencepc", 300) as u32 / 100).max(Duration::from_millis(trial::get("silencems", 4000)));
-                Duration::from_millis((wanted.as_millis() as u64).next_multiple_of(500))
-            }
-            _ if trial::on("ride") && now < self.behind_until => silence.max(self.shared.silence),
-            _ => silence,
-        };
-        let slow = round.filter(|_| trial::on("ride")).map(|_| stretch);
-        if mem::replace(&mut self.shared.silence, silence) != silence {
+    /// Sends what has waited long enough for a frame, and signs of life. `now` runs `stretch` times slower than real time.
+    pub fn end_step(&mut self, now: Moment, policy: Policy, stretch: f32) {
+        if mem::replace(&mut self.silence, policy.silence) != policy.silence {
             self.table.wake_all();
         }
         let Shared { me, buffer, backlogs_bytes, .. } = &mut self.shared;
         *backlogs_bytes = 0;
         for (connection, rested) in self.table.awake() {
-            connection.end_step((now, *me), (silence, rested), slow, buffer);
+            connection.end_step((now, *me), (policy, stretch), rested, buffer);
             *backlogs_bytes += connection.outlet_mut().backlog_bytes();
         }
     }

@@ -85,8 +85,10 @@ pub const FIRST_RESTART: Duration = times(10, HEARTBEAT);
 pub const SPARE_AFTER: Duration = times(3, TICK);
 /// A client tries other servers after this long without a word, unless it has been told otherwise.
 pub const CLIENT_SILENCE: Duration = ms(1500);
-/// However slow its steps are, a server speaks to each client this often.
+/// A server that keeps up speaks to each client at least this often.
 pub const SIGN_OF_LIFE: Duration = part(3, CLIENT_SILENCE);
+/// The least that a slow server asks its clients to bear in its place. If it then fails, they are still back in time.
+pub const SILENCE_WHEN_SLOW: Duration = times(2, CLIENT_SILENCE);
 /// A front that has announced nothing for this long is stuck, and its clients are leaving.
 pub const FRONT_SILENCE: Duration = CLIENT_SILENCE;
 /// A view on a server that is well has said nothing for this long only if the fronts' link is down.
@@ -233,7 +235,7 @@ const _: () = {
     // A spare is open by the time that a silent server is gone, and a server that is on time gives no cause for one.
     rising(&[times(2, TICK), SPARE_AFTER, PARTNER_SILENCE]);
     // One lost sign of life doesn't move a client.
-    rising(&[TICK, times(2, SIGN_OF_LIFE), CLIENT_SILENCE]);
+    rising(&[TICK, times(2, SIGN_OF_LIFE), CLIENT_SILENCE, SILENCE_WHEN_SLOW, RECOVERY]);
     // A planned change of owner ends before anything is sent twice.
     rising(&[
         REPEAT_AFTER_LOSS,

@@ -119,7 +119,7 @@ fn a_welcome_in_an_overload_asks_for_patience_since_the_next_step_may_be_seconds
     hear_of_load(&mut town, Duration::ZERO, Load::MAX);
     let newcomer = Loader::new(&mut town);
     let welcome = notices(&mut town, newcomer.line).into_iter().find(|it| it.welcome.is_some());
-    assert_eq!(welcome.unwrap().max_silence_ms, 12_000);
+    assert_eq!(welcome.unwrap().max_silence_ms, 6_000);
 }
 
 #[test]

@@ -5,7 +5,6 @@ use std::{collections::VecDeque, sync::Arc};
 use bytes::Bytes;
 use meridian_balancer::{Balancer, Overload};
 use meridian_gateway::{Clients, ConnectionId, Gateway, Pending, Sighting, Subject};
-use meridian_mesh::Load;
 use meridian_placement::Map;
 use meridian_region::{Answer, Operation, WriterId};
 use meridian_relay::{Body, FromView, Message, Received, Relay, ViewId};
@@ -97,10 +96,7 @@ impl<O: Outlet> Parts<O> {
             gateway: &mut self.gateway,
             exchange: &mut self.exchange,
             locate: &|id| self.mirror.locate(id),
-            overload: self.overload.level(),
-            is_late: self.overload.load() > Load::FULL || self.timeouts.stretch() > 1.0,
-            round: self.overload.is_slow().then(|| self.overload.round()),
-            is_slow_to_read: self.overload.is_slow_to_read(),
+            policy: self.overload.policy(),
         };
         act(&mut self.sessions, &mut context)
     }
@@ -202,8 +198,7 @@ impl<O: Outlet> Parts<O> {
         self.with_sessions(now, |sessions, cx| sessions.make_rounds(cx, share, missed_steps));
         self.exchange.handle_step(now, &mut TalkLines(&mut self.sessions, now));
         self.deliver();
-        let round = self.overload.is_slow().then(|| self.overload.round());
-        self.sessions.end_step(now, round, self.timeouts.stretch());
+        self.sessions.end_step(now, self.overload.policy(), self.timeouts.stretch());
     }
 
     /// Has the gateway read an object that the views need news of.

@@ -108,8 +108,10 @@ impl Cpu {
 
     /// The threads that are getting on with their work.
     fn running(&self) -> impl Iterator<Item = usize> + use<> {
-        let (left_us, is_host_alone) = (self.left_us, self.is_host_first && self.is_busy(Thread::Host));
-        (0..3).filter(move |&it| left_us[it] > 0.0 && (it == Thread::Host as usize || !is_host_alone))
+        let (left_us, is_host_alone) =
+            (self.left_us, self.is_host_first && self.is_busy(Thread::Host));
+        (0..3)
+            .filter(move |&it| left_us[it] > 0.0 && (it == Thread::Host as usize || !is_host_alone))
     }
 
     /// The share of a core that each busy thread has.
