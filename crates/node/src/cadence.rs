@@ -14,6 +14,8 @@ const STEADY_BEATS: u8 = 4;
 const LONGEST_MERGED_STEP: Load = Load(180);
 /// For each beat that is served. Beyond this the view's clock falls behind too, so no view is taken for abandoned.
 const MOST_PUT_OFF: u32 = 2;
+/// A slow server's step serves one more beat for each such span since the last, so other work can't crowd frames out.
+const LONGEST_BEAT: Duration = Duration::from_millis(400);
 
 /// All its moments are the steady clock's.
 pub(crate) struct Cadence {
@@ -68,10 +70,16 @@ impl Stride {
     /// A server with time to spare serves all who are due. On one that has none, such a step would only make the
     /// next longer, until each took a whole tick and its last frames were a tick old. So that one's steps stay short,
     /// and its tick grows by as much as it is short of time. See journal/no-cliff.md.
-    pub fn portion(self, tick: u32, load: Load) -> Portion {
+    ///
+    /// A server that `is_in_rounds` doesn't go by its `load`, which takes two slow steps to rise.
+    pub fn portion(self, tick: u32, load: Load, is_in_rounds: bool) -> Portion {
         let passed = (1 + self.missed).min(tick);
-        let most = u32::from(LONGEST_MERGED_STEP.0 / load.0.max(1)).max(1);
-        let served = if self.is_cued { passed.min(most) } else { passed };
+        let most = match (self.is_cued, is_in_rounds) {
+            (false, _) => 1,
+            (true, true) => 1 + self.length.div_duration_f32(LONGEST_BEAT) as u32,
+            (true, false) => u32::from(LONGEST_MERGED_STEP.0 / load.0.max(1)).max(1),
+        };
+        let served = passed.min(most);
         Portion { served, put_off: (passed - served).min(MOST_PUT_OFF * served) }
     }
 }
@@ -227,11 +235,22 @@ mod tests {
     #[test]
     fn a_late_step_serves_only_as_many_beats_as_leave_it_short() {
         let portion = |(missed, load)| {
-            let it = Stride { missed, is_cued: true, ..Stride::default() }.portion(5, Load(load));
+            let it =
+                Stride { missed, is_cued: true, ..Stride::default() }.portion(5, Load(load), false);
             [it.served, it.put_off]
         };
         let cases = [(0, 500), (47, 0), (3, 60), (1, 110), (47, 2000)];
         assert_eq!(cases.map(portion), [[1, 0], [5, 0], [3, 1], [1, 1], [1, 2]]);
+    }
+
+    #[test]
+    fn a_step_in_rounds_serves_one_beat_whatever_its_load_unless_steps_are_far_apart() {
+        let served = |ms| {
+            let length = Duration::from_millis(ms);
+            let stride = Stride { length, missed: 47, is_cued: true, ..Stride::default() };
+            stride.portion(5, Load(0), true).served
+        };
+        assert_eq!([100, 399, 400, 9000].map(served), [1, 1, 2, 5]);
     }
 
     #[test]

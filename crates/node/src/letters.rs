@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use meridian_balancer::{Busy, Headcount, Routes};
+use meridian_balancer::{Busy, Headcount, Policy, Routes};
 use meridian_feed::Move;
 use meridian_host::StampClock;
 use meridian_mesh::{Health, Load};
@@ -41,9 +41,7 @@ pub(crate) struct Cue {
     pub began: Moment,
     pub clock: Stamp,
     pub health: Health,
-    /// That of the front or of the views, whichever is higher.
-    pub load: Load,
-    pub is_overloaded: bool,
+    pub policy: Policy,
     pub is_starved: bool,
     /// How many times as long as usual timeouts take.
     pub stretch: f32,
