@@ -73,6 +73,8 @@ pub struct Overload {
     pressure: LoadMeter,
     /// That of the thread that runs the views.
     views_load: Load,
+    /// How long that takes until every viewer has had a turn.
+    lap: Duration,
     /// The median of all servers'. Hosts see an overload within a few heartbeats, and a front only after two slow steps.
     cluster_load: Load,
     policy: Policy,
@@ -91,6 +93,7 @@ impl Overload {
             load: meter,
             pressure: meter,
             views_load: Load(0),
+            lap: Duration::ZERO,
             cluster_load: Load(0),
             policy: Policy {
                 level: OverloadLevel::None,
@@ -121,8 +124,8 @@ impl Overload {
     }
 
     /// The thread that runs the views has said how well it keeps up.
-    pub fn note_views(&mut self, load: Load) {
-        self.views_load = load;
+    pub fn note_views(&mut self, load: Load, lap: Duration) {
+        (self.views_load, self.lap) = (load, lap);
     }
 
     /// The host has said what the `median` load of all servers is. If they are overloaded, the next step may be far off.
@@ -161,7 +164,7 @@ impl Overload {
         self.policy = Policy {
             level,
             load,
-            round: is_in_rounds.then_some(round),
+            round: is_in_rounds.then_some(round.max(self.lap)),
             step: self.step.max(round / MOST_STEPS_A_ROUND),
             silence: if now < self.warned_until { silence } else { timing::CLIENT_SILENCE },
             is_late: load > Load::FULL || is_cluster_overloaded,

@@ -76,11 +76,33 @@ impl Stride {
         let passed = (1 + self.missed).min(tick);
         let most = match (self.is_cued, is_in_rounds) {
             (false, _) => 1,
-            (true, true) => 1 + self.length.div_duration_f32(LONGEST_BEAT) as u32,
+            (true, true) => 1 + self.length.div_duration_f32(LONGEST_BEAT * crate::trial::get("beat", 100) as u32 / 100) as u32,
             (true, false) => u32::from(LONGEST_MERGED_STEP.0 / load.0.max(1)).max(1),
         };
         let served = passed.min(most);
         Portion { served, put_off: (passed - served).min(MOST_PUT_OFF * served) }
+    }
+}
+
+/// Measures how long it takes to serve a whole tick's beats.
+#[derive(Default)]
+pub(crate) struct Lap {
+    last: Duration,
+    /// The time and the beats of the lap under way.
+    so_far: Duration,
+    beats: u32,
+}
+
+impl Lap {
+    pub fn note_step(&mut self, stride: Duration, served: u32, tick: u32) {
+        (self.so_far, self.beats) = (self.so_far + stride, self.beats + served);
+        if self.beats >= tick {
+            *self = Self { last: self.so_far * tick / self.beats, ..Self::default() };
+        }
+    }
+
+    pub fn length(&self) -> Duration {
+        self.last.max(self.so_far)
     }
 }
 

@@ -1,6 +1,6 @@
 //! What a server's front and its views tell each other. Nothing is lost between them, or reordered.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use meridian_balancer::{Busy, Headcount, Policy, Routes};
 use meridian_feed::Move;
@@ -105,6 +105,8 @@ impl FromViews {
 #[derive(Debug, Default)]
 pub(crate) struct Report {
     pub load: Load,
+    /// How long it takes until every viewer has had a turn.
+    pub lap: Duration,
     /// Only the parts that are about the views' own thread.
     pub busy: Busy,
     /// Whether a login has waited so long for its first frame that no more should join it.
