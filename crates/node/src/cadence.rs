@@ -30,8 +30,6 @@ pub(crate) struct Cadence {
     cued: Option<Moment>,
     /// When the last step that had a cue began.
     served: Moment,
-    /// Whether the next cue starts a step, however late it is.
-    is_hurried: bool,
     publishers: BTreeMap<ServerId, Streak>,
     /// Until then, the views step only at their last look.
     late_until: Moment,
@@ -76,7 +74,7 @@ impl Stride {
         let passed = (1 + self.missed).min(tick);
         let most = match (self.is_cued, is_in_rounds) {
             (false, _) => 1,
-            (true, true) => 1 + self.length.div_duration_f32(LONGEST_BEAT * crate::trial::get("beat", 100) as u32 / 100) as u32,
+            (true, true) => 1 + self.length.div_duration_f32(LONGEST_BEAT) as u32,
             (true, false) => u32::from(LONGEST_MERGED_STEP.0 / load.0.max(1)).max(1),
         };
         let served = passed.min(most);
@@ -122,7 +120,6 @@ impl Cadence {
             began: now,
             cued: None,
             served: now,
-            is_hurried: false,
             publishers: BTreeMap::new(),
             late_until: now,
         }
@@ -147,17 +144,12 @@ impl Cadence {
         self.late_until = now + timing::DEADLINE;
     }
 
-    /// Has the views take their next step on any cue that they have not used yet, even a late one.
-    pub fn hurry(&mut self) {
-        self.is_hurried = true;
-    }
-
     /// When to call [`Self::is_due`] next, if the front's last step began at `cued`.
     ///
     /// A late front is waited for, but only for so much `patience`. It has to send every frame, so frames that
     /// were written meanwhile would only grow old. And if the whole process was paused, the feeds have yet to be read.
     pub fn next_look(&self, cued: Moment, patience: Duration) -> Moment {
-        let is_cued = cued >= self.beat || self.is_hurried && self.cued != Some(cued);
+        let is_cued = cued >= self.beat;
         // A step without a cue wrote no frames, so it doesn't put off one that can.
         let since = if self.cued == Some(cued) { self.began } else { self.served };
         if is_cued { self.look } else { self.look.max(since + patience) }
@@ -190,7 +182,7 @@ impl Cadence {
         let lateness = (now - self.look) + front_lateness.unwrap_or_default();
         let is_cued = self.cued.replace(cued) != Some(cued) || cued >= self.beat;
         if is_cued {
-            (self.is_hurried, self.served) = (false, now);
+            self.served = now;
         }
         let stride = Stride { length: now - self.began, lateness, missed, is_cued };
         let served = self.beat + self.step * missed;

@@ -216,13 +216,10 @@ impl<O: Outlet> Connection<O> {
     }
 
     /// Tells its client at once to be patient, and to merge its moves.
-    pub(crate) fn warn(&mut self, cx: &Context, is_split: bool) {
-        if let Stage::Session(session) = &self.stage {
-            let is_viewer = session.viewing().is_some();
+    pub(crate) fn warn(&mut self, cx: &Context) {
+        if let Stage::Session(_) = &self.stage {
             self.prepare_warning(cx.real_now, cx.policy);
-            if !(is_viewer && is_split) {
-                self.line.speak(cx.now);
-            }
+            self.line.speak(cx.now);
         }
     }
 

@@ -223,12 +223,12 @@ impl<O: Outlet> Sessions<O> {
 
     /// If the server has just become slow, tells every client so, and returns true. Otherwise they would all dial spares,
     /// then give the server up, and meanwhile send more moves than it could ever read.
-    pub fn warn(&mut self, cx: &Context, is_split: bool) -> bool {
+    pub fn warn(&mut self, cx: &Context) -> bool {
         let is_news = self.silence == timing::CLIENT_SILENCE && cx.policy.silence > self.silence;
         if is_news {
             self.silence = cx.policy.silence;
             self.table.wake_all();
-            self.table.awake().for_each(|(connection, _)| connection.warn(cx, is_split));
+            self.table.awake().for_each(|(connection, _)| connection.warn(cx));
         }
         is_news
     }

@@ -83,6 +83,8 @@ pub const LINK_PATIENCE: Duration = PEER_SILENCE.saturating_add(HEARTBEAT);
 pub const FIRST_RESTART: Duration = times(10, HEARTBEAT);
 /// A client asks another server about its own after this long without a word.
 pub const SPARE_AFTER: Duration = times(3, TICK);
+/// A slow server puts a handshake off for this long. By then a spare's own server has usually warned its clients.
+pub const WAIT_IN_LOBBY: Duration = ms(1000);
 /// A client tries other servers after this long without a word, unless it has been told otherwise.
 pub const CLIENT_SILENCE: Duration = ms(1500);
 /// A server that keeps up speaks to each client at least this often.
