@@ -82,8 +82,8 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The shell around the views](the-shell.md) | Local views are polled on news, and step when their feeds have come. | measured, one run each |
 | [Landing the crowd](landing-the-crowd.md) | Which of the crowd's prototypes went in, and where the concert's time goes. | measured, mostly in single runs |
 | [The engine's cost](the-engines-cost.md) | Nine small changes take a tenth off a crowd's frame. The rest is spread thin. | measured, on a busy machine |
-| [No cliff](no-cliff.md) | Pools borrow threads only from spare cores. | argued; the choice is measured |
-| [Handing frames over](hand-over.md) | Frames that go to the front as they are written: why that is not in yet. | simulated |
+| [No cliff](no-cliff.md) | Pools borrow threads only from spare cores, and late steps stay short. | argued; the choice is measured |
+| [Handing frames over](hand-over.md) | Frames go to the front as they are written. | simulated |
 | [One planner](one-planner.md) | A planner for crowds from counts: why it is not in yet, and what is left. | simulated |
 | [Patches](patches.md) | A crowd is cut along a curve, and only a crowd gets helpers. | measured against lots, in runs that were all late |
 | [Needless helpers](needless-helpers.md) | A server asks for help by its count of viewers. | traced |

@@ -1,7 +1,5 @@
 # Frames go to the front as they are written
 
-**This is not in the product.** The code is commit 8e42faba, and the next commit reverts it.
-
 ## Problem
 
 A step of the views kept all its frames until it ended. The front idled meanwhile, and then had them all at once. A late step of 100 ms made even its first frame 100 ms old.
@@ -17,7 +15,7 @@ A prototype saved 0.6 cores and 23 ms of lag at p99 in the concert, on another m
 
 Nothing is handed over while most servers are overloaded, or while any frame waits for a lease. Those steps end as they used to. Five unit tests cover the bound, the wake-ups, the two orders and the lease, and pass.
 
-## Why it is not in
+## Why it was first left out
 
 - **`nor_while_they_have_a_thirtieth` fails.** Near objects pause for 5,277 ms, against a limit of 5,000. It passes at 9d3c2c9c, which lacks the change.
 - **A wrong guess:** that small parts cost a starved front more rounds and packets. With no hand-over on a starved server, the pause was the same to the microsecond.
@@ -49,4 +47,4 @@ So it is what happens before the fault that fails the story. Earlier frames prob
 
 Over a third miss the limit either way, and in one city near objects stay stopped for 20 s. These runs don't rule out that the hand-over costs 0.3 s.
 
-**Rejected:** having the simulator hold the parts. The story then passes, but only because it no longer sees the change. The hand-over stays out until a region gets away from two very slow servers with real margin.
+**Rejected:** having the simulator hold the parts. The story then passes, but only because it no longer sees the change. The hand-over stayed out until a region got away from two very slow servers with real margin.

@@ -29,7 +29,7 @@ Figures marked *Zen 3* are from those prototypes. The others are from a virtual 
 | A login that is refused in a rush comes back after 0.4 s, and not 2 | With the others, set-up went from 39 s to 19 on Zen 3. The prototype told a rush by the text of its message, so `session/src/logins.rs` now decides | in |
 | Freed memory is kept for 10 s, and not 2 | On Zen 3 it was measured only together with huge pages | in |
 | Huge pages | 0.6 cores for 31% more memory on Zen 3. Nothing here | **out** |
-| [Frames go to the front as they are written](hand-over.md) | 0.6 cores, and 23 ms of lag at p99, on Zen 3 | **out**, since a simulated overload then pauses for 5.3 s |
+| [Frames go to the front as they are written](hand-over.md) | 0.6 cores, and 23 ms of lag at p99, on Zen 3 | in, but only after the runs below |
 | [One planner from counts](one-planner.md) | Not measured | **out**, until it is whole |
 
 **Huge pages.** With all the prototypes, `--threads=2` and 17,000 fans, on one seed for 15 s, in turn:

@@ -33,9 +33,30 @@ The other options were weighed, and not run:
 
 **What it costs.** On a machine that is full of other work of the same priority, a server no longer wins a larger share by waking more threads. And for up to 100 ms after a sudden load, a pool still goes by the calm before it.
 
-## What is left: a merged step sheds no work
+## Late steps stay short
 
-A viewer is due every fifth step, and a late step serves all whose turns have passed. So a step of 60 ms has three steps' frames to write, and the frames a second stay the same until a step is longer than a tick.
-Views that are 10% short therefore take ever longer steps, until one lasts about 110 ms. The last frames of such a step show a mirror that is 110 ms old, to viewers who have waited as long again.
+A viewer is due every fifth step, and a late step used to serve all whose turns had passed. So a step of 60 ms had three steps' frames to write, and the frames a second stayed the same until a step was longer than a tick.
+Views that were 10% short took ever longer steps, until one lasted about 110 ms. Its last frames showed a mirror that was 110 ms old, to viewers who had waited as long again. The front then had a whole tick's frames to send in one step, and so read as five times as loaded as it was. That set off the overload's rationing.
 
-[Handing frames over as they are written](hand-over.md) would spare the first of them that wait. The mend would be to serve only two or three beats' viewers in a step, the longest-waiting first, and to take in the feeds again before the rest. It is not built. `View::step` must know its viewers before any frame is written, so the cut has to go by a count, and a viewer that is put off may no longer share its row's lists.
+A step now serves only as many beats as should take 36 ms, by the server's load, and at least one (`Stride::portion`). The other beats *put every turn off* (`View::put_turns_off`). The view has two clocks for that.
+Turns go by beats that were served, so neighbours stay together and keep their lists. All else goes by steps, so a crowd's distant objects come as often as ever. A server with time to spare still makes up a hiccup in one step.
+
+| option | |
+| --- | --- |
+| [A step for each missed beat](where-the-concert-tips.md#a-step-for-each-missed-beat), back to back | Tried earlier. It made an idle server slower to get over a hiccup, which going by the load avoids. |
+| Serve the viewers that have waited longest, up to a count | After one merged step all have waited equally long, and a cut by count parts districts. Not built. |
+| **Put all turns off together** | About 30 lines. |
+
+Six simulated cities of four servers, which all have a part of the CPU that they were using. These are the means of each city's state age at p99.9, and the sums of their misses, with no excuse for the overload.
+
+| CPU | merged steps | short steps |
+| --- | --- | --- |
+| 90% | 743 ms; 29,071 | 367 ms; 3,165 |
+| 75% | 900 ms; 35,090 | 448 ms; 15,408 |
+| 60% | 1,133 ms; 32,761 | 703 ms; 21,934 |
+| 50% | 1,315 ms; 28,062 | 1,063 ms; 17,632 |
+
+So a tenth too little CPU still misses deadlines. Frames and their sending are under half of a server's work, so the tick grows by about a quarter, and the host and the front are late as well.
+It does nothing for a deep overload: 8 of the 200 seeds from 9940000 with `--overload` failed with it and the hand-over, and 7 without.
+
+**What it costs.** While a server is short of CPU, its viewers get fewer than ten frames a second. They did before too, at the same rate, and later.

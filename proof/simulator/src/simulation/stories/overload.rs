@@ -132,6 +132,18 @@ fn a_server_with_a_hundredth_of_its_cpu_has_given_its_work_away_within_five_seco
     assert!(!on_time.contains(&false), "on time in {on_time:?}");
 }
 
+/// Steps that serve every missed beat make it about 750 ms.
+#[test]
+fn servers_that_lack_a_tenth_of_their_cpu_are_only_a_little_late() {
+    let age_ms = |mut city: Scenario| {
+        city.overload.as_mut().unwrap().excuses.clear();
+        city.run().report.unwrap().state_age_ms.p999
+    };
+    let cities = Vec::from_iter(cities_of_size(SERVERS, &[0, 1, 2, 3], 90).take(6));
+    let ages_ms = Vec::from_par_iter(cities.into_par_iter().map(age_ms));
+    assert!(ages_ms.iter().sum::<f64>() / 6.0 <= 500.0, "states were {ages_ms:?} ms old");
+}
+
 #[test]
 fn a_city_that_is_short_of_cores_enlists_no_helpers() {
     let everyone = Vec::from_iter(0..6);
