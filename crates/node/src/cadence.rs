@@ -139,9 +139,12 @@ impl Cadence {
     }
 
     /// Whether to step at this look. Otherwise another is planned.
-    pub fn is_due(&mut self, now: Moment) -> bool {
-        let is_awaited =
-            |it: &Streak| it.beats >= STEADY_BEATS && it.last_beat + self.step == self.beat;
+    ///
+    /// Under a full `load` no feed is waited for, since each wait would put off the turns of all steps to come.
+    pub fn is_due(&mut self, now: Moment, load: Load) -> bool {
+        let is_awaited = |it: &Streak| {
+            load < Load::FULL && it.beats >= STEADY_BEATS && it.last_beat + self.step == self.beat
+        };
         let last_look = self.beat + timing::LAST_LOOK;
         if now < last_look && now < self.late_until {
             self.look = last_look;
@@ -181,13 +184,17 @@ mod tests {
 
     /// How many milliseconds after each beat the views step, if one publisher delivers so long after each.
     fn phases(deliveries_ms: &[Option<u64>]) -> Vec<u64> {
+        phases_at(Load(50), deliveries_ms)
+    }
+
+    fn phases_at(load: Load, deliveries_ms: &[Option<u64>]) -> Vec<u64> {
         let (mut cadence, mut phases) = (Cadence::new(Moment(0), timing::STEP), Vec::new());
         for ms in 20..20 * (1 + deliveries_ms.len() as u64) {
             let now = Moment(1000 * ms);
             if deliveries_ms[ms as usize / 20 - 1] == Some(ms % 20) {
                 cadence.note_delivery(ServerId(1), now);
             }
-            if now >= cadence.next_look(now, timing::WAIT_FOR_FRONT) && cadence.is_due(now) {
+            if now >= cadence.next_look(now, timing::WAIT_FOR_FRONT) && cadence.is_due(now, load) {
                 assert_eq!(cadence.begin(now, now).missed, 0);
                 phases.push(ms % 20);
             }
@@ -199,6 +206,11 @@ mod tests {
     fn the_views_step_as_soon_as_a_steady_publisher_has_delivered() {
         assert_eq!(phases(&[Some(7); 6]), [11; 6]);
         assert_eq!(phases(&[Some(14); 6]), [11, 11, 11, 11, 15, 15]);
+    }
+
+    #[test]
+    fn views_that_have_no_time_to_spare_wait_for_no_publisher() {
+        assert_eq!(phases_at(Load::FULL, &[Some(14); 6]), [11; 6]);
     }
 
     #[test]
