@@ -68,6 +68,8 @@ impl Verdict {
         let backlog = mesh.wait_for_own_network();
         self.round_trip = self.round_trip.max(backlog.unwrap_or_default());
         let defect = match (disk.is_crawling(), is_far || backlog.is_some()) {
+            // Its writes and its packets wait for the CPU too.
+            _ if lateness.is_starved() && self.cause == Some(Cause::Cpu) => None,
             (true, _) => Some(Waiting::Disk),
             (_, true) => Some(Waiting::Network),
             _ => None,

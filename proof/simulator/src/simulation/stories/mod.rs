@@ -28,7 +28,6 @@ mod slow_links;
 mod slow_servers;
 mod stopped_regions;
 mod transfers;
-mod trials;
 mod views;
 
 use std::time::Duration;

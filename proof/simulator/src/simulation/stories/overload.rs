@@ -15,11 +15,7 @@ fn throttled_cities(servers: &[usize], percent: u32) -> Vec<Scenario> {
     cities_of_size(SERVERS, servers, percent).take(3).collect()
 }
 
-pub(super) fn cities_of_size(
-    size: usize,
-    servers: &[usize],
-    percent: u32,
-) -> impl Iterator<Item = Scenario> {
+fn cities_of_size(size: usize, servers: &[usize], percent: u32) -> impl Iterator<Item = Scenario> {
     let fits = move |it: &Scenario| {
         let lasts = |span: &std::ops::Range<Moment>| span.end - span.start >= LENGTH;
         it.machines.len() == size && it.faults.first().is_some_and(|(span, _)| lasts(span))
