@@ -1,12 +1,7 @@
-//! How much room a server has, given how busy its threads are. Time is the only measure, so a slow
-//! machine offers less than a fast one without being told that it is slow.
-
-use std::collections::BTreeMap;
+//! How much room a server has, given how busy its threads are. That says when a cluster is full. Crowds are
+//! shared out by [counting](crate::seats).
 
 use meridian_mesh::{Load, Presence, Room};
-use meridian_world::RegionId;
-
-use crate::Headcount;
 
 /// A server aims to have no thread busier than this, in percent. The other half is slack: for a rush
 /// of logins, for the viewers of a server that fails, and for the time that a new helper needs.
@@ -47,15 +42,6 @@ pub struct Busy {
     pub overruns: Load,
 }
 
-/// The share of a server's time that one region's viewers take.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Share {
-    /// Once any rush is over.
-    pub steady: Load,
-    /// With the work that a rush is about to bring.
-    pub coming: Load,
-}
-
 impl Busy {
     /// The room that it would have but for the views that are only just opening.
     pub(crate) fn steady_room(self) -> Room {
@@ -74,36 +60,9 @@ impl Busy {
         Room((TARGET - others).min(target - feeds - views))
     }
 
-    /// Whether its front is busy enough to pass views on, and busier than the thread of the views.
-    pub(crate) fn is_front_the_limit(self) -> bool {
-        self.front.0 > ((TARGET + TOLERANCE) as u16).max(self.feeds.0 + self.frames.0)
-    }
-
     /// The share of its time that the thread of the views is about to need for them.
     fn on_views(self) -> Load {
         Load(self.frames.0 + WORK_AFTER_ARRIVAL * self.arrivals.0)
-    }
-
-    /// Each region's share of whichever thread its viewers keep busier. The front also takes so many `changes`
-    /// in a tick. A rush is put down to the region that it comes to.
-    pub(crate) fn by_region(
-        self,
-        counts: &BTreeMap<RegionId, Headcount>,
-        changes: usize,
-    ) -> BTreeMap<RegionId, Share> {
-        let sum = |of: fn(&Headcount) -> usize| counts.values().map(of).sum::<usize>();
-        let (weight, new_weight) = (sum(|it| it.weight), sum(|it| it.new_weight));
-        let on_front = CHANGES_FOR_A_VIEWER * sum(|it| it.views) + changes;
-        let part = |Load(of): Load, own: usize, sum: usize| {
-            (usize::from(of) * own).div_ceil(sum.max(1)) as u16
-        };
-        let share = |it: &Headcount| {
-            let frames = part(self.frames, it.weight, weight).max(1);
-            let sockets = part(self.front, CHANGES_FOR_A_VIEWER * it.views, on_front);
-            let rush = WORK_AFTER_ARRIVAL * part(self.arrivals, it.new_weight, new_weight);
-            Share { steady: Load(frames.max(sockets)), coming: Load((frames + rush).max(sockets)) }
-        };
-        counts.iter().map(|(region, count)| (*region, share(count))).collect()
     }
 }
 
@@ -133,26 +92,6 @@ mod tests {
         let slow = Busy { feeds: Load(39), frames: Load(23), load: Load(63), ..Busy::default() };
         let [on_time, late] = [10, 53].map(|it| Busy { overruns: Load(it), ..slow });
         assert_eq!([on_time, late].map(Busy::steady_room), [Room(2), Room(-50)]);
-    }
-
-    #[test]
-    fn a_rush_counts_against_the_region_that_it_comes_to() {
-        let busy = Busy { frames: Load(20), arrivals: Load(10), ..Busy::default() };
-        let counts = [(900, 0), (100, 100)].map(|(weight, new_weight)| Headcount {
-            weight,
-            new_weight,
-            ..Headcount::default()
-        });
-        let shares = busy.by_region(&(0..).map(RegionId).zip(counts).collect(), 0);
-        assert!(shares.into_values().map(|it| it.coming).eq([Load(18), Load(42)]));
-    }
-
-    #[test]
-    fn a_front_counts_as_busy_with_viewers_unless_it_is_busy_with_writers() {
-        let busy = Busy { front: Load(90), frames: Load(10), ..Busy::default() };
-        let count = Headcount { views: 3_000, weight: 1, ..Headcount::default() };
-        let share = |changes| busy.by_region(&[(RegionId(0), count)].into(), changes)[&RegionId(0)];
-        assert_eq!([4_000, 400_000].map(|it| share(it).steady), [Load(81), Load(10)]);
     }
 
     #[test]

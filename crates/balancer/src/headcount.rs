@@ -2,24 +2,33 @@
 
 use std::collections::BTreeMap;
 
-use meridian_mesh::CrowdPart;
+use meridian_mesh::{CrowdPart, Seats};
 use meridian_world::RegionId;
 
-/// A view weighs as much as its set has objects, and this many more. Those stand for what any view costs
-/// to serve or to move, such as its client's socket and handshakes.
-pub const OWN_WEIGHT: usize = 3_000;
+use crate::Weights;
+
+/// A viewer that gets its frames more often than once in so many steps takes more than one seat.
+const STEPS_FOR_A_SEAT: f32 = 4.0;
 
 /// The views that a server has on account of one region.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Headcount {
     /// How many.
     pub views: usize,
-    /// Their weight.
-    pub weight: usize,
-    /// That of those that have only just opened.
-    pub new_weight: usize,
+    /// The seats that their frames take, whatever is in those.
+    pub frames: f32,
+    /// How many objects their sets have, all together.
+    pub objects: usize,
     /// Where they stand, if the region is crowded: as in [`CrowdPart::marks`].
     pub marks: Option<[u32; CrowdPart::MARKS]>,
+}
+
+impl Headcount {
+    pub(crate) fn priced(self, region: RegionId, weights: &Weights) -> CrowdPart {
+        let by_sets = self.objects as f32 / weights.objects_in_a_set;
+        let [seats, by_sets] = [self.frames + by_sets, by_sets].map(Seats::from_count);
+        CrowdPart { region, views: self.views as u32, seats, by_sets, marks: self.marks }
+    }
 }
 
 /// A count that is under way.
@@ -30,23 +39,21 @@ pub struct Counting {
 }
 
 impl Counting {
-    /// Counts a view, which has a `position` on its region's curve if that is crowded.
-    pub fn add(&mut self, region: RegionId, weight: usize, is_new: bool, position: Option<u32>) {
+    /// Counts a view that gets a frame once in so many `steps`, of a set of so many `objects`. It has a `position` on its
+    /// region's curve if that is crowded.
+    pub fn add(&mut self, region: RegionId, steps: u32, objects: usize, position: Option<u32>) {
         let (count, positions) = self.regions.entry(region).or_default();
         count.views += 1;
-        count.weight += weight;
-        count.new_weight += if is_new { weight } else { 0 };
+        count.frames += (STEPS_FOR_A_SEAT / steps as f32).max(1.0);
+        count.objects += objects;
         positions.extend(position);
     }
 
-    /// Ends the count, and begins the next. Each server has another `phase`, so that the marks of
-    /// servers whose views are mingled fall between each other's.
-    pub fn finish(&mut self, phase: u32) -> BTreeMap<RegionId, Headcount> {
-        let phase = usize::from((phase as u8).reverse_bits());
+    /// Ends the count, and begins the next.
+    pub fn finish(&mut self) -> BTreeMap<RegionId, Headcount> {
         let finish = |(region, (count, mut positions)): (RegionId, (Headcount, Vec<u32>))| {
             positions.sort_unstable();
-            let mark =
-                |at| positions[(256 * at + phase) * positions.len() / (256 * CrowdPart::MARKS)];
+            let mark = |at| positions[(2 * at + 1) * positions.len() / (2 * CrowdPart::MARKS)];
             let marks = (!positions.is_empty()).then(|| std::array::from_fn(mark));
             (region, Headcount { marks, ..count })
         };

@@ -63,14 +63,13 @@ impl Routes {
                     offers[region.index()].push(server);
                 }
             }
-            said.helping.iter().for_each(|(region, _)| offers[region.index()].push(server));
+            said.helping.iter().for_each(|region| offers[region.index()].push(server));
         }
         let usual = Vec::from_iter(best.into_iter().map(|it| it.map(|(.., Reverse(id))| id)));
         teams.follow(me, &usual, heard);
         let crowd = |(region, helpers)| {
             let division = (Curve::through(&land, region), teams.division(region));
-            let crowd = Crowd::new((region, usual[region.index()]), helpers, division, heard)?;
-            Some((region, crowd.with(teams.shedding)))
+            Some((region, Crowd::new((region, usual[region.index()]), helpers, division, heard)?))
         };
         let crowds = teams.iter().filter_map(crowd).collect();
         let (margins, reachable) = (Margins::new(land), heard.keys().copied().collect());
@@ -86,7 +85,7 @@ impl Routes {
     pub fn server_for(&self, place: Place, lot: u64) -> Option<ServerId> {
         let region = self.land.region_at(place);
         match self.crowds.get(&region) {
-            Some(crowd) => Some(crowd.server_for(self.me, place, lot)),
+            Some(crowd) => Some(crowd.server_for(place, lot)),
             None => self.usual[region.index()],
         }
     }
@@ -111,6 +110,11 @@ impl Routes {
     /// The crowd in `region`, if it has one.
     pub fn crowd(&self, region: RegionId) -> Option<&Crowd> {
         self.crowds.get(&region)
+    }
+
+    /// The region that has `place`.
+    pub fn region_at(&self, place: Place) -> RegionId {
+        self.land.region_at(place)
     }
 
     /// The server whose routes these are.

@@ -1,6 +1,6 @@
 //! Sending a client that only writes to another server, when writers have filled this one's front.
 
-use meridian_mesh::{Health, Presence};
+use meridian_mesh::{Health, Load, Presence};
 use meridian_world::{Moment, ServerId, timing};
 
 use crate::{
@@ -11,15 +11,24 @@ use crate::{
 /// Writers are why a front is busy if they bring at least one part in so many of its work.
 const WORK_OVER_WRITERS: u64 = 3;
 
+/// Patches are cut by the changes of about so many reviews, so that a burst moves no view.
+const REVIEWS_REMEMBERED: f32 = 30.0;
+/// A front that is this busy is as good as full.
+const FULL_FRONT: Load = Load(85);
+
 #[derive(Default)]
 pub(crate) struct Writers {
     /// The changes that all clients bring: as last counted, and being counted.
     changes: u64,
     tally: u64,
+    /// Their average of late.
+    usual_changes: f32,
     /// The changes that would be as much work as its viewers are.
     for_viewers: u64,
     /// The share of the front's time that has been sent away since this moment, and still shows as busy.
     sent_away: (Moment, i16),
+    /// Since when the server's work has taken all of its time.
+    full_since: Option<Moment>,
 }
 
 impl Writers {
@@ -28,11 +37,22 @@ impl Writers {
         self.tally += changes;
     }
 
-    /// Returns the changes that all clients have brought since the last review. The server has so many `views`.
-    pub fn review(&mut self, views: usize) -> u64 {
+    /// Ends the count, and returns the changes that clients have lately brought in a tick. The server has so
+    /// many `views`, and says `own` of itself.
+    pub fn review(&mut self, now: Moment, views: u32, own: &Presence) -> f32 {
         self.changes = std::mem::take(&mut self.tally);
-        self.for_viewers = (CHANGES_FOR_A_VIEWER * views) as u64;
-        self.changes
+        self.for_viewers = CHANGES_FOR_A_VIEWER as u64 * u64::from(views);
+        let is_full = own.load >= Load::FULL || own.front_busy >= FULL_FRONT;
+        self.full_since = is_full.then(|| self.full_since.unwrap_or(now));
+        self.usual_changes += (self.changes as f32 - self.usual_changes) / REVIEWS_REMEMBERED;
+        self.usual_changes
+    }
+
+    /// Whether the server has been full for longer than a busy neighbour's hiccup lasts. Beside a
+    /// resting peer, being full is no hiccup.
+    pub fn is_server_full(&self, now: Moment, heard: &Heard) -> bool {
+        let is_one_resting = || heard.values().any(|it| it.health == Health::Slow);
+        self.full_since.is_some_and(|since| now - since >= timing::FULL_FOR || is_one_resting())
     }
 
     /// Whether they bring much of the front's work. If not, one that leaves relieves it little, and all
@@ -76,8 +96,6 @@ impl Writers {
 
 #[cfg(test)]
 mod tests {
-    use meridian_mesh::Load;
-
     use super::*;
 
     /// A writer that moves sends its whole backlog again, and in a general squeeze every writer has one.

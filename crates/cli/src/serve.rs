@@ -82,6 +82,10 @@ pub struct Args {
     /// core, up to 4. A server uses fewer while its cores are busy, so a shared machine needs no other value.
     #[arg(long, default_value_t = 0)]
     threads: usize,
+    /// How many viewers of a city this server is planned to hold, when crowds are shared out. A fan in a dense crowd counts
+    /// as 1.5. By default the server rates its machine, at up to 4,000. Give fewer if its network is the limit.
+    #[arg(long)]
+    seats: Option<std::num::NonZeroU32>,
     /// To how many servers this one writes a crowd's changes. Those pass them on to the rest.
     #[arg(long, default_value_t = 8, value_name = "SERVERS", value_parser = clap::value_parser!(u16).range(1..))]
     feed_fan_out: u16,
@@ -150,7 +154,7 @@ pub fn run(args: Args) -> Result<()> {
     tracing::info!(%id, "serving {}", create::describe(&map).replace('\n', " "));
     let mut config = Config::new(id, incarnation, args.data, secret, peers, clients);
     config.routes = args.route.into_iter().collect();
-    config.threads = args.threads;
+    (config.threads, config.seats) = (args.threads, args.seats);
     config.settings.feed.fan_out = args.feed_fan_out.into();
     config.settings.view.spends_budgets = args.spend_budgets;
     config.settings.view.less_detail = args.less_detail;

@@ -356,7 +356,7 @@ impl Host {
             Instruction::Announce(presence, load) => {
                 self.lateness.note_front(now, load);
                 self.mesh.offer(&presence);
-                (self.presence, self.announced_at) = (presence, self.now)
+                (self.presence, self.announced_at) = (*presence, self.now)
             }
         }
     }

@@ -19,12 +19,7 @@ pub fn take(shared: &Shared, Subject { id, world, probe }: &Subject) -> Option<V
     let (counters, owners, helping, peers) = probe.with_front(|front| {
         let (owners, peers) =
             (Vec::from_iter(front.owners()), Vec::from_iter(front.balancer().peers()));
-        (
-            front.counters(),
-            owners,
-            Vec::from_iter(front.balancer().presence().helping.iter().map(|it| it.0)),
-            peers,
-        )
+        (front.counters(), owners, front.balancer().presence().helping.clone(), peers)
     })?;
     let (servers, health) = &*shared.latest.borrow();
     Some(json!({

@@ -14,6 +14,7 @@ mod pacemaker;
 mod packet;
 mod peer;
 mod presence;
+mod seating;
 mod round_trip;
 mod server_set;
 
@@ -24,4 +25,5 @@ pub use mesh::{LinkEvent, Mail, Mesh};
 pub use outlier::{Outlier, Waiting};
 pub use pacemaker::Pacemaker;
 pub use packet::{Envelope, Packet, Payload};
-pub use presence::{CrowdPart, Division, Health, Patch, Presence, WallClock};
+pub use presence::{Health, Presence, WallClock};
+pub use seating::{CrowdPart, Division, Occupancy, Piece, Seats, Share};

@@ -110,6 +110,8 @@ pub(crate) struct Report {
     pub mirrored: Vec<RegionId>,
     /// Whether that is all that is to be mirrored.
     pub is_complete: bool,
+    /// How many objects the mirror has.
+    pub objects: usize,
     /// The views that are here on account of each region.
     pub counts: BTreeMap<RegionId, Headcount>,
 }

@@ -132,10 +132,6 @@ pub const SETTLING_AFTER_OVERLOAD: Duration = ms(3000);
 pub const FULL_FOR: Duration = times(4, LOAD_MEMORY);
 /// A helper retires only after this long without being needed.
 pub const HELPER_CALM: Duration = ms(3000);
-/// A crowd's patches are cut again once they have been uneven for this long.
-pub const PATCHES_UNEVEN_FOR: Duration = times(2, LOAD_MEMORY);
-/// A crowd has settled once it has hardly grown for this long.
-pub const CROWD_SETTLES_IN: Duration = ms(2000);
 /// A writer that is sent to another server takes this long to leave its old one's load.
 pub const WRITER_MOVE: Duration = ms(700);
 /// A region stays mirrored this long after the last need of it. Other servers go on sending views
@@ -168,8 +164,6 @@ pub const FEED_RETRY: Duration = HEARTBEAT;
 pub const FEED_ASK_AGAIN: Duration = times(3, STEP);
 /// A server that has turned a view down is asked again after about a heartbeat.
 pub const VIEW_REFUSAL_PAUSE: Duration = HEARTBEAT;
-/// A login that finds no server with room for its view looks again within this long.
-pub const LONGEST_LOGIN_PAUSE: Duration = times(4, HEARTBEAT);
 /// How often a region is asked where an avatar is that no view has found.
 pub const AVATAR_SEARCH: Duration = TICK;
 

@@ -50,7 +50,12 @@ struct Cluster {
 
 impl Cluster {
     fn new(map: Arc<Map>) -> Self {
-        let servers = map.members.keys().map(|&id| Balancer::new(id, map.clone())).collect();
+        let start = |&id: &ServerId| {
+            let mut balancer = Balancer::new(id, map.clone(), Weights::default());
+            balancer.set_rating(1000);
+            balancer
+        };
+        let servers = map.members.keys().map(start).collect();
         let mut cluster = Self {
             servers,
             now: Moment(0),
@@ -176,7 +181,7 @@ fn however_many_peers_stall_a_server_mirrors_only_what_the_map_names_it_for() {
 #[test]
 fn servers_that_were_drained_are_not_missed() {
     for (serving, is_cut_off) in [(2, false), (5, true)] {
-        let mut balancer = Balancer::new(ServerId(0), Arc::new(map(1, serving, 5)));
+        let mut balancer = Balancer::new(ServerId(0), Arc::new(map(1, serving, 5)), Weights::default());
         balancer.set_peers(vec![(ServerId(1), Presence::default())]);
         assert_eq!(balancer.is_cut_off(), is_cut_off);
     }
@@ -186,16 +191,16 @@ fn servers_that_were_drained_are_not_missed() {
 fn a_cluster_is_full_once_no_server_has_room_and_many_steps_overrun() {
     // For each server: the shares of its time for frames and for arrivals, and of its steps that overrun.
     let is_full_with = |views: usize, servers: [[u16; 3]; 3]| {
-        let own_weight = (views * crate::OWN_WEIGHT) as u64;
+        let occupancy = Occupancy { views: Seats::from_count(views as f32), ..Occupancy::default() };
         let said = |(server, shares): (u32, [u16; 3])| {
             let [frames, arrivals, overruns] = shares.map(Load);
             let busy = Busy { frames, arrivals, overruns, ..Busy::default() };
-            let mut balancer = Balancer::new(ServerId(server), placed([0, 1, 2]));
+            let mut balancer = Balancer::new(ServerId(server), placed([0, 1, 2]), Weights::default());
             balancer.note_step(Moment(0), frames, busy, false);
             let said = balancer.presence().clone();
-            (ServerId(server), Presence { health: Health::Healthy, own_weight, ..said })
+            (ServerId(server), Presence { health: Health::Healthy, occupancy, ..said })
         };
-        let mut balancer = Balancer::new(ServerId(4), placed([0, 1, 2]));
+        let mut balancer = Balancer::new(ServerId(4), placed([0, 1, 2]), Weights::default());
         balancer.set_peers((0..).zip(servers).map(said).collect());
         balancer.is_cluster_full()
     };

@@ -1,6 +1,8 @@
-//! Server 0 decides on the team of the only region, and the others say how busy they are.
+//! Server 0 decides on the team of the only region. Every server has 1,000 seats.
 
 use std::time::Duration;
+
+use meridian_mesh::{CrowdPart, Load, Occupancy, Presence, Room, Seats};
 
 use super::*;
 
@@ -11,236 +13,118 @@ struct Stage {
     teams: Teams,
     heard: Heard,
     now: Moment,
-    /// The share of the decider's time that the region's views take.
-    own_share: Load,
-    /// Their weight. Each other server's views weigh 1.
-    own_weight: u64,
-    new_weight: u64,
+    /// The part of a fan's seat that is for its set.
+    part_for_sets: f32,
 }
 
 impl Stage {
-    /// The decider has this `room`, and nine idle servers have all theirs.
-    fn new(room: i16) -> Self {
-        let idle = Presence {
-            health: Health::Healthy,
-            room: Room(50),
-            own_weight: 1,
-            ..Presence::default()
-        };
-        let mut heard = Heard::from_iter((0..10).map(|id| (ServerId(id), idle.clone())));
-        heard.entry(DECIDER).and_modify(|it| it.room = Room(room));
-        Self {
-            teams: Teams::default(),
-            heard,
-            now: Moment(0),
-            own_share: Load(100),
-            own_weight: 100,
-            new_weight: 0,
-        }
+    /// The decider has so many `fans`, and each of 255 other servers has so many `residents`.
+    fn new(fans: u32, residents: u32) -> Self {
+        let views = Seats::from_count(residents as f32);
+        let occupancy = Occupancy { seats: 1000, views, ..Occupancy::default() };
+        let said = Presence { health: Health::Healthy, occupancy, ..Presence::default() };
+        let heard = Heard::from_iter((0..256).map(|id| (ServerId(id), said.clone())));
+        let mut stage = Self { teams: Teams::default(), heard, now: Moment(0), part_for_sets: 0.0 };
+        stage.set_fans(fans);
+        stage
+    }
+
+    fn set_fans(&mut self, views: u32) {
+        let own = self.heard.get_mut(&DECIDER).unwrap();
+        let [seats, by_sets] =
+            [1.0, self.part_for_sets].map(|it| Seats::from_count(it * views as f32));
+        own.parts = vec![CrowdPart { region: REGION, views, seats, by_sets, marks: None }];
+        own.occupancy.views = seats;
     }
 
     /// Returns the helpers after so many reviews.
     fn review(&mut self, count: usize) -> Vec<ServerId> {
         for _ in 0..count {
             self.now = self.now + Duration::from_millis(100);
-            let own = BTreeMap::from([(
-                REGION,
-                OwnPart {
-                    share: self.own_share,
-                    weight: self.own_weight,
-                    new_weight: self.new_weight,
-                },
-            )]);
-            self.teams.decide(self.now, DECIDER, &[Some(DECIDER)], &own, &self.heard);
+            self.teams.decide(self.now, DECIDER, &[Some(DECIDER)], &self.heard);
         }
-        self.teams
-            .iter()
-            .flat_map(|(_, helpers)| helpers.to_vec())
-            .filter(|it| *it != DECIDER)
-            .collect()
-    }
-
-    /// Every helper is ready, spends this `share` of its time on the region, and has this `room`.
-    fn help(&mut self, share: u16, room: i16) {
-        for helper in self.review(0) {
-            let said = self.heard.get_mut(&helper).unwrap();
-            (said.helping, said.room) = (vec![(REGION, Load(share))], Room(room));
-        }
+        let team = self.teams.iter().flat_map(|(_, helpers)| helpers.to_vec());
+        team.filter(|it| *it != DECIDER).collect()
     }
 }
 
 #[test]
-fn a_server_with_room_gets_no_help_and_one_without_gets_only_what_it_lacks() {
-    assert_eq!([-10, -20, -50].map(|room| Stage::new(room).review(20).len()), [0, 1, 2]);
+fn a_server_with_seats_gets_no_help_and_one_without_gets_only_what_it_lacks() {
+    assert_eq!([1100, 1400, 6000].map(|fans| Stage::new(fans, 500).review(20).len()), [0, 1, 10]);
 }
 
 #[test]
-fn a_team_that_is_swamped_more_than_doubles() {
-    let mut stage = Stage::new(-50);
-    stage.review(1);
-    stage.help(100, -50);
-    assert_eq!(stage.review(1).len(), 8);
+fn a_team_covers_the_growth_of_the_next_second_and_a_half() {
+    let mut stage = Stage::new(0, 0);
+    for tenth in 1..=50 {
+        stage.set_fans(200 * tenth);
+        stage.review(1);
+    }
+    assert_eq!(stage.review(0).len(), 12);
 }
 
 #[test]
-fn but_in_a_large_cluster_it_grows_no_further_than_its_crowds_weight_warrants() {
-    let helpers = |own_weight| {
-        let mut stage = Stage { own_weight, ..Stage::new(-50) };
-        let idle = stage.heard[&ServerId(1)].clone();
-        stage.heard.extend((10..256).map(|id| (ServerId(id), idle.clone())));
-        for _ in 0..10 {
-            stage.review(1);
-            stage.help(100, -50);
-        }
-        stage.review(1).len()
-    };
-    assert_eq!([10, 20].map(helpers), [32, 40]);
-}
-
-#[test]
-fn servers_that_are_no_better_off_are_not_asked_however_many_are_needed() {
-    let mut stage = Stage::new(-50);
-    stage.heard.range_mut(ServerId(1)..ServerId(9)).for_each(|(_, it)| it.room = Room(-40));
-    assert_eq!(stage.review(20), [ServerId(9)]);
-}
-
-#[test]
-fn nor_are_servers_that_are_behind() {
-    let mut stage = Stage::new(-50);
-    stage.heard.range_mut(ServerId(1)..ServerId(9)).for_each(|(_, it)| it.load = Load::BEHIND);
-    assert_eq!(stage.review(20), [ServerId(9)]);
-}
-
-#[test]
-fn a_server_that_is_busy_for_other_reasons_gets_help_only_with_half_of_the_regions_share() {
-    let helpers = [20, 60].map(|share| Stage { own_share: Load(share), ..Stage::new(-50) });
-    assert_eq!(helpers.map(|mut stage| stage.review(20).len()), [0, 1]);
-}
-
-#[test]
-fn a_server_that_is_only_short_of_cpu_asks_for_no_help() {
-    let mut stage = Stage::new(-50);
-    stage.heard.entry(DECIDER).and_modify(|it| it.is_starved = true);
-    assert_eq!(stage.review(20), []);
-}
-
-#[test]
-fn nor_does_one_whose_host_is_what_is_busy() {
-    let mut stage = Stage::new(10);
-    stage.heard.entry(DECIDER).and_modify(|it| it.host_busy = Load::FULL);
-    assert_eq!(stage.review(20), []);
-}
-
-#[test]
-fn where_most_servers_overrun_only_a_crowd_is_helped_and_a_hot_spot_once_they_have_been_at_ease() {
-    let uneasy = |own_weight| {
-        let mut stage = Stage { own_weight, ..Stage::new(-50) };
-        stage.heard.range_mut(ServerId(4)..).for_each(|(_, it)| it.overruns = Load(15));
-        stage
-    };
-    assert_eq!(uneasy(100).review(20).len(), 2);
-    let mut hot_spot = uneasy(3);
-    hot_spot.heard.entry(DECIDER).and_modify(|it| (it.own_weight, it.load) = (3, Load::FULL));
-    assert_eq!(hot_spot.review(100), []);
-    hot_spot.heard.values_mut().for_each(|it| it.overruns = Load(0));
-    assert_eq!([29, 1].map(|reviews| hot_spot.review(reviews).len()), [0, 2]);
-}
-
-#[test]
-fn a_hot_spot_that_is_full_of_a_resting_servers_views_is_helped_at_once() {
-    let mut stage = Stage { own_weight: 3, ..Stage::new(10) };
-    assert_eq!(stage.review(100), []);
-    stage.heard.entry(ServerId(9)).and_modify(|it| it.health = Health::Slow);
-    let own = stage.heard.get_mut(&DECIDER).unwrap();
-    (own.own_weight, own.load, own.room) = (3, Load::FULL, Room(-50));
-    assert_eq!(stage.review(1).len(), 2);
-}
-
-#[test]
-fn with_no_crowd_only_a_server_that_has_more_than_its_share_and_stays_full_is_helped() {
-    let helpers = |own_weight, load, reviews| {
-        let mut stage = Stage { own_weight, ..Stage::new(-50) };
-        stage.heard.entry(DECIDER).and_modify(|it| (it.own_weight, it.load) = (own_weight, load));
-        stage.review(reviews).len()
-    };
-    assert_eq!(helpers(1, Load::BEHIND, 100), 0, "its machine has lost CPU");
-    assert_eq!(helpers(3, Load(60), 100), 0, "it only overruns some steps");
-    assert_eq!([20, 21].map(|reviews| helpers(3, Load::FULL, reviews)), [0, 2]);
-}
-
-#[test]
-fn logins_are_a_rush_only_if_the_other_servers_are_not_filling_as_fast() {
-    let helpers = |others_too: bool| {
-        let views = |count: u64| count * crate::OWN_WEIGHT as u64;
-        let mut stage = Stage { own_weight: 0, ..Stage::new(10) };
-        stage.heard.values_mut().for_each(|it| it.own_weight = views(500));
-        stage.review(60);
-        for tenth in 1..=40 {
-            (stage.own_weight, stage.new_weight) = (views(20 * tenth), views(20 * tenth.min(10)));
-            let growth = views(25 * u64::from(others_too));
-            stage.heard.values_mut().for_each(|it| it.own_weight += growth);
-            stage.heard.entry(DECIDER).and_modify(|it| it.room = Room(10 - tenth as i16));
+fn a_rush_of_large_sets_gets_seven_servers_at_once_and_one_of_small_sets_no_helper() {
+    let helpers = [0.3, 0.03].map(|part_for_sets| {
+        let mut stage = Stage { part_for_sets, ..Stage::new(0, 0) };
+        for tenth in 1..=10 {
+            stage.set_fans(50 * tenth);
             stage.review(1);
         }
         stage.review(0).len()
-    };
-    assert_eq!([false, true].map(helpers), [1, 0]);
+    });
+    assert_eq!(helpers, [6, 0]);
 }
 
 #[test]
-fn a_rush_that_ends_far_short_of_a_crowd_is_no_longer_helped_as_one() {
-    let helpers = |count: u64| {
-        let views = |count: u64| count * crate::OWN_WEIGHT as u64;
-        let mut stage = Stage { own_weight: views(count), ..Stage::new(-20) };
-        stage.heard.values_mut().for_each(|it| it.own_weight = views(1000));
-        assert_eq!(stage.review(60), []);
-        stage.new_weight = views(500);
-        assert_eq!(stage.review(1).len(), 1);
-        stage.new_weight = 0;
-        stage.review(16);
-        stage.help(30, -10);
-        stage.review(1).len()
-    };
-    assert_eq!([2000, 3000].map(helpers), [1, 2]);
+fn views_that_come_back_after_their_server_has_died_are_no_rush() {
+    let mut stage = Stage { part_for_sets: 0.3, ..Stage::new(3000, 0) };
+    for fans in [3000, 2000, 3000] {
+        stage.set_fans(fans);
+        assert_eq!(stage.review(20).len(), 2);
+    }
+}
+
+#[test]
+fn a_server_that_is_late_or_short_of_cpu_gets_no_more_help_than_its_count_warrants() {
+    let helpers = [900, 2000].map(|fans| {
+        let mut stage = Stage::new(fans, 0);
+        let own = stage.heard.get_mut(&DECIDER).unwrap();
+        (own.load, own.room, own.host_busy) = (Load::FAR_BEHIND, Room(-50), Load::FULL);
+        stage.review(100).len()
+    });
+    assert_eq!(helpers, [0, 1]);
+}
+
+#[test]
+fn servers_that_are_full_themselves_are_asked_only_for_a_crowd_of_five_times_their_views() {
+    let mut stage = Stage::new(4000, 950);
+    stage.heard.entry(ServerId(9)).and_modify(|it| it.occupancy.views = Seats(0));
+    assert_eq!(stage.review(20), [ServerId(9)]);
+    assert_eq!(Stage::new(5000, 950).review(20).len(), 16);
 }
 
 #[test]
 fn a_helper_that_fails_is_replaced() {
-    let mut stage = Stage::new(-20);
+    let mut stage = Stage::new(1500, 0);
     let failed = stage.review(1)[0];
     stage.heard.remove(&failed);
     assert!(matches!(stage.review(1)[..], [new] if new != failed));
 }
 
 #[test]
-fn helpers_retire_once_the_team_has_little_to_do_and_the_others_have_room() {
-    let mut stage = Stage::new(-50);
-    stage.review(1);
-    stage.heard.entry(DECIDER).and_modify(|it| it.room = Room(10));
-    stage.own_share = Load(15);
-    for (share, room) in [(15, 45), (5, 0)] {
-        stage.help(share, room);
-        assert_eq!(stage.review(100).len(), 2);
+fn the_helpers_that_a_team_can_spare_go_together_after_three_seconds() {
+    let mut stage = Stage::new(9000, 0);
+    assert_eq!(stage.review(1).len(), 8);
+    for (fans, sizes) in [(3000, [8, 8]), (1300, [8, 3]), (900, [3, 0])] {
+        stage.set_fans(fans);
+        assert_eq!([30, 1].map(|reviews| stage.review(reviews).len()), sizes);
     }
-    stage.help(5, 45);
-    assert_eq!([30, 1, 100].map(|reviews| stage.review(reviews).len()), [2, 1, 1]);
-}
-
-#[test]
-fn a_team_whose_crowd_has_left_goes_all_at_once() {
-    let mut stage = Stage::new(-50);
-    stage.review(1);
-    stage.help(100, -50);
-    stage.review(1);
-    stage.help(1, 45);
-    stage.heard.entry(DECIDER).and_modify(|it| it.room = Room(40));
-    stage.own_share = Load(5);
-    assert_eq!([30, 1].map(|reviews| stage.review(reviews).len()), [8, 0]);
 }
 
 #[test]
 fn the_last_list_holds_while_no_decider_is_healthy_and_a_new_process_learns_it_from_a_helper() {
-    let (mut heard, helper) = (Stage::new(0).heard, ServerId(3));
+    let (mut heard, helper) = (Stage::new(0, 0).heard, ServerId(3));
     let list = vec![(REGION, vec![helper])];
     heard.entry(DECIDER).and_modify(|it| it.teams = list.clone());
     let (mut helpers, mut restarted) = (Teams::default(), Teams::default());

@@ -104,7 +104,7 @@ impl Cluster {
             }
         }
         let presence = Presence { health: Health::Healthy, ..Presence::default() };
-        let instruction = Instruction::Announce(presence, Load(0));
+        let instruction = Instruction::Announce(Box::new(presence), Load(0));
         host.handle_front(now, ToHost { clock: host.clock, instruction });
         // The kernel has room for all that waits.
         host.set_congested(&[]);

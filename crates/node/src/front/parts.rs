@@ -59,6 +59,8 @@ impl<O: Outlet> Parts<O> {
         let mut gateway = Gateway::new(me, world.land, seed);
         // It only reads, so it needs no name of its own.
         gateway.open(ConnectionId::SERVER, WriterId::new(0, false));
+        let mut balancer = Balancer::new(me, map.clone(), settings.weights);
+        balancer.set_rating(settings.seats);
         Self {
             me,
             config,
@@ -70,7 +72,7 @@ impl<O: Outlet> Parts<O> {
             exchange: Exchange::new(me, seed),
             routes: Arc::new(RoutingTable::new(&world.land, now)),
             mirror: MirrorDigest::default(),
-            balancer: Balancer::new(me, map.clone()),
+            balancer,
             relay: Relay::new(me, seed, world.land),
             overload: Overload::new(config.step_length()),
             to_views: VecDeque::new(),

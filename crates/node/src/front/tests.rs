@@ -207,7 +207,7 @@ fn a_scan_of_a_stopped_region_is_refused_and_never_passes_for_an_empty_one() {
 
 #[test]
 fn a_viewer_that_is_shed_and_slow_to_go_is_told_only_once() {
-    let mut town = Town::new();
+    let mut town = Town::with(|settings| settings.seats = 33);
     town.time_of_a_view = Duration::from_micros(300);
     (200..260).for_each(|id| town.admit(fan(ObjectId(id), town.now)));
     run(&mut town, 500);

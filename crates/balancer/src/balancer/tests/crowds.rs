@@ -13,19 +13,18 @@ const FOLLOWING: Duration = Duration::from_millis(1500);
 /// The viewers that each region has anyway.
 const RESIDENTS: usize = 300;
 
+/// Most crowds gather here.
+const ARENA: RegionId = RegionId(3);
+
 struct Town {
     cluster: Cluster,
     /// Each viewer's place and server.
     viewers: Vec<(Place, ServerId)>,
     /// Viewers stand within a square of this side.
     spread_mm: u32,
-    /// What each view weighs.
-    weight: usize,
+    /// How many objects each fan sees.
+    set_size: usize,
     moves: usize,
-    /// Whether opening a view takes time too, so that a team is ready for more than has come.
-    charges_arrivals: bool,
-    /// How many of the viewers had come by the last review.
-    counted: usize,
     lot: u64,
     /// This server says that it is behind, though its views take little time.
     behind: Option<ServerId>,
@@ -51,17 +50,14 @@ impl Town {
             cluster,
             viewers: Vec::new(),
             spread_mm: 200_000,
-            weight: 1,
+            set_size: 0,
             moves: 0,
-            charges_arrivals: false,
-            counted: 0,
             lot: 0,
             behind: None,
             charges_fronts: false,
             departures: Vec::new(),
         };
         (0..size).for_each(|region| town.arrive(region, RESIDENTS));
-        town.counted = town.viewers.len();
         town
     }
 
@@ -80,21 +76,17 @@ impl Town {
             let Cluster { servers, now, .. } = &mut self.cluster;
             *now = *now + REVIEW;
             let mut countings = Vec::from_iter(servers.iter().map(|_| Counting::default()));
-            let counted = std::mem::replace(&mut self.counted, self.viewers.len());
-            for (index, &(place, ServerId(at))) in self.viewers.iter().enumerate() {
+            for &(place, ServerId(at)) in &self.viewers {
                 let (region, at) = (region_at(place), at as usize);
                 let crowd = servers[at].routes.crowd(region);
                 let position = crowd.map(|it| it.position(place, next(&mut self.lot)));
-                let is_new = self.charges_arrivals && index >= counted;
-                countings[at].add(region, self.weight, is_new, position);
+                countings[at].add(region, 5, self.set_size * usize::from(region == ARENA), position);
             }
-            let views = countings.iter_mut().zip(0..).map(|(it, phase)| it.finish(phase));
+            let views = countings.iter_mut().map(Counting::finish);
             let said = Vec::from_iter(servers.iter().map(|it| (it.me, it.presence().clone())));
             for (server, views) in servers.iter_mut().zip(views) {
                 let count: usize = views.values().map(|it| it.views).sum();
                 let frames = Load((count / VIEWS_PER_PERCENT) as u16);
-                let new_weight: usize = views.values().map(|it| it.new_weight).sum();
-                let arrivals = Load((2 * new_weight / self.weight) as u16);
                 let recent = self.departures.iter().rev().take_while(|it| *now - it.0 < FOLLOWING);
                 let sockets = count + 2 * recent.filter(|it| it.1 == server.me).count();
                 let front =
@@ -102,12 +94,7 @@ impl Town {
                 let load = if self.behind == Some(server.me) { Load::BEHIND } else { frames };
                 let mirrored = Vec::from_iter(server.mirrored_regions());
                 server.set_peers(said.iter().filter(|(id, _)| *id != server.me).cloned().collect());
-                server.note_step(
-                    *now,
-                    load,
-                    Busy { front, frames, arrivals, ..Busy::default() },
-                    false,
-                );
+                server.note_step(*now, load, Busy { front, frames, ..Busy::default() }, false);
                 server.review(*now, &mirrored, &views);
             }
         }
@@ -224,7 +211,7 @@ fn percent_apart(town: &Town) -> usize {
 #[test]
 fn neighbours_get_the_same_server_and_helpers_equally_many_views_even_on_one_spot() {
     for (spread_mm, apart) in [(200_000, 0..25), (1_000, 70..100)] {
-        let mut town = Town { spread_mm, charges_arrivals: true, ..Town::of(8) };
+        let mut town = Town { spread_mm, ..Town::of(8) };
         town.gather(&[(3, 3000)]);
         let percent = percent_apart(&town);
         assert!(apart.contains(&percent), "{percent}% are apart from their neighbours");
@@ -240,7 +227,7 @@ fn neighbours_get_the_same_server_and_helpers_equally_many_views_even_on_one_spo
 
 #[test]
 fn fans_that_pace_to_and_fro_stay_with_their_servers() {
-    let mut town = Town { charges_arrivals: true, ..Town::of(8) };
+    let mut town = Town::of(8);
     town.gather(&[(3, 3000)]);
     let mut pace = || {
         town.moves = 0;
@@ -259,9 +246,8 @@ fn fans_that_pace_to_and_fro_stay_with_their_servers() {
 
 /// Eight servers with no room for their 20,000 fans. Server 6 has 600 more viewers of its own than the others.
 fn packed_town() -> Town {
-    let mut town = Town { weight: 3 * OWN_WEIGHT / 2, charges_arrivals: true, ..Town::of(8) };
+    let mut town = Town { set_size: 14_000, ..Town::of(8) };
     town.arrive(6, 600);
-    town.counted = town.viewers.len();
     town.gather(&[(3, 20_000)]);
     town
 }
@@ -284,7 +270,7 @@ fn a_dense_crowd_leaves_its_helpers_equally_many_views_with_their_own() {
 
 #[test]
 fn fans_of_a_dense_crowd_stay_with_their_servers_until_they_are_well_outside_their_patches() {
-    let mut town = Town { weight: OWN_WEIGHT, charges_arrivals: true, ..Town::of(8) };
+    let mut town = Town { set_size: 14_000, ..Town::of(8) };
     town.gather(&[(3, 3000)]);
     let mut pace = |stride_mm: i32| {
         town.moves = 0;
