@@ -27,6 +27,9 @@ export interface Pulse {
     revision: number;
     is_ready: boolean;
     viewers: number;
+    seats: number;
+    seats_taken: number;
+    crowds?: { region: number; viewers: number; is_ready: boolean }[];
     owned: { region: number; load: number | null }[];
   };
   helping: number[];

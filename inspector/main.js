@@ -129,6 +129,7 @@ class Inspector {
     cluster.review();
     byId("totals").replaceChildren(...panels.totals(cluster));
     byId("servers").replaceChildren(...panels.servers(cluster));
+    byId("crowds").replaceChildren(...panels.crowds(cluster));
     byId("slow-steps").replaceChildren(...panels.slowSteps(cluster));
     byId("events").replaceChildren(...panels.events(cluster));
     byId("object").replaceChildren(...panels.object(pick, cluster));

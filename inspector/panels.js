@@ -51,6 +51,26 @@ export function servers({ servers, answering, regions }) {
   });
 }
 
+/** Each crowd's team, and how full its members are. @param {Cluster} cluster */
+export function crowds({ answering }) {
+  const shares = answering.flatMap((server) => {
+    const { crowds = [], seats = 0, seats_taken = 0 } = server.pulse?.health ?? {};
+    return crowds.map((share) => ({ server, fullness: seats_taken / (seats || 1), ...share }));
+  });
+  if (shares.length === 0) return [hint("No region needs helpers.")];
+  const regions = [...new Set(shares.map(({ region }) => region))].sort((a, b) => a - b);
+  return regions.map((id) => {
+    const team = shares.filter(({ region }) => region === id);
+    const viewers = team.reduce((sum, it) => sum + it.viewers, 0);
+    const size = `${plural(viewers, "viewer")} on ${plural(team.length, "server")}`;
+    const members = team.map(({ server, viewers, is_ready, fullness }) => {
+      const part = `${count(viewers)}, ${Math.round(100 * fullness)}% full`;
+      return element("div.row", named(server), faint(is_ready ? part : "loading"));
+    });
+    return element("li", element("div.row", element("b", `R${id}`), faint(size)), ...members);
+  });
+}
+
 /** The slowest of the last minute, on all servers. @param {Cluster} cluster */
 export function slowSteps({ answering }) {
   const steps = answering.flatMap((server) =>

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use meridian_directory::{Affected, Health, KeptCopy, Owned};
+use meridian_directory::{CrowdShare, Affected, Health, KeptCopy, Owned};
 use meridian_node::{FrontCounters, HostCounters, ViewsCounters};
 use meridian_placement::{Map, Standing};
 use meridian_replication::{Counters, Role, Status};
@@ -116,6 +116,10 @@ impl Monitor {
                 let state = (front.is_open(), front.is_ready(), front.sessions().awaits_bans());
                 ((front.counters(), heard), state)
             })?;
+        let (occupancy, crowds) = server.probe().with_front(|front| {
+            let share = |(region, viewers, is_ready)| CrowdShare { region, viewers, is_ready };
+            (front.balancer().presence().occupancy, front.balancer().crowds().map(share).collect())
+        })?;
         let (views, stopped) = server.probe().with_views(|views| {
             (views.counters(), Vec::from_iter(views.server().mirror().stopped_regions()))
         })?;
@@ -155,6 +159,9 @@ impl Monitor {
             slow_for: host.slow_for,
             round_trip_ms: host.round_trip.as_millis() as u64,
             viewers: views.views.views,
+            seats: occupancy.seats,
+            seats_taken: occupancy.taken() as u32,
+            crowds,
             copies: held.len(),
             lacking: placed().filter(|region| !held.contains(region)).collect(),
             owned: self.owned(&replicas, found.work, &found.conditions),

@@ -25,6 +25,8 @@ const CROWD_OVER_OWN: f32 = 5.0;
 /// A helper is spare if the others have so many seats for each that the crowd needs. Its views must all move, and
 /// that saves only a mirror.
 const ROOMY: f32 = 3.0;
+/// A booked viewer is taken to be like a fan at the concert.
+const SEATS_FOR_A_FAN: f32 = 1.5;
 
 /// Who serves one region's crowd.
 #[derive(Clone, Debug, Default)]
@@ -48,6 +50,8 @@ pub(crate) struct Planner {
 pub(crate) struct Census<'a> {
     pub region: RegionId,
     pub decider: ServerId,
+    /// How many viewers an operator expects.
+    pub booked: u32,
     pub heard: &'a Heard,
 }
 
@@ -55,9 +59,10 @@ impl Planner {
     /// The plan that follows the `last`.
     pub fn next(&mut self, now: Moment, last: Plan, census: &Census) -> Plan {
         let Plan { mut helpers, division } = last;
-        let Census { region, decider, heard } = *census;
+        let Census { region, decider, booked, heard } = *census;
         helpers.retain(|it| *it != decider && census.is_healthy(*it));
         let demand = self.trend.demand(now, census.taken(), census.account(decider).all);
+        let demand = demand.max(SEATS_FOR_A_FAN * booked as f32);
         helpers.extend(census.recruits(&helpers, demand));
 
         let spare = census.spare(&helpers, demand);

@@ -7,6 +7,7 @@ mod output;
 mod allocator;
 mod ban;
 mod bench;
+mod book;
 mod bots;
 mod caps;
 mod check;
@@ -89,6 +90,8 @@ enum Command {
     Status(status::Args),
     /// Move all that some servers have to the others.
     Drain(drain::Args),
+    /// Have helpers ready in a region before its crowd comes.
+    Book(book::Args),
     /// Check a recorded history against the promises.
     Check(check::Args),
     /// Show one object, and where it is kept.
@@ -129,6 +132,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::RestoreDirectory(args) => restore_directory::run(args),
         Command::Status(args) => status::run(args),
         Command::Drain(args) => drain::run(args),
+        Command::Book(args) => book::run(args),
         Command::Check(args) => check::run(args),
         Command::Object(args) => object::run(args),
         Command::Ban(args) => ban::run(args),

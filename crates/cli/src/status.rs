@@ -1,6 +1,7 @@
 //! `meridian status`: the servers, their work, and whatever is wrong.
 
-use meridian_directory::{Health, Phase, ServerStatus, Status};
+use meridian_directory::{CrowdStatus, Health, Phase, ServerStatus, Status};
+use meridian_world::{Land, RegionId};
 
 use crate::console;
 
@@ -41,6 +42,7 @@ fn print(status: &Status) {
 
     println!();
     print_busiest(status);
+    status.crowds.iter().for_each(|crowd| print_crowd(crowd, status));
     match status.kept_copies().count() {
         0 => {}
         kept => println!(
@@ -89,10 +91,33 @@ fn print_busiest(Status { servers, world, .. }: &Status) {
     }
     println!("The busiest regions:");
     for ((load, region), owner) in loads.into_iter().take(Health::BUSIEST) {
-        let (column, row) = (region.0 % world.land.columns, region.0 / world.land.columns);
-        println!("  region {} (column {column}, row {row}) on {owner}: load {load}", region.0);
+        println!("  {} on {owner}: load {load}", describe_region(&world.land, region));
     }
     println!();
+}
+
+fn print_crowd(crowd: &CrowdStatus, Status { servers, world, .. }: &Status) {
+    let region = describe_region(&world.land, crowd.region);
+    let booking = crowd.booked.map_or(String::new(), |viewers| format!(", booked for {viewers}"));
+    match crowd.team.len() {
+        0 => println!("The crowd in {region}{booking}: no helpers."),
+        size => println!(
+            "The crowd in {region}{booking}: {} viewers on {size} servers.",
+            crowd.viewers()
+        ),
+    }
+    for (id, share) in &crowd.team {
+        let server = servers.iter().find(|it| it.id == *id);
+        let Some(ServerStatus { profile, health: Some(health), .. }) = server else { continue };
+        let (name, Health { seats, seats_taken, .. }) = (&profile.name, health);
+        let part = if share.is_ready { format!("{} viewers", share.viewers) } else { "loading".into() };
+        println!("  {name}: {part}; {seats_taken} of its {seats} seats are taken");
+    }
+    println!();
+}
+
+pub fn describe_region(land: &Land, RegionId(region): RegionId) -> String {
+    format!("region {region} (column {}, row {})", region % land.columns, region / land.columns)
 }
 
 fn row(ServerStatus { id, profile, phase, health, halted, .. }: &ServerStatus) -> [String; 9] {

@@ -112,6 +112,8 @@ pub enum Error {
     NoServers,
     #[error("no server has the name or id `{0}`; `meridian status` lists them")]
     UnknownServer(String),
+    #[error("the world has no region {0}; `meridian status` says how many it has")]
+    UnknownRegion(u32),
     #[error(
         "without `{name}` there would be {domains} failure domains for {copies} copies; \
          add a server first"

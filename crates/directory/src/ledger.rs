@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
+    num::NonZeroU32,
 };
 
 use meridian_placement::{
@@ -72,6 +73,9 @@ pub struct Ledger {
     /// The copies that were set aside, and that an operator has since ordered deleted.
     #[serde(default)]
     pub dropped_copies: Vec<(ServerId, KeptCopy)>,
+    /// As in [`Map`].
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    bookings: BTreeMap<RegionId, u32>,
     /// Where each region belongs while all its servers run.
     plan: Vec<Servers>,
     /// As in [`Map`].
@@ -150,6 +154,7 @@ impl Ledger {
             newcomers: BTreeSet::new(),
             forgotten: BTreeSet::new(),
             dropped_copies: Vec::new(),
+            bookings: BTreeMap::new(),
             plan: Vec::new(),
             copies_so_far: None,
             planned_for: BTreeMap::new(),
@@ -203,6 +208,8 @@ impl Ledger {
             "its plan is for another number of regions"
         } else if !self.plan.iter().all(is_seated) {
             "its plan puts a region on servers that it doesn't list"
+        } else if !self.bookings.keys().all(|&region| self.world.land.has(region)) {
+            "it books a crowd for a region that the world lacks"
         } else {
             return Ok(());
         };
@@ -244,6 +251,7 @@ impl Ledger {
             history: self.history.clone(),
             contact: Contact::Confirmed,
             copies_so_far: self.copies_so_far,
+            bookings: self.bookings.clone(),
         }
     }
 
@@ -465,6 +473,18 @@ impl Ledger {
         if let Some(listing) = listing.filter(|listing| listing.phase == Phase::Draining) {
             listing.phase = Phase::Joining;
         }
+        Ok(())
+    }
+
+    /// Has a region's team made ready for so many `viewers`, or for no more than it has.
+    pub fn book(&mut self, region: RegionId, viewers: Option<NonZeroU32>) -> Result<(), Error> {
+        if !self.world.land.has(region) {
+            return Err(Error::UnknownRegion(region.0));
+        }
+        match viewers {
+            Some(viewers) => self.bookings.insert(region, viewers.get()),
+            None => self.bookings.remove(&region),
+        };
         Ok(())
     }
 

@@ -46,9 +46,9 @@ pub use ledger::{Ledger, Listing, Phase};
 pub use membership::Membership;
 pub use order::Order;
 pub use recovery::{Affected, Ids, KeptCopy, ORDERS_LAPSE_AFTER, Permit, Recovery, Risk, Stopped};
-pub use report::{Health, Owned, Profile, Report};
+pub use report::{CrowdShare, Health, Owned, Profile, Report};
 pub use restore::IfMissing;
-pub use status::{RegionStatus, Remainder, ServerStatus, Status};
+pub use status::{CrowdStatus, RegionStatus, Remainder, ServerStatus, Status};
 pub use store::{EmbeddedService, EtcdTls, MAX_ANSWER_BYTES};
 pub use upgrade::await_upgrade;
 

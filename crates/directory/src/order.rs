@@ -1,6 +1,8 @@
 //! All that an operator may change in a running cluster.
 
-use meridian_world::ServerId;
+use std::num::NonZeroU32;
+
+use meridian_world::{RegionId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Directory, Error, KeptCopy, Ledger, Recovery};
@@ -19,6 +21,13 @@ pub enum Order {
     Recover(Vec<Recovery>),
     /// Delete copies that recoveries have set aside, which ends the last recovery.
     DropCopies(Vec<(ServerId, KeptCopy)>),
+    /// Keep helpers ready for a crowd.
+    Book {
+        /// Where it will be.
+        region: RegionId,
+        /// How many are expected. `None` ends the booking.
+        viewers: Option<NonZeroU32>,
+    },
 }
 
 impl Directory {
@@ -28,6 +37,7 @@ impl Directory {
             Order::Drain(servers) => servers.iter().try_for_each(|server| ledger.drain(server)),
             Order::Undrain(servers) => servers.iter().try_for_each(|server| ledger.undrain(server)),
             Order::GiveUp(servers) => servers.iter().try_for_each(|server| ledger.give_up(server)),
+            Order::Book { region, viewers } => ledger.book(*region, *viewers),
             Order::Recover(recoveries) => {
                 ledger.recoveries = recoveries.iter().map(Recovery::abridged).collect();
                 ledger.dropped_copies.clear();

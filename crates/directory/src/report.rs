@@ -136,6 +136,15 @@ pub struct Health {
     pub round_trip_ms: u64,
     /// Its viewers.
     pub viewers: usize,
+    /// How many viewers of a city it is planned to hold.
+    #[serde(default)]
+    pub seats: u32,
+    /// How many of those seats all its work takes.
+    #[serde(default)]
+    pub seats_taken: u32,
+    /// Its part in each crowd whose team it is in.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub crowds: Vec<CrowdShare>,
     /// How many regions it holds a copy of.
     pub copies: usize,
     /// The regions that belong on it, and of which it has no copy yet.
@@ -165,6 +174,17 @@ impl Health {
         loads.truncate(Self::BUSIEST);
         loads
     }
+}
+
+/// One server's part in a crowd.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CrowdShare {
+    /// The crowd's region.
+    pub region: RegionId,
+    /// How many of its viewers this server has.
+    pub viewers: u32,
+    /// Whether the server has mirrored the region, so that it takes viewers.
+    pub is_ready: bool,
 }
 
 /// A region, as its owner sees it.

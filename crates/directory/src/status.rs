@@ -1,5 +1,6 @@
 //! The cluster at a glance: the ledger's wishes beside the servers' reports.
 
+mod crowds;
 mod slowness;
 mod waits;
 
@@ -12,6 +13,7 @@ use meridian_placement::{COPIES, Map, Servers};
 use meridian_world::{RegionId, ServerId, World};
 use serde::{Deserialize, Serialize};
 
+pub use self::crowds::CrowdStatus;
 use crate::{
     Directory, Error, Health, KeptCopy, Ledger, Listing, Phase, Profile, Report, Risk, Stopped,
 };
@@ -45,6 +47,9 @@ pub struct Status {
     pub servers: Vec<ServerStatus>,
     /// Every region, in order.
     pub regions: Vec<RegionStatus>,
+    /// The regions that have helpers, or are booked.
+    #[serde(default)]
+    pub crowds: Vec<CrowdStatus>,
 }
 
 /// One server.
@@ -150,6 +155,7 @@ impl Status {
             .collect();
         let doubts = find_doubts(ledger, &servers);
         let regions = RegionStatus::survey(&map, &servers);
+        let crowds = CrowdStatus::survey(&map, &servers);
         let (copies, revision, problems) = (map.copies(), map.revision, Vec::new());
         let (has_recovered, planned_copies) = (ledger.has_recovered, map.planned_copies());
         let mut status = Self {
@@ -162,6 +168,7 @@ impl Status {
             doubts,
             servers,
             regions,
+            crowds,
         };
         status.problems.extend(outsiders.iter().filter_map(|it| why_outside(ledger, it)));
         status.problems.extend(status.find_problems(planned_copies));

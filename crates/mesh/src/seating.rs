@@ -34,6 +34,13 @@ pub struct Occupancy {
     pub changes: Seats,
 }
 
+impl Occupancy {
+    /// How many seats all that takes.
+    pub fn taken(self) -> f32 {
+        self.views.count() + self.mirror.count() + self.changes.count()
+    }
+}
+
 /// The views that one server has of a crowd.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CrowdPart {
@@ -82,6 +89,4 @@ pub struct Share {
     pub quota: Seats,
     /// What it has.
     pub held: Seats,
-    /// The views in its patch that other servers have.
-    pub strays: Seats,
 }

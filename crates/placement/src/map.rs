@@ -45,6 +45,9 @@ pub struct Map {
     /// While some regions have yet to get the copies that are planned, how many all of them have reached.
     #[serde(default)]
     pub copies_so_far: Option<usize>,
+    /// How many viewers an operator expects in some regions. Their teams are kept ready for so many.
+    #[serde(default)]
+    pub bookings: BTreeMap<RegionId, u32>,
 }
 
 /// What one process has heard from its directory.
@@ -129,6 +132,7 @@ impl Map {
             history,
             contact,
             copies_so_far: None,
+            bookings: BTreeMap::new(),
         }
     }
 

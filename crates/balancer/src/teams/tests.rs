@@ -15,6 +15,7 @@ struct Stage {
     now: Moment,
     /// The part of a fan's seat that is for its set.
     part_for_sets: f32,
+    bookings: BTreeMap<RegionId, u32>,
 }
 
 impl Stage {
@@ -24,7 +25,7 @@ impl Stage {
         let occupancy = Occupancy { seats: 1000, views, ..Occupancy::default() };
         let said = Presence { health: Health::Healthy, occupancy, ..Presence::default() };
         let heard = Heard::from_iter((0..256).map(|id| (ServerId(id), said.clone())));
-        let mut stage = Self { teams: Teams::default(), heard, now: Moment(0), part_for_sets: 0.0 };
+        let mut stage = Self { teams: Teams::default(), heard, now: Moment(0), part_for_sets: 0.0, bookings: BTreeMap::new() };
         stage.set_fans(fans);
         stage
     }
@@ -41,7 +42,7 @@ impl Stage {
     fn review(&mut self, count: usize) -> Vec<ServerId> {
         for _ in 0..count {
             self.now = self.now + Duration::from_millis(100);
-            self.teams.decide(self.now, DECIDER, &[Some(DECIDER)], &self.heard);
+            self.teams.decide(self.now, (DECIDER, &[Some(DECIDER)]), &self.bookings, &self.heard);
         }
         let team = self.teams.iter().flat_map(|(_, helpers)| helpers.to_vec());
         team.filter(|it| *it != DECIDER).collect()
@@ -102,6 +103,15 @@ fn servers_that_are_full_themselves_are_asked_only_for_a_crowd_of_five_times_the
     stage.heard.entry(ServerId(9)).and_modify(|it| it.occupancy.views = Seats(0));
     assert_eq!(stage.review(20), [ServerId(9)]);
     assert_eq!(Stage::new(5000, 950).review(20).len(), 16);
+}
+
+#[test]
+fn a_booked_crowd_has_its_team_before_anybody_comes_and_until_the_booking_ends() {
+    let mut stage = Stage { bookings: [(REGION, 4000)].into(), ..Stage::new(0, 0) };
+    stage.heard.get_mut(&DECIDER).unwrap().parts.clear();
+    assert_eq!([1, 1000].map(|reviews| stage.review(reviews).len()), [5, 5]);
+    stage.bookings.clear();
+    assert_eq!(stage.review(31), []);
 }
 
 #[test]

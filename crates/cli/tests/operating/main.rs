@@ -2,6 +2,7 @@
 
 mod area_groups;
 mod backup;
+mod booking;
 mod containers;
 mod damage;
 mod drill;

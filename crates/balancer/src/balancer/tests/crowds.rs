@@ -13,6 +13,8 @@ const FOLLOWING: Duration = Duration::from_millis(1500);
 /// The viewers that each region has anyway.
 const RESIDENTS: usize = 300;
 
+/// A fan at the concert sees so many objects.
+const FANS_SET: usize = 14_000;
 /// Most crowds gather here.
 const ARENA: RegionId = RegionId(3);
 
@@ -73,7 +75,7 @@ impl Town {
     fn run(&mut self, reviews: usize) {
         for _ in 0..reviews {
             self.move_views();
-            let Cluster { servers, now, .. } = &mut self.cluster;
+            let Cluster { servers, now, down, .. } = &mut self.cluster;
             *now = *now + REVIEW;
             let mut countings = Vec::from_iter(servers.iter().map(|_| Counting::default()));
             for &(place, ServerId(at)) in &self.viewers {
@@ -83,7 +85,8 @@ impl Town {
                 countings[at].add(region, 5, self.set_size * usize::from(region == ARENA), position);
             }
             let views = countings.iter_mut().map(Counting::finish);
-            let said = Vec::from_iter(servers.iter().map(|it| (it.me, it.presence().clone())));
+            let up = servers.iter().filter(|it| !down.contains(&it.me.0));
+            let said = Vec::from_iter(up.map(|it| (it.me, it.presence().clone())));
             for (server, views) in servers.iter_mut().zip(views) {
                 let count: usize = views.values().map(|it| it.views).sum();
                 let frames = Load((count / VIEWS_PER_PERCENT) as u16);
@@ -181,11 +184,61 @@ fn a_team_grows_as_far_as_its_crowd_needs_and_then_stays_put() {
 }
 
 #[test]
-fn a_front_that_is_just_full_keeps_most_of_its_views_though_each_that_leaves_makes_it_busier() {
+fn a_hot_spot_shares_its_views_with_one_helper_though_each_that_leaves_makes_its_front_busier() {
     let mut town = Town { charges_fronts: true, ..Town::of(8) };
     town.gather(&[(3, 1000)]);
     let kept = town.viewers.iter().filter(|it| it.1 == ServerId(3)).count();
-    assert!((850..1000).contains(&kept) && town.moves < 450, "it kept {kept} of 1,300");
+    assert!((740..860).contains(&kept), "it kept {kept} of the two servers' 1,600");
+    assert!(town.team(ARENA).len() == 2 && town.moves <= 1300 - kept, "{} moves", town.moves);
+}
+
+/// How many viewers each server has.
+fn held(town: &Town) -> Vec<usize> {
+    let servers = town.cluster.servers.iter();
+    servers.map(|server| town.viewers.iter().filter(|it| it.1 == server.me).count()).collect()
+}
+
+#[test]
+fn a_dead_helpers_fans_go_to_all_the_others_and_nobody_moves_twice() {
+    let mut town = Town { set_size: FANS_SET, ..Town::of(8) };
+    town.gather(&[(3, 4000)]);
+    let (dead, before) = (ServerId(6), held(&town));
+    let fans = town.viewers.extract_if(.., |it| it.1 == dead).map(|it| it.0);
+    let fans = Vec::from_iter(fans.filter(|it| region_at(*it) == ARENA));
+    (town.cluster.down, town.moves) = (vec![dead.0], 0);
+    town.run(1);
+    for &place in &fans {
+        let door = &town.cluster.servers[0].routes;
+        town.viewers.push((place, door.server_for(place, next(&mut town.lot)).unwrap()));
+    }
+    let gains = Vec::from_iter(held(&town).into_iter().zip(before).map(|(now, then)| now.saturating_sub(then)));
+    assert!(gains.iter().all(|gain| 4 * gain < fans.len()), "{gains:?} of {}", fans.len());
+    town.run(200);
+    assert!(4 * town.moves < fans.len(), "{} moves", town.moves);
+}
+
+#[test]
+fn a_rush_through_one_gate_fills_no_server_far_beyond_the_others() {
+    let mut town = Town { set_size: FANS_SET, ..Town::of(8) };
+    town.gather(&[(3, 2000)]);
+    town.spread_mm = 1_000;
+    for _ in 0..50 {
+        town.arrive(3, 50);
+        town.run(1);
+        let held = held(&town);
+        assert!(held.iter().all(|it| *it < 1200), "{held:?}");
+    }
+    town.run(200);
+    let held = held(&town);
+    let helpers = [0, 1, 2, 4, 5, 6, 7].map(|it| held[it]);
+    assert!(5 * helpers.iter().max().unwrap() < 6 * helpers.iter().min().unwrap(), "{held:?}");
+}
+
+#[test]
+fn the_fans_of_a_rush_open_where_they_stay() {
+    let mut town = Town { set_size: FANS_SET, ..Town::of(8) };
+    town.gather(&[(3, 4000)]);
+    assert!(town.moves < 400, "{} moves", town.moves);
 }
 
 #[test]
@@ -195,10 +248,12 @@ fn a_member_that_is_behind_is_sent_no_views() {
     let helper = town.team(RegionId(3)).into_iter().next_back().unwrap();
     town.behind = Some(helper);
     town.run(2);
-    let held = |town: &Town| town.viewers.iter().filter(|it| it.1 == helper).count();
+    let held = |town: &Town| {
+        BTreeSet::from_iter((0..town.viewers.len()).filter(|&it| town.viewers[it].1 == helper))
+    };
     let before = held(&town);
     town.gather(&[(3, 4000)]);
-    assert_eq!(held(&town), before);
+    assert!(held(&town).is_subset(&before));
 }
 
 /// The percentage of a crowd's viewers whose neighbour to the north has another server.
@@ -211,7 +266,7 @@ fn percent_apart(town: &Town) -> usize {
 #[test]
 fn neighbours_get_the_same_server_and_helpers_equally_many_views_even_on_one_spot() {
     for (spread_mm, apart) in [(200_000, 0..25), (1_000, 70..100)] {
-        let mut town = Town { spread_mm, ..Town::of(8) };
+        let mut town = Town { spread_mm, set_size: FANS_SET, ..Town::of(8) };
         town.gather(&[(3, 3000)]);
         let percent = percent_apart(&town);
         assert!(apart.contains(&percent), "{percent}% are apart from their neighbours");
@@ -227,7 +282,7 @@ fn neighbours_get_the_same_server_and_helpers_equally_many_views_even_on_one_spo
 
 #[test]
 fn fans_that_pace_to_and_fro_stay_with_their_servers() {
-    let mut town = Town::of(8);
+    let mut town = Town { set_size: FANS_SET, ..Town::of(8) };
     town.gather(&[(3, 3000)]);
     let mut pace = || {
         town.moves = 0;
@@ -246,7 +301,7 @@ fn fans_that_pace_to_and_fro_stay_with_their_servers() {
 
 /// Eight servers with no room for their 20,000 fans. Server 6 has 600 more viewers of its own than the others.
 fn packed_town() -> Town {
-    let mut town = Town { set_size: 14_000, ..Town::of(8) };
+    let mut town = Town { set_size: FANS_SET, ..Town::of(8) };
     town.arrive(6, 600);
     town.gather(&[(3, 20_000)]);
     town
@@ -270,7 +325,7 @@ fn a_dense_crowd_leaves_its_helpers_equally_many_views_with_their_own() {
 
 #[test]
 fn fans_of_a_dense_crowd_stay_with_their_servers_until_they_are_well_outside_their_patches() {
-    let mut town = Town { set_size: 14_000, ..Town::of(8) };
+    let mut town = Town { set_size: FANS_SET, ..Town::of(8) };
     town.gather(&[(3, 3000)]);
     let mut pace = |stride_mm: i32| {
         town.moves = 0;
