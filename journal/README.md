@@ -84,7 +84,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The engine's cost](the-engines-cost.md) | Nine small changes take a tenth off a crowd's frame. The rest is spread thin. | measured, on a busy machine |
 | [No cliff](no-cliff.md) | Pools borrow threads only from spare cores. | argued; the choice is measured |
 | [Handing frames over](hand-over.md) | Frames that go to the front as they are written: why that is not in yet. | simulated |
-| [One planner](one-planner.md) | A planner for crowds from counts: why it is not in yet, and what is left. | simulated |
+| [One planner](one-planner.md) | A crowd's team and patches follow from counted seats, and from no measure of time. | simulated, and measured in single runs |
 | [Patches](patches.md) | A crowd is cut along a curve, and only a crowd gets helpers. | measured against lots, in runs that were all late |
 | [Needless helpers](needless-helpers.md) | A server asks for help by its count of viewers. | traced |
 | [Rationing](rationing.md) | In a crowd, distant objects go by lots in turn, not by priority. | measured |

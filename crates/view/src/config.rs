@@ -22,6 +22,8 @@ pub struct Config {
     /// That halves a city's bytes. It is off because those objects may then be 750 ms old. Turn it on if
     /// nobody aims at distant things. See journal/less-detail.md.
     pub less_detail: bool,
+    /// So many viewers of one cell are served in one step, however full that is.
+    pub neighbours_together: u32,
     /// A mistake to make on purpose. It has no effect without the feature `planted-bugs`.
     pub bug: Option<Bug>,
 }
@@ -62,6 +64,7 @@ impl Default for Config {
             budget_bytes_per_s: Self::FULL_BUDGET_BYTES_PER_S,
             spends_budgets: false,
             less_detail: false,
+            neighbours_together: 128,
             bug: None,
         }
     }

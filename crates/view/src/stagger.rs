@@ -11,9 +11,7 @@ use meridian_world::HashMap;
 
 use crate::Step;
 
-/// So many viewers of one cell go together, however full their step is.
-const BATCH: u32 = 128;
-/// More of them join a step until it exceeds the mean by this part of it.
+/// Viewers beyond a batch join a step until it exceeds the mean by this part of it.
 const UNEVENNESS: u32 = 16;
 /// A [district](crate::districts) is this power of two of cells across.
 const DISTRICT_BITS: u32 = 2;
@@ -29,22 +27,24 @@ pub(crate) struct Turn {
 /// Of the viewers with one length of tick, how many have each phase: in all, and in each cell.
 #[derive(Debug)]
 pub(crate) struct Stagger {
+    /// So many viewers of one cell go together, however full their step is.
+    batch: u32,
     all: Vec<u32>,
     cells: HashMap<Square, Vec<u32>>,
 }
 
 impl Stagger {
-    pub fn new(tick: Step) -> Self {
-        Self { all: vec![0; tick as usize], cells: HashMap::default() }
+    pub fn new(tick: Step, batch: u32) -> Self {
+        Self { batch, all: vec![0; tick as usize], cells: HashMap::default() }
     }
 
     pub fn take_turn(&mut self, square: Square) -> Turn {
         let here = self.cells.entry(square).or_insert_with(|| vec![0; self.all.len()]);
         let mean = self.all.iter().sum::<u32>() / self.all.len() as u32;
         // A cell that is in every step anyway can be used to make them even.
-        let is_everywhere = here.iter().all(|&count| count >= BATCH);
+        let is_everywhere = here.iter().all(|&count| count >= self.batch);
         let cost = |&phase: &usize| {
-            let has_room = here[phase] < BATCH || self.all[phase] <= mean + mean / UNEVENNESS;
+            let has_room = here[phase] < self.batch || self.all[phase] <= mean + mean / UNEVENNESS;
             let neighbours = if is_everywhere { 0 } else { here[phase] };
             (!has_room, Reverse(neighbours), self.all[phase])
         };
@@ -84,7 +84,7 @@ mod tests {
     #[test]
     fn steps_are_even_and_a_crowded_cell_is_in_as_few_as_that_allows() {
         for cells in [1, 5] {
-            let mut stagger = Stagger::new(5);
+            let mut stagger = Stagger::new(5, 128);
             (0..5000).for_each(|viewer| _ = stagger.take_turn([viewer % cells, 0]));
             assert!(stagger.all.iter().all(|&count| count <= 1063), "{:?}", stagger.all);
             let refreshes = stagger.cells.values().flatten().filter(|&&count| count > 0).count();

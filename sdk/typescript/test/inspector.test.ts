@@ -1,6 +1,7 @@
 // The inspector, as the binary serves it, in a real browser and against real servers.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -8,7 +9,7 @@ import type { Page } from "playwright-core";
 
 import { Client } from "../src/node.js";
 import { hiddenPanels, openPage } from "./browser.js";
-import { oneConnectionTo, startCluster } from "./cluster.js";
+import { MERIDIAN, oneConnectionTo, startCluster } from "./cluster.js";
 
 const PATIENCE = { timeout: 180_000 };
 const WHOLE_LAND = "west=0&south=0&east=1024000&north=1024000";
@@ -218,6 +219,15 @@ test("it shows the server that it came from failing and coming back", PATIENCE, 
   cluster.kill(cluster.servers[0]!, "SIGCONT");
   await says(page, "servers", /server-0serving[1-9]\d* regions/);
   await says(page, "slow-steps", /server-0: its (front|host) was stalled for \d{3,} ms/);
+  assert.deepEqual(errors, []);
+});
+
+test("it shows a booked crowd's team", PATIENCE, async (t) => {
+  const { cluster, page, errors } = await openTown(t);
+  await says(page, "crowds", "No region needs helpers.");
+  const operator = ["--admin", cluster.admins[0]!, "--token", cluster.inspector.split("#")[1]!];
+  execFileSync(MERIDIAN, ["book", "--at", "512000,492000", "--viewers", "20000", ...operator]);
+  await says(page, "crowds", /^R61 viewer on 3 servers(server-\d[01], \d+% full){3}$/);
   assert.deepEqual(errors, []);
 });
 

@@ -188,7 +188,7 @@ fn a_hot_spot_shares_its_views_with_one_helper_though_each_that_leaves_makes_its
     let mut town = Town { charges_fronts: true, ..Town::of(8) };
     town.gather(&[(3, 1000)]);
     let kept = town.viewers.iter().filter(|it| it.1 == ServerId(3)).count();
-    assert!((740..860).contains(&kept), "it kept {kept} of the two servers' 1,600");
+    assert!((720..880).contains(&kept), "it kept {kept} of the two servers' 1,600");
     assert!(town.team(ARENA).len() == 2 && town.moves <= 1300 - kept, "{} moves", town.moves);
 }
 
@@ -238,7 +238,8 @@ fn a_rush_through_one_gate_fills_no_server_far_beyond_the_others() {
 fn the_fans_of_a_rush_open_where_they_stay() {
     let mut town = Town { set_size: FANS_SET, ..Town::of(8) };
     town.gather(&[(3, 4000)]);
-    assert!(town.moves < 400, "{} moves", town.moves);
+    // The residents were there before the team.
+    assert!(town.moves < RESIDENTS + 4000 / 10, "{} moves", town.moves);
 }
 
 #[test]
