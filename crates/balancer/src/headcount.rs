@@ -15,6 +15,8 @@ const STEPS_FOR_A_SEAT: f32 = 4.0;
 pub struct Headcount {
     /// How many.
     pub views: usize,
+    /// How many of them are logins that have long waited for their first frames.
+    pub queueing: usize,
     /// The seats that their frames take, whatever is in those.
     pub frames: f32,
     /// How many objects their sets have, all together.
@@ -25,9 +27,9 @@ pub struct Headcount {
 
 impl Headcount {
     pub(crate) fn priced(self, region: RegionId, weights: &Weights) -> CrowdPart {
-        let by_sets = self.objects as f32 / weights.objects_in_a_set;
-        let [seats, by_sets] = [self.frames + by_sets, by_sets].map(Seats::from_count);
-        CrowdPart { region, views: self.views as u32, seats, by_sets, marks: self.marks }
+        let seats = Seats::from_count(self.frames + self.objects as f32 / weights.objects_in_a_set);
+        let [views, queueing] = [self.views, self.queueing].map(|it| it as u32);
+        CrowdPart { region, views, queueing, seats, marks: self.marks }
     }
 }
 
@@ -47,6 +49,11 @@ impl Counting {
         count.frames += (STEPS_FOR_A_SEAT / steps as f32).max(1.0);
         count.objects += objects;
         positions.extend(position);
+    }
+
+    /// One of the views that were counted is a login that has long waited for its first frame.
+    pub fn add_queueing(&mut self, region: RegionId) {
+        self.regions.entry(region).or_default().0.queueing += 1;
     }
 
     /// Ends the count, and begins the next.

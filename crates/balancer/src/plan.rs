@@ -3,11 +3,11 @@
 //! - **It measures** a crowd's headcount, where its viewers stand, and each server's other work.
 //! - **It moves** helpers in and out of the team, and the cuts between their patches.
 //! - **It stops** by itself. Neither a move nor a new helper changes a headcount or a number of seats, so no decision
-//!   here can be the cause of the next.
+//!   here can be the cause of the next. Whatever else happens, a team is for at most twice its headcount, or for one rush.
 
 use std::cmp::Reverse;
 
-use meridian_mesh::{CrowdPart, Division, Health, Seats};
+use meridian_mesh::{Division, Health};
 use meridian_world::{Moment, RegionId, ServerId, timing};
 
 use crate::{
@@ -19,6 +19,10 @@ use crate::{
 
 /// A team grows once it lacks this part of its decider's seats. A mirror costs more than a few views do.
 const LEAST_LACK: f32 = 0.25;
+/// While its crowd grows, it grows by at least this part of itself. Each step moves about a third of the views.
+const LEAST_STEP: f32 = 0.25;
+/// A crowd is growing if its demand is so many times its headcount.
+const GROWING: f32 = 1.03;
 /// A server is asked to help only if other views leave this part of its seats free, or if the crowd is so many times those.
 const LEAST_FREE: f32 = 0.25;
 const CROWD_OVER_OWN: f32 = 5.0;
@@ -56,6 +60,11 @@ pub(crate) struct Census<'a> {
 }
 
 impl Planner {
+    /// What the count has gained so far was no growth.
+    pub fn forget_growth(&mut self) {
+        self.trend = Trend::default();
+    }
+
     /// The plan that follows the `last`.
     pub fn next(&mut self, now: Moment, last: Plan, census: &Census) -> Plan {
         let Plan { mut helpers, division } = last;
@@ -93,8 +102,10 @@ impl Census<'_> {
     /// By the crowd's views on all servers, of which some may be leaving the team.
     pub fn taken(&self) -> Taken {
         let parts = || self.heard.values().filter_map(|it| it.part_of(self.region));
-        let sum = |of: fn(&CrowdPart) -> Seats| parts().map(|it| of(it).count()).sum();
-        Taken { all: sum(|it| it.seats), by_sets: sum(|it| it.by_sets) }
+        let others: f32 = self.heard.keys().map(|it| self.account(*it).other_views).sum();
+        let elsewhere = others / self.heard.len() as f32;
+        let queueing = parts().map(|it| it.queueing as f32).sum();
+        Taken { all: parts().map(|it| it.seats.count()).sum(), queueing, elsewhere }
     }
 
     /// A helper will have about the decider's mirror, whether or not it has loaded that yet.
@@ -127,8 +138,10 @@ impl Census<'_> {
                 .wrapping_mul(0x9E37_79B9_7F4A_7C15);
             (self.heard[&it].helping.len(), Reverse((8.0 * self.offer(it) / seats) as u32), lot)
         });
+        let is_growing = demand > GROWING * self.taken().all;
+        let wanted = if is_growing { demand.max(supply * (1.0 + LEAST_STEP)) } else { demand };
         let is_needed = |it: &ServerId| {
-            let lacks = supply < demand;
+            let lacks = supply < wanted;
             supply += self.offer(*it);
             lacks
         };

@@ -48,10 +48,10 @@ pub struct CrowdPart {
     pub region: RegionId,
     /// How many.
     pub views: u32,
+    /// How many of them are logins that have long waited for their first frames.
+    pub queueing: u32,
     /// What they take.
     pub seats: Seats,
-    /// The part of that which is for the objects in their sets.
-    pub by_sets: Seats,
     /// Where they stand: rising positions on a curve through the region, with equally many views between any two.
     /// There are none until the region has a team.
     pub marks: Option<[u32; Self::MARKS]>,

@@ -14,7 +14,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use meridian_node::USUAL_SEATS;
+use meridian_node::{Rating, USUAL_SEATS};
 
 /// A core of the usual speed does so many rounds in this time, which is long enough to show a throttle.
 const ROUNDS: u32 = 2_500_000;
@@ -27,17 +27,16 @@ const LEAST_TRIES: usize = 6;
 /// A server's front is one thread, so it has no more seats for having more cores than this.
 const MOST_USEFUL_CORES: usize = 2;
 
-/// The machine's rating so far.
-pub(crate) struct Rating(Arc<AtomicU32>);
+/// Where a server's rating comes from.
+pub(crate) enum Rater {
+    Operator(u32),
+    /// The best so far.
+    Tries(Arc<AtomicU32>),
+}
 
-impl Rating {
-    /// One that an operator has given.
-    pub fn fixed(seats: u32) -> Self {
-        Self(Arc::new(seats.into()))
-    }
-
-    /// Starts the tries, on a thread that ends with the last of them, or soon after the rating is dropped.
-    pub fn measured() -> std::io::Result<Self> {
+impl Rater {
+    /// Starts the tries, on a thread that ends with the last of them, or soon after the rater is dropped.
+    pub fn start_tries() -> std::io::Result<Self> {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let rating = Arc::new(AtomicU32::new(seats(cores, USUAL_TIME)));
         let shared = Arc::downgrade(&rating);
@@ -52,11 +51,14 @@ impl Rating {
                 }
             }
         })?;
-        Ok(Self(rating))
+        Ok(Self::Tries(rating))
     }
 
-    pub fn seats(&self) -> u32 {
-        self.0.load(Relaxed)
+    pub fn rating(&self) -> Rating {
+        match self {
+            Self::Operator(seats) => Rating::Given(*seats),
+            Self::Tries(seats) => Rating::Measured(seats.load(Relaxed)),
+        }
     }
 }
 

@@ -13,8 +13,6 @@ struct Stage {
     teams: Teams,
     heard: Heard,
     now: Moment,
-    /// The part of a fan's seat that is for its set.
-    part_for_sets: f32,
     bookings: BTreeMap<RegionId, u32>,
 }
 
@@ -25,16 +23,15 @@ impl Stage {
         let occupancy = Occupancy { seats: 1000, views, ..Occupancy::default() };
         let said = Presence { health: Health::Healthy, occupancy, ..Presence::default() };
         let heard = Heard::from_iter((0..256).map(|id| (ServerId(id), said.clone())));
-        let mut stage = Self { teams: Teams::default(), heard, now: Moment(0), part_for_sets: 0.0, bookings: BTreeMap::new() };
+        let mut stage = Self { teams: Teams::default(), heard, now: Moment(0), bookings: BTreeMap::new() };
         stage.set_fans(fans);
         stage
     }
 
     fn set_fans(&mut self, views: u32) {
         let own = self.heard.get_mut(&DECIDER).unwrap();
-        let [seats, by_sets] =
-            [1.0, self.part_for_sets].map(|it| Seats::from_count(it * views as f32));
-        own.parts = vec![CrowdPart { region: REGION, views, seats, by_sets, marks: None }];
+        let seats = Seats::from_count(views as f32);
+        own.parts = vec![CrowdPart { region: REGION, views, queueing: 0, seats, marks: None }];
         own.occupancy.views = seats;
     }
 
@@ -55,31 +52,58 @@ fn a_server_with_seats_gets_no_help_and_one_without_gets_only_what_it_lacks() {
 }
 
 #[test]
-fn a_team_covers_the_growth_of_the_next_second_and_a_half() {
+fn a_large_team_stays_a_second_and_a_half_ahead_of_its_crowd_in_steps_of_a_quarter() {
     let mut stage = Stage::new(0, 0);
-    for tenth in 1..=50 {
+    let mut sizes = Vec::from_iter((1..=80).map(|tenth| {
         stage.set_fans(200 * tenth);
-        stage.review(1);
-    }
-    assert_eq!(stage.review(0).len(), 12);
+        1 + stage.review(1).len()
+    }));
+    sizes.dedup();
+    assert_eq!(sizes, [1, 6, 8, 10, 13, 17, 22]);
 }
 
 #[test]
-fn a_rush_of_large_sets_gets_seven_servers_at_once_and_one_of_small_sets_no_helper() {
-    let helpers = [0.3, 0.03].map(|part_for_sets| {
-        let mut stage = Stage { part_for_sets, ..Stage::new(0, 0) };
-        for tenth in 1..=10 {
-            stage.set_fans(50 * tenth);
+fn a_rush_gets_eight_servers_seats_at_once_and_neither_a_trickle_nor_a_takeover_gets_a_helper() {
+    let helpers = [(50, false), (3, false), (50, true)].map(|(each_tenth, takes_over)| {
+        let mut stage = Stage::new(0, 1);
+        for usual in [ServerId(takes_over.into()), DECIDER] {
+            stage.teams.follow(DECIDER, &[Some(usual)], &stage.heard);
+        }
+        for tenth in 1..=20 {
+            stage.set_fans(each_tenth * tenth);
             stage.review(1);
         }
         stage.review(0).len()
     });
-    assert_eq!(helpers, [6, 0]);
+    assert_eq!(helpers, [8, 0, 0]);
+}
+
+#[test]
+fn logins_are_a_rush_only_if_the_other_servers_are_not_filling_too() {
+    let helpers = [false, true].map(|others_too| {
+        let mut stage = Stage::new(0, 0);
+        for tenth in 1..=10 {
+            let views = Seats::from_count(if others_too { 30.0 * tenth as f32 } else { 0.0 });
+            stage.heard.values_mut().for_each(|it| it.occupancy.views = views);
+            stage.set_fans(100 * tenth);
+            stage.review(1);
+        }
+        stage.review(0).len()
+    });
+    assert_eq!(helpers, [7, 0]);
+}
+
+#[test]
+fn a_team_whose_logins_are_stuck_in_line_doubles_once() {
+    let mut stage = Stage::new(3000, 0);
+    assert_eq!(stage.review(20).len(), 2);
+    stage.heard.get_mut(&DECIDER).unwrap().parts[0].queueing = 50;
+    assert_eq!([1, 100].map(|reviews| stage.review(reviews).len()), [5, 5]);
 }
 
 #[test]
 fn views_that_come_back_after_their_server_has_died_are_no_rush() {
-    let mut stage = Stage { part_for_sets: 0.3, ..Stage::new(3000, 0) };
+    let mut stage = Stage::new(3000, 0);
     for fans in [3000, 2000, 3000] {
         stage.set_fans(fans);
         assert_eq!(stage.review(20).len(), 2);

@@ -60,7 +60,7 @@ impl<O: Outlet> Parts<O> {
         // It only reads, so it needs no name of its own.
         gateway.open(ConnectionId::SERVER, WriterId::new(0, false));
         let mut balancer = Balancer::new(me, map.clone(), settings.weights);
-        balancer.set_rating(settings.seats);
+        balancer.set_rating(meridian_balancer::Rating::Measured(settings.seats));
         Self {
             me,
             config,

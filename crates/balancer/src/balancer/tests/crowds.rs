@@ -60,6 +60,7 @@ impl Town {
             departures: Vec::new(),
         };
         (0..size).for_each(|region| town.arrive(region, RESIDENTS));
+        town.run(30);
         town
     }
 
@@ -186,7 +187,11 @@ fn a_team_grows_as_far_as_its_crowd_needs_and_then_stays_put() {
 #[test]
 fn a_hot_spot_shares_its_views_with_one_helper_though_each_that_leaves_makes_its_front_busier() {
     let mut town = Town { charges_fronts: true, ..Town::of(8) };
-    town.gather(&[(3, 1000)]);
+    for _ in 0..1000 {
+        town.arrive(3, 1);
+        town.run(1);
+    }
+    town.run(200);
     let kept = town.viewers.iter().filter(|it| it.1 == ServerId(3)).count();
     assert!((720..880).contains(&kept), "it kept {kept} of the two servers' 1,600");
     assert!(town.team(ARENA).len() == 2 && town.moves <= 1300 - kept, "{} moves", town.moves);
