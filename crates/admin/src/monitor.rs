@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use meridian_directory::{CrowdShare, Affected, Health, KeptCopy, Owned};
+use meridian_directory::{Affected, CrowdShare, Health, KeptCopy, Owned};
 use meridian_node::{FrontCounters, HostCounters, ViewsCounters};
 use meridian_placement::{Map, Standing};
 use meridian_replication::{Counters, Role, Status};

@@ -19,10 +19,8 @@ use crate::{
 
 /// A team grows once it lacks this part of its decider's seats. A mirror costs more than a few views do.
 const LEAST_LACK: f32 = 0.25;
-/// While its crowd grows, it grows by at least this part of itself. Each step moves about a third of the views.
-const LEAST_STEP: f32 = 0.25;
-/// A crowd is growing if its demand is so many times its headcount.
-const GROWING: f32 = 1.03;
+/// A large team must also lack this part of its own. Each step moves about a third of the views, so there are few.
+const LEAST_STEP: f32 = 0.2;
 /// A server is asked to help only if other views leave this part of its seats free, or if the crowd is so many times those.
 const LEAST_FREE: f32 = 0.25;
 const CROWD_OVER_OWN: f32 = 5.0;
@@ -120,7 +118,7 @@ impl Census<'_> {
     /// The best outsiders, as many as it takes to meet the `demand`.
     fn recruits(&self, helpers: &[ServerId], demand: f32) -> Vec<ServerId> {
         let (mut supply, seats) = (self.supply(helpers), self.account(self.decider).all);
-        if demand <= supply + LEAST_LACK * seats {
+        if demand <= supply + (LEAST_LACK * seats).max(LEAST_STEP * supply) {
             return Vec::new();
         }
         // In a city that is short of cores every server is full, and one more mirror would relieve none.
@@ -138,10 +136,8 @@ impl Census<'_> {
                 .wrapping_mul(0x9E37_79B9_7F4A_7C15);
             (self.heard[&it].helping.len(), Reverse((8.0 * self.offer(it) / seats) as u32), lot)
         });
-        let is_growing = demand > GROWING * self.taken().all;
-        let wanted = if is_growing { demand.max(supply * (1.0 + LEAST_STEP)) } else { demand };
         let is_needed = |it: &ServerId| {
-            let lacks = supply < wanted;
+            let lacks = supply < demand;
             supply += self.offer(*it);
             lacks
         };

@@ -110,7 +110,8 @@ fn print_crowd(crowd: &CrowdStatus, Status { servers, world, .. }: &Status) {
         let server = servers.iter().find(|it| it.id == *id);
         let Some(ServerStatus { profile, health: Some(health), .. }) = server else { continue };
         let (name, Health { seats, seats_taken, .. }) = (&profile.name, health);
-        let part = if share.is_ready { format!("{} viewers", share.viewers) } else { "loading".into() };
+        let part =
+            if share.is_ready { format!("{} viewers", share.viewers) } else { "loading".into() };
         println!("  {name}: {part}; {seats_taken} of its {seats} seats are taken");
     }
     println!();

@@ -14,8 +14,8 @@ mod pacemaker;
 mod packet;
 mod peer;
 mod presence;
-mod seating;
 mod round_trip;
+mod seating;
 mod server_set;
 
 pub use counts::{PacketCounts, PacketKind};

@@ -181,7 +181,8 @@ fn however_many_peers_stall_a_server_mirrors_only_what_the_map_names_it_for() {
 #[test]
 fn servers_that_were_drained_are_not_missed() {
     for (serving, is_cut_off) in [(2, false), (5, true)] {
-        let mut balancer = Balancer::new(ServerId(0), Arc::new(map(1, serving, 5)), Weights::default());
+        let mut balancer =
+            Balancer::new(ServerId(0), Arc::new(map(1, serving, 5)), Weights::default());
         balancer.set_peers(vec![(ServerId(1), Presence::default())]);
         assert_eq!(balancer.is_cut_off(), is_cut_off);
     }
@@ -191,11 +192,13 @@ fn servers_that_were_drained_are_not_missed() {
 fn a_cluster_is_full_once_no_server_has_room_and_many_steps_overrun() {
     // For each server: the shares of its time for frames and for arrivals, and of its steps that overrun.
     let is_full_with = |views: usize, servers: [[u16; 3]; 3]| {
-        let occupancy = Occupancy { views: Seats::from_count(views as f32), ..Occupancy::default() };
+        let occupancy =
+            Occupancy { views: Seats::from_count(views as f32), ..Occupancy::default() };
         let said = |(server, shares): (u32, [u16; 3])| {
             let [frames, arrivals, overruns] = shares.map(Load);
             let busy = Busy { frames, arrivals, overruns, ..Busy::default() };
-            let mut balancer = Balancer::new(ServerId(server), placed([0, 1, 2]), Weights::default());
+            let mut balancer =
+                Balancer::new(ServerId(server), placed([0, 1, 2]), Weights::default());
             balancer.note_step(Moment(0), frames, busy, false);
             let said = balancer.presence().clone();
             (ServerId(server), Presence { health: Health::Healthy, occupancy, ..said })

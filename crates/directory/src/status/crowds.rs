@@ -27,7 +27,8 @@ impl CrowdStatus {
                 teams.entry(share.region).or_default().push((server.id, *share));
             }
         }
-        let crowd = |(region, team)| Self { region, booked: map.bookings.get(&region).copied(), team };
+        let crowd =
+            |(region, team)| Self { region, booked: map.bookings.get(&region).copied(), team };
         teams.into_iter().map(crowd).collect()
     }
 

@@ -42,7 +42,7 @@ fn cluster(host: &str) -> ([TcpListener; 2], Map) {
             standbys: Vec::new(),
             contact: Contact::Confirmed,
             copies_so_far: None,
-        bookings: Default::default(),
+            bookings: Default::default(),
         },
     )
 }

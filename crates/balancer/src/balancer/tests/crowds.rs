@@ -83,7 +83,12 @@ impl Town {
                 let (region, at) = (region_at(place), at as usize);
                 let crowd = servers[at].routes.crowd(region);
                 let position = crowd.map(|it| it.position(place, next(&mut self.lot)));
-                countings[at].add(region, 5, self.set_size * usize::from(region == ARENA), position);
+                countings[at].add(
+                    region,
+                    5,
+                    self.set_size * usize::from(region == ARENA),
+                    position,
+                );
             }
             let views = countings.iter_mut().map(Counting::finish);
             let up = servers.iter().filter(|it| !down.contains(&it.me.0));
@@ -216,7 +221,9 @@ fn a_dead_helpers_fans_go_to_all_the_others_and_nobody_moves_twice() {
         let door = &town.cluster.servers[0].routes;
         town.viewers.push((place, door.server_for(place, next(&mut town.lot)).unwrap()));
     }
-    let gains = Vec::from_iter(held(&town).into_iter().zip(before).map(|(now, then)| now.saturating_sub(then)));
+    let gains = Vec::from_iter(
+        held(&town).into_iter().zip(before).map(|(now, then)| now.saturating_sub(then)),
+    );
     assert!(gains.iter().all(|gain| 4 * gain < fans.len()), "{gains:?} of {}", fans.len());
     town.run(200);
     assert!(4 * town.moves < fans.len(), "{} moves", town.moves);
@@ -244,7 +251,7 @@ fn the_fans_of_a_rush_open_where_they_stay() {
     let mut town = Town { set_size: FANS_SET, ..Town::of(8) };
     town.gather(&[(3, 4000)]);
     // The residents were there before the team.
-    assert!(town.moves < RESIDENTS + 4000 / 10, "{} moves", town.moves);
+    assert!(town.moves < RESIDENTS + 4000 / 8, "{} moves", town.moves);
 }
 
 #[test]
