@@ -6,6 +6,7 @@
 
 use std::{
     hint::black_box,
+    num::NonZeroU32,
     sync::{
         Arc,
         atomic::{AtomicU32, Ordering::Relaxed},
@@ -35,8 +36,13 @@ pub(crate) enum Rater {
 }
 
 impl Rater {
+    /// One that says the `given` seats, if there are any.
+    pub fn new(given: Option<NonZeroU32>) -> std::io::Result<Self> {
+        given.map_or_else(Self::start_tries, |it| Ok(Self::Operator(it.get())))
+    }
+
     /// Starts the tries, on a thread that ends with the last of them, or soon after the rater is dropped.
-    pub fn start_tries() -> std::io::Result<Self> {
+    fn start_tries() -> std::io::Result<Self> {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let rating = Arc::new(AtomicU32::new(seats(cores, USUAL_TIME)));
         let shared = Arc::downgrade(&rating);
