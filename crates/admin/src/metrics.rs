@@ -90,7 +90,7 @@ impl Page<'_> {
         self.gauge("viewers", "Views that run here", views.views)?;
         self.gauge("viewers_throttled", "Viewers whose distant objects are slowed", views.throttled)?;
         self.gauge("distant_refresh_ms", "How often the median one of those is sent a distant object", views.lap.as_millis() as usize)?;
-        self.gauge("overload_level", "1 rations, 2 refuses logins, 3 pushes back", front.overload as usize)?;
+        self.gauge("overload_level", "1 refuses logins, 2 also slows distant objects, 3 also pushes back", front.overload as usize)?;
         self.gauge("load_percent", "What a step takes of its time, in the slowest of front, views, host and disk", front.load.0.into())?;
         self.gauge("host_busy_percent", "The share of its time in which the thread of the regions works", busy.host.0.into())?;
         self.gauge("front_busy_percent", "The share that the sockets and sessions would need, on half of the threads", busy.front.0.into())?;

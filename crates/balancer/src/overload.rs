@@ -23,10 +23,10 @@ pub enum OverloadLevel {
     /// All is well.
     #[default]
     None,
-    /// Distant objects are slowed.
-    Rationing,
     /// New logins are refused, with a time to retry.
     RefusingLogins,
+    /// Distant objects are slowed.
+    Rationing,
     /// The heavier writers are read only as fast as they are answered.
     PushingBack,
 }
@@ -77,6 +77,8 @@ pub struct Overload {
     lap: Duration,
     /// The median of all servers'. Hosts see an overload within a few heartbeats, and a front only after two slow steps.
     cluster_load: Load,
+    /// Whether no server has room for another player.
+    is_cluster_full: bool,
     policy: Policy,
 }
 
@@ -95,6 +97,7 @@ impl Overload {
             views_load: Load(0),
             lap: Duration::ZERO,
             cluster_load: Load(0),
+            is_cluster_full: false,
             policy: Policy {
                 level: OverloadLevel::None,
                 load: Load(0),
@@ -108,13 +111,13 @@ impl Overload {
     }
 
     /// A step begins.
-    pub fn note_step(&mut self, now: Moment, has_backlog: bool) {
+    pub fn note_step(&mut self, now: Moment, has_backlog: bool, is_cluster_full: bool) {
         let stride = now - self.last_step.replace(now).unwrap_or(now);
         // A thread that is starved while it sleeps has short steps that begin late.
         let took = self.last_took.max(stride.saturating_sub(self.policy.step));
         self.load.record(stride, took);
         self.pressure.record(stride, if has_backlog { Duration::MAX } else { took });
-        self.is_step_slow = stride >= timing::TICK;
+        (self.is_step_slow, self.is_cluster_full) = (stride >= timing::TICK, is_cluster_full);
         self.decide(now);
     }
 
@@ -142,18 +145,18 @@ impl Overload {
     }
 
     fn decide(&mut self, now: Moment) {
+        let is_cluster_overloaded = self.cluster_load > Load::OVERLOADED;
         let level = match self.pressure.load().max(self.views_load) {
             load if load >= PUSHING_BACK_FROM => OverloadLevel::PushingBack,
-            load if load >= Load::FAR_BEHIND => OverloadLevel::RefusingLogins,
             load if load >= Load::OVERLOADED => OverloadLevel::Rationing,
             // Rationed steps are lighter, so it doesn't stop where it began.
-            load if load >= Load::BEHIND => self.policy.level.min(OverloadLevel::Rationing),
+            load if load >= Load::BEHIND && self.policy.is_rationing() => OverloadLevel::Rationing,
+            _ if self.is_cluster_full || is_cluster_overloaded => OverloadLevel::RefusingLogins,
             _ => OverloadLevel::None,
         };
         let load = self.load.load().max(self.views_load);
-        let is_cluster_overloaded = self.cluster_load > Load::OVERLOADED;
         let is_in_rounds =
-            self.is_step_slow || is_cluster_overloaded || level > OverloadLevel::None;
+            self.is_step_slow || is_cluster_overloaded || level >= OverloadLevel::Rationing;
         if is_in_rounds {
             self.warned_until = now + timing::CLIENT_SILENCE;
         }
@@ -181,45 +184,78 @@ fn round_at(load: Load) -> Duration {
 mod tests {
     use super::{OverloadLevel::*, *};
 
-    /// The levels that a server goes through, given runs of steps as (count, milliseconds apart).
-    fn levels(runs: &[(u64, u64)], has_backlog: bool) -> Vec<OverloadLevel> {
-        let (mut overload, mut now, mut levels) =
-            (Overload::new(Duration::from_millis(20)), Moment(0), Vec::new());
-        for stride_ms in runs.iter().flat_map(|&(count, ms)| (0..count).map(move |_| ms)) {
-            now = now + Duration::from_millis(stride_ms);
-            overload.note_step(now, has_backlog);
-            levels.push(overload.policy().level);
-        }
+    /// The policy of each step, given runs of steps as (count, milliseconds apart, whether the cluster is full).
+    fn policies(runs: &[(u64, u64, bool)], has_backlog: bool) -> Vec<Policy> {
+        let (mut overload, mut now) = (Overload::new(timing::STEP), Moment(0));
+        let steps =
+            runs.iter().flat_map(|&(count, ms, is_full)| (0..count).map(move |_| (ms, is_full)));
+        let step = |(stride_ms, is_full)| {
+            // No step is due sooner than its policy says.
+            now = now + Duration::from_millis(stride_ms).max(overload.policy().step);
+            overload.note_step(now, has_backlog, is_full);
+            overload.note_step_time(Duration::from_millis(stride_ms) - timing::STEP);
+            overload.policy()
+        };
+        steps.map(step).collect()
+    }
+
+    fn levels(runs: &[(u64, u64, bool)], has_backlog: bool) -> Vec<OverloadLevel> {
+        let mut levels = Vec::from_iter(policies(runs, has_backlog).iter().map(|it| it.level));
         levels.dedup();
         levels
     }
 
     #[test]
     fn overload_degrades_in_order_and_recovers_within_two_seconds() {
+        let runs = [
+            (10, 20, false),
+            (10, 20, true),
+            (20, 150, true),
+            (1000, 300, true),
+            (70, 20, true),
+            (1, 20, false),
+        ];
         let there_and_back =
-            [None, Rationing, RefusingLogins, PushingBack, RefusingLogins, Rationing, None];
-        assert_eq!(levels(&[(10, 20), (20, 150), (1000, 300), (100, 20)], false), there_and_back);
+            [None, RefusingLogins, Rationing, PushingBack, Rationing, RefusingLogins, None];
+        assert_eq!(levels(&runs, false), there_and_back);
     }
 
     #[test]
     fn a_backlog_degrades_in_the_same_order() {
-        assert_eq!(levels(&[(100, 20)], true), [None, Rationing, RefusingLogins, PushingBack]);
+        assert_eq!(levels(&[(100, 20, false)], true), [None, Rationing, PushingBack]);
     }
 
     #[test]
-    fn logins_are_refused_only_while_rationing_is_not_enough() {
-        assert_eq!(levels(&[(4, 150), (1000, 60)], false), [None, Rationing]);
-        let eased = [None, Rationing, RefusingLogins, Rationing];
-        assert_eq!(levels(&[(18, 150), (1000, 60)], false), eased);
+    fn rationing_goes_on_at_a_load_at_which_it_would_not_begin() {
+        assert_eq!(levels(&[(1000, 60, false)], false), [None]);
+        assert_eq!(levels(&[(18, 150, false), (1000, 60, false)], false), [None, Rationing]);
     }
 
     #[test]
     fn very_slow_steps_count_in_full() {
-        assert_eq!(levels(&[(10, 20), (4, 700)], false), [None, PushingBack]);
+        assert_eq!(levels(&[(10, 20, false), (4, 700, false)], false), [None, PushingBack]);
     }
 
     #[test]
-    fn a_pause_is_not_overload() {
-        assert_eq!(levels(&[(10, 20), (1, 60_000), (10, 20)], false), [None]);
+    fn a_pause_is_not_overload_and_costs_one_step_in_rounds_and_one_warning() {
+        let (mut overload, mut policies) = (Overload::new(timing::STEP), Vec::new());
+        for ms in (0..200).step_by(20).chain((60_000..62_000).step_by(20)) {
+            overload.note_step(Moment(1000 * ms), false, false);
+            policies.push(overload.policy());
+        }
+        assert!(policies.iter().all(|it| it.level == None && it.step == timing::STEP));
+        assert_eq!(policies.iter().filter(|it| it.round.is_some()).count(), 1);
+        policies.dedup_by_key(|it| it.silence);
+        let silences = Vec::from_iter(policies.iter().map(|it| it.silence.as_millis()));
+        assert_eq!(silences, [1500, 3000, 1500]);
+    }
+
+    #[test]
+    fn a_server_that_keeps_up_goes_in_rounds_and_refuses_logins_once_most_others_are_overloaded() {
+        let mut overload = Overload::new(timing::STEP);
+        overload.note_cluster(Moment(0), Load(1500));
+        let Policy { level, round, step, silence, .. } = overload.policy();
+        let millis = [round.unwrap(), step, silence].map(|it| it.as_millis());
+        assert_eq!((level, millis), (RefusingLogins, [1500, 60, 5000]));
     }
 }

@@ -4,7 +4,6 @@ mod copies;
 mod cuts;
 #[cfg(test)]
 mod fault_tests;
-mod leaders;
 mod log;
 mod membership;
 mod routes;
@@ -33,15 +32,14 @@ use meridian_world::{
 
 use crate::{
     ForFront, ForHost, Instruction, Message, News, Peers, StampClock, ToFront, ToHost,
-    ceding::Ceding,
     courier::Window,
     cuts::{Coordinator, Participant},
     disk_watch::DiskWatch,
     expiry::Reach,
     follower::Unapplied,
     lateness::{Lateness, time_for_size},
+    leaders::Leaders,
     ownership::Ownership,
-    pace::Paces,
     renewals::{Renewals, Wanted},
     scans::Scans,
     slots::{Slots, Urgency},
@@ -118,9 +116,8 @@ pub struct Host {
     reach: Reach,
     /// When the last pause or stall of this host ended.
     woke_at: Moment,
-    ceding: Ceding,
+    leaders: Leaders,
     stand_ins: StandIns,
-    paces: Paces,
     renewals: Renewals,
     scans: Scans,
     cut_coordinator: Coordinator,
@@ -220,9 +217,8 @@ impl Host {
             stopping_since: None,
             reach: Reach::default(),
             woke_at: now,
-            ceding: Ceding::new(settings.me),
+            leaders: Leaders::new(settings.me),
             stand_ins: StandIns::default(),
-            paces: Paces::default(),
             renewals: Renewals::default(),
             next_word_of_takeovers: now,
             scans: Scans::new(settings.incarnation),
@@ -338,7 +334,6 @@ impl Host {
     /// The host's thread has worked for so long, since it last waited.
     pub fn handle_turn_time(&mut self, took: Duration) {
         self.lateness.note_turn(took);
-        self.paces.note_turn(self.now, took);
     }
 
     /// This server's front or its views have something to say.
@@ -584,12 +579,10 @@ impl Host {
         self.verdict.review((self.now, load), gauges, &self.mesh, misses_a_newcomer);
         let health = self.health();
         let millis = |span: Duration| span.as_millis().try_into().unwrap_or(u16::MAX);
-        let host_busy = self.lateness.busy();
-        self.mesh.beat(Presence {
+        let own = Presence {
             health,
             load,
-            host_busy,
-            paces: self.paces.recent(self.now),
+            host_busy: self.lateness.busy(),
             millicores: self.lateness.millicores(),
             is_starved: self.lateness.is_starved(),
             wakes_late: self.lateness.wakes_late(),
@@ -599,11 +592,23 @@ impl Host {
             is_held_up: self.is_held_up(),
             wall_clock: self.wall_clocks.reading(self.timeouts.real_now()),
             ..self.presence.clone()
-        });
+        };
+        self.choose_leaders(&own);
+        self.mesh.beat(own);
         self.compare_clocks();
-        self.choose_leaders(host_busy);
         self.invite_mirrors();
         self.mesh.lossy().collect::<Vec<_>>().into_iter().for_each(|server| self.mend_loss(server));
+    }
+
+    fn choose_leaders(&mut self, own: &Presence) {
+        // A slow server loses touch with the others for a moment, through no fault of theirs.
+        let is_counted =
+            |id: &&ServerId| own.health == Health::Slow || self.reachable.binary_search(id).is_ok();
+        let peers = self.map.members.keys().filter(is_counted);
+        let peers = Vec::from_iter(peers.filter_map(|&id| Some((id, self.mesh.heard_from(id)?))));
+        let work = self.owned.iter().map(|(&region, ownership)| (region, ownership.work));
+        let choices = self.leaders.review(self.now, &self.map, (own, &peers), work);
+        self.replicas.set_first_choices(choices);
     }
 
     /// Acts on what the other servers have said, and on which of them are there.

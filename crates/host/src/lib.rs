@@ -6,7 +6,6 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
-mod ceding;
 mod commit_watch;
 mod courier;
 mod cuts;
@@ -16,9 +15,9 @@ mod expiry;
 mod follower;
 mod host;
 mod lateness;
+mod leaders;
 mod message;
 mod ownership;
-mod pace;
 mod renewals;
 mod scans;
 mod slots;

@@ -31,7 +31,7 @@ pub fn take(shared: &Shared, Subject { id, world, probe }: &Subject) -> Option<V
         "owners": owners,
         "health": health,
         "helping": helping,
-        "is_overloaded": counters.overload != meridian_node::OverloadLevel::None,
+        "is_overloaded": counters.overload >= meridian_node::OverloadLevel::Rationing,
         "handoffs": handoffs,
         "slow_steps": slowest(probe.tracer().slow_steps(LATELY)),
     }))

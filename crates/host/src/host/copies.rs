@@ -42,13 +42,7 @@ impl Host {
             let due = self.unapplied.iter().find(|(_, unapplied)| unapplied.has_due());
             self.has_due_steps = due.is_some();
             let Some((&region, _)) = due else { return };
-            let mut bytes = 0;
-            while self.has_effort_left()
-                && let Some(size_bytes) = self.take_due_step(region)
-            {
-                bytes += size_bytes;
-            }
-            self.paces.note_batch(region, bytes);
+            while self.has_effort_left() && self.take_due_step(region) {}
         }
     }
 
@@ -61,20 +55,23 @@ impl Host {
         if let Some(unapplied) = self.unapplied.get_mut(&region) {
             release(unapplied);
         }
-        while self.take_due_step(region).is_some() {}
+        while self.take_due_step(region) {}
     }
 
-    /// Returns the size of the entry that it applied, or 0, unless nothing is due.
-    pub(super) fn take_due_step(&mut self, id: RegionId) -> Option<usize> {
-        let Step::Apply(entry) = self.unapplied.get_mut(&id)?.pop_due()? else {
+    /// Returns whether anything was due.
+    pub(super) fn take_due_step(&mut self, id: RegionId) -> bool {
+        let Some(step) = self.unapplied.get_mut(&id).and_then(Unapplied::pop_due) else {
+            return false;
+        };
+        let Step::Apply(entry) = step else {
             self.begin_snapshot(id);
-            return Some(0);
+            return true;
         };
         let region = self.regions.get_mut(&id).expect("a region is restored before its entries");
         region.apply(&entry, &mut Unheard);
         self.effort += region.take_effort();
         self.notice_shrinkage(id);
-        Some(entry.len())
+        true
     }
 
     /// Replication wants a snapshot of the state after all that has been committed.

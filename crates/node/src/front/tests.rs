@@ -97,16 +97,18 @@ fn a_client_that_never_reads_again_is_closed_with_the_reason() {
 }
 
 #[test]
-fn a_server_that_falls_behind_throttles_then_refuses_logins_and_then_recovers() {
+fn a_server_that_falls_behind_refuses_logins_by_the_time_that_it_throttles_and_then_recovers() {
     let mut town = Town::new();
     run(&mut town, 1000);
     let usual = std::mem::replace(&mut town.stride, Duration::from_millis(150));
-    run(&mut town, 1800);
     let throttled =
         |town: &Town| notices(&town.guests[PLAYER]).filter_map(|it| it.throttled).last();
-    assert_eq!(throttled(&town), Some(true));
+    let is_throttled = (0..12).any(|_| {
+        town.step();
+        throttled(&town) == Some(true)
+    });
+    assert!(is_throttled);
 
-    run(&mut town, 1000);
     town.farewells.clear();
     town.admit(player(town.now));
     run(&mut town, 600);

@@ -1,20 +1,22 @@
-//! Keeping a busy region with a replica whose host can lead it with ease.
+//! Which of a region's replicas should lead it, if not the map's first choice.
 //!
 //! All of a region's replicas apply the same log, and its leader does under twice the work of a
 //! follower. So how busy their hosts are, which heartbeats say, shows who would lead it best. While
 //! they all have time to spare, the map's order of leaders holds. Otherwise:
 //!
-//! - A leader that is too busy cedes the region to a follower that is less than half as busy. It rests
+//! - A leader that has been found slow gives all its regions to any replicas that are well.
+//! - A leader that is too busy cedes a region to a follower that is less than half as busy. It rests
 //!   there for a while, since a region may be too much for every host.
 //! - A leader on a slow machine doesn't wait until it is too busy, since a change of owner is work too.
 //!   It knows itself by being far busier than a follower.
 //! - A leader doesn't hand the region to the map's first choice, if that would be the busier for it.
+//! - A busy follower lets a far idler replica stand first, should the leader fail.
 //!
-//! Only the leader decides, and it tells nobody.
+//! Each host decides for itself, and tells nobody.
 
 use std::collections::BTreeMap;
 
-use meridian_mesh::Load;
+use meridian_mesh::{Health, Load, Presence};
 use meridian_placement::{Map, Standing};
 use meridian_world::{Moment, RegionId, ServerId, timing};
 
@@ -27,7 +29,7 @@ const BUSY: Load = Load(40);
 /// The part of a region's measure of work that each heartbeat leaves.
 const KEPT_A_BEAT: f32 = 0.8;
 
-pub(crate) struct Ceding {
+pub(crate) struct Leaders {
     me: ServerId,
     /// As of the last heartbeat.
     hosts: Hosts,
@@ -51,9 +53,9 @@ struct Led {
 }
 
 /// How busy the hosts of the healthy servers are. This server is among them, whatever its health.
-pub(crate) type Hosts = BTreeMap<ServerId, Load>;
+type Hosts = BTreeMap<ServerId, Load>;
 
-impl Ceding {
+impl Leaders {
     pub fn new(me: ServerId) -> Self {
         Self { me, hosts: Hosts::new(), led: BTreeMap::new(), too_busy_since: None }
     }
@@ -69,22 +71,44 @@ impl Ceding {
         }
     }
 
-    /// Call it once a heartbeat. `work` counts all that each region of this owner has done,
-    /// and `slow_in` names the followers that are clearly slower than a region's others.
+    /// Call it once a heartbeat, with what this server says of itself and what its `peers` last said. `work` counts all
+    /// that each region of this owner has done.
     ///
     /// Returns the leaders that are to be preferred to the map's first choices.
     pub fn review(
         &mut self,
         now: Moment,
         map: &Map,
-        hosts: Hosts,
+        (own, peers): (&Presence, &[(ServerId, &Presence)]),
         work: impl Iterator<Item = (RegionId, u64)>,
-        slow_in: impl Fn(RegionId) -> Vec<ServerId>,
     ) -> Vec<(RegionId, ServerId)> {
         self.measure(work);
-        self.hosts = hosts;
-        self.cede(now, map, &slow_in);
-        self.keep(now, map, &slow_in);
+        let working = || peers.iter().filter(|(_, said)| said.health >= Health::OnProbation);
+        if own.health == Health::Slow {
+            // Another that is starved may be about to find itself slow, and would have to pass them on.
+            let well = working().filter(|(_, it)| !it.is_starved && it.load < Load::FAR_BEHIND);
+            let well = Vec::from_iter(well.map(|(server, _)| *server));
+            return among(map, self.led.keys().copied(), |server| well.contains(&server));
+        }
+        // A starved host only seems busy, so it moves no region.
+        let busy = if own.is_starved { Load(0) } else { own.host_busy };
+        self.hosts =
+            working().map(|(id, said)| (*id, said.host_busy)).chain([(self.me, busy)]).collect();
+        let mut choices = self.choose_for_led(now, map);
+        if busy > BUSY {
+            let is_followed = |it: &RegionId| {
+                map.servers_of(*it).contains(&self.me) && !self.led.contains_key(it)
+            };
+            let is_far_idler =
+                |server| self.hosts.get(&server).is_some_and(|it| 3 * it.0 < 2 * busy.0);
+            choices.extend(among(map, map.world.land.regions().filter(is_followed), is_far_idler));
+        }
+        choices
+    }
+
+    fn choose_for_led(&mut self, now: Moment, map: &Map) -> Vec<(RegionId, ServerId)> {
+        self.cede(now, map);
+        self.keep(now, map);
         let is_staying =
             map.members.get(&self.me).is_some_and(|it| it.standing == Standing::Serving);
         let is_kept = |led: &Led| is_staying && now < led.kept_until;
@@ -104,11 +128,10 @@ impl Ceding {
     }
 
     /// While this host is too busy, gives up one region at a time, the busiest first.
-    fn cede(&mut self, now: Moment, map: &Map, slow_in: impl Fn(RegionId) -> Vec<ServerId>) {
+    fn cede(&mut self, now: Moment, map: &Map) {
         let (hosts, busy) = (&self.hosts, self.hosts[&self.me]);
         let successor = |region| {
-            let slow = slow_in(region);
-            let replicas = map.servers_of(region).iter().filter(|it| !slow.contains(it));
+            let replicas = map.servers_of(region).iter();
             let idlest = replicas.filter_map(|&it| Some((*hosts.get(&it)?, it))).min();
             idlest.filter(|&(theirs, _)| is_outdone(busy, theirs)).map(|(_, server)| server)
         };
@@ -128,19 +151,29 @@ impl Ceding {
         }
     }
 
-    fn keep(&mut self, now: Moment, map: &Map, slow_in: impl Fn(RegionId) -> Vec<ServerId>) {
+    fn keep(&mut self, now: Moment, map: &Map) {
         let all_work: f32 = self.led.values().map(|led| led.recent_work).sum();
         for (&region, led) in &mut self.led {
             let first = map.servers_of(region).first().filter(|&&it| it != self.me);
             let Some(&theirs) = first.and_then(|it| self.hosts.get(it)) else { continue };
             // A region that is most of the work here would double the work there.
             let factor = if 2.0 * led.recent_work > all_work { 2 } else { 1 };
-            let is_slow = first.is_some_and(|it| slow_in(region).contains(it));
-            if is_slow || theirs > EASY && factor * theirs.0 > self.hosts[&self.me].0 {
+            if theirs > EASY && factor * theirs.0 > self.hosts[&self.me].0 {
                 led.kept_until = led.kept_until.max(now + timing::SETTLING_AFTER_OVERLOAD);
             }
         }
     }
+}
+
+/// The replicas of these `regions` that are wanted, each region's in the map's order.
+fn among(
+    map: &Map,
+    regions: impl Iterator<Item = RegionId>,
+    is_wanted: impl Fn(ServerId) -> bool,
+) -> Vec<(RegionId, ServerId)> {
+    let replicas =
+        regions.flat_map(|region| map.servers_of(region).iter().map(move |it| (region, *it)));
+    replicas.filter(|(_, server)| is_wanted(*server)).collect()
 }
 
 /// Whether a leader that is so `busy` should cede to a follower that is as busy as `theirs`.
@@ -174,11 +207,11 @@ mod tests {
     /// seconds, and says how busy servers 0, 1 and 2 are. One that is 0% busy can't be reached.
     /// It leads as many regions as there are `shares` of its work. The map wants server 0 to lead all.
     fn choices(me: u32, shares: &[u64], stages: &[(u64, [u16; 3])]) -> Vec<Option<u32>> {
-        choices_of(Ceding::new(ServerId(me)), shares, stages)
+        choices_of(Leaders::new(ServerId(me)), shares, stages)
     }
 
     fn choices_of(
-        mut ceding: Ceding,
+        mut leaders: Leaders,
         shares: &[u64],
         stages: &[(u64, [u16; 3])],
     ) -> Vec<Option<u32>> {
@@ -189,12 +222,45 @@ mod tests {
             let beats = (0..10 * seconds).map(|_| {
                 now = now + Duration::from_millis(100);
                 let work = (0..).map(RegionId).zip(shares.iter().map(|share| share * now.0));
-                ceding.review(now, &map, hosts.clone(), work, |_| Vec::new())
+                leaders.measure(work);
+                leaders.hosts = hosts.clone();
+                leaders.choose_for_led(now, &map)
             });
             let last = Vec::from_iter(beats).pop()?;
             last.iter().find(|(region, _)| region.0 == 0).map(|(_, server)| server.0)
         };
         stages.iter().map(play).collect()
+    }
+
+    fn said(host_busy: u16) -> Presence {
+        Presence { health: Health::Healthy, host_busy: Load(host_busy), ..Presence::default() }
+    }
+
+    /// Whom server 1 prefers for the first region, if it leads so many regions, and servers 0 and 2 say this.
+    fn preferred(own: Presence, [first, last]: [Presence; 2], regions: u32) -> Vec<u32> {
+        let (peers, work) = (
+            [(ServerId(0), &first), (ServerId(2), &last)],
+            (0..regions).map(|it| (RegionId(it), 1)),
+        );
+        let choices =
+            Leaders::new(ServerId(1)).review(Moment(0), &map_of_three(), (&own, &peers), work);
+        choices.iter().filter(|(region, _)| region.0 == 0).map(|(_, server)| server.0).collect()
+    }
+
+    #[test]
+    fn a_slow_leader_prefers_any_replica_that_is_not_starved_too() {
+        let (slow, starved) = (
+            Presence { health: Health::Slow, ..said(5) },
+            Presence { is_starved: true, ..said(5) },
+        );
+        assert_eq!(preferred(slow, [starved, said(70)], 1), [2]);
+    }
+
+    #[test]
+    fn a_follower_defers_only_if_it_is_busy_and_another_is_far_idler() {
+        let deferred_to = [(60, 30), (60, 50), (30, 10)]
+            .map(|(own, other)| preferred(said(own), [said(90), said(other)], 0));
+        assert_eq!(deferred_to, [vec![2], vec![], vec![]]);
     }
 
     #[test]
@@ -216,24 +282,24 @@ mod tests {
 
     #[test]
     fn a_region_that_is_too_much_for_every_host_does_not_go_round_and_round() {
-        let mut ceding = Ceding::new(ServerId(2));
-        ceding.hosts.insert(ServerId(0), Load(80));
-        ceding.handle_handover(Moment(0), RegionId(0), &[0, 1, 2].map(ServerId));
-        assert_eq!(choices_of(ceding, &[1], &[(29, [24, 24, 80])]), [Some(2)]);
+        let mut leaders = Leaders::new(ServerId(2));
+        leaders.hosts.insert(ServerId(0), Load(80));
+        leaders.handle_handover(Moment(0), RegionId(0), &[0, 1, 2].map(ServerId));
+        assert_eq!(choices_of(leaders, &[1], &[(29, [24, 24, 80])]), [Some(2)]);
     }
 
     #[test]
     fn but_a_server_that_is_leaving_keeps_none() {
         let (me, region, mut map) = (ServerId(2), RegionId(0), map_of_three());
-        let mut ceding = Ceding::new(me);
-        ceding.hosts.insert(ServerId(0), Load(80));
-        ceding.handle_handover(Moment(0), region, &[0, 1, 2].map(ServerId));
+        let mut leaders = Leaders::new(me);
+        leaders.hosts.insert(ServerId(0), Load(80));
+        leaders.handle_handover(Moment(0), region, &[0, 1, 2].map(ServerId));
         for (standing, choices) in
             [(Standing::Serving, vec![(region, me)]), (Standing::Draining, vec![])]
         {
             map.members.get_mut(&me).unwrap().standing = standing;
-            let (hosts, work) = (Hosts::from([(me, Load(20))]), [(region, 1)].into_iter());
-            assert_eq!(ceding.review(Moment(0), &map, hosts, work, |_| Vec::new()), choices);
+            let work = [(region, 1)].into_iter();
+            assert_eq!(leaders.review(Moment(0), &map, (&said(20), &[]), work), choices);
         }
     }
 
