@@ -397,9 +397,9 @@ impl Host {
         self.slots.is_hurried(self.timeouts.real_now())
     }
 
-    /// Whether this process seems short of CPU. Its other threads must then wait whenever the host has work.
-    pub fn goes_first(&self) -> bool {
-        self.lateness.may_be_starved()
+    /// Whether this process is short of CPU. Its other threads must then wait whenever the host has work.
+    pub fn is_starved(&self) -> bool {
+        self.lateness.is_starved()
     }
 
     /// Whether its disk is so much slower than its peers' that its copies are to go to them.

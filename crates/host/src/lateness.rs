@@ -24,8 +24,6 @@ pub(crate) fn time_for_size(bytes: usize) -> Duration {
 pub(crate) struct Lateness {
     tick: Duration,
     last_tick: Moment,
-    /// How long after the one before that was.
-    last_stride: Duration,
     host: LoadMeter,
     busy: BusyMeter,
     oversleep: BusyMeter,
@@ -50,7 +48,6 @@ impl Lateness {
         Self {
             tick,
             last_tick: now,
-            last_stride: tick,
             host: LoadMeter::new(tick),
             busy: BusyMeter::new(now),
             oversleep: BusyMeter::new(now),
@@ -76,7 +73,6 @@ impl Lateness {
 
     pub fn note_tick(&mut self, now: Moment) {
         let stride = now - std::mem::replace(&mut self.last_tick, now);
-        self.last_stride = stride;
         self.host.record(stride, stride.saturating_sub(self.tick));
         self.oversleep.record(now, stride.saturating_sub(self.tick + self.worked));
         self.busy.record(now, std::mem::take(&mut self.worked));
@@ -138,11 +134,6 @@ impl Lateness {
     /// Whether its threads have lately been behind for want of a CPU, and not for having too much to do.
     pub fn is_starved(&self) -> bool {
         self.last_tick < self.starved_until
-    }
-
-    /// Whether it is starved, or one very late tick hints so. At a fiftieth of the CPU, the next two take seconds.
-    pub fn may_be_starved(&self) -> bool {
-        self.is_starved() || self.cores < STARVED_BELOW_CORES && self.last_stride >= timing::TICK
     }
 
     /// Whether the host is kept from its CPU so often that it shows even with little to do.

@@ -17,19 +17,23 @@ use meridian_world::timing;
 pub struct HostFirst {
     /// Whether `since` is set. It spares a server that keeps up the lock.
     is_held: AtomicBool,
-    /// When the host last said so.
+    /// When the host's turn began.
     since: Mutex<Option<Instant>>,
     released: Condvar,
 }
 
 impl HostFirst {
-    /// The host says whether it has work for which the others are to wait.
-    pub fn hold_if(&self, is_held: bool) {
-        if self.is_held.swap(is_held, Relaxed) || is_held {
-            *self.since.lock().expect("no holder panics") = is_held.then(Instant::now);
-            if !is_held {
-                self.released.notify_all();
-            }
+    /// The host begins a turn.
+    pub fn hold(&self) {
+        *self.since.lock().expect("no holder panics") = Some(Instant::now());
+        self.is_held.store(true, Relaxed);
+    }
+
+    /// The host has nothing more to do for now.
+    pub fn release(&self) {
+        if self.is_held.swap(false, Relaxed) {
+            *self.since.lock().expect("no holder panics") = None;
+            self.released.notify_all();
         }
     }
 
@@ -54,15 +58,15 @@ mod tests {
     #[test]
     fn other_threads_go_on_once_the_host_has_ended_its_turn_or_is_stuck_in_it() {
         let (host, (done, is_done)) = (HostFirst::default(), mpsc::channel());
-        host.hold_if(true);
+        host.hold();
         thread::scope(|scope| {
             scope.spawn(|| (host.wait(), done.send(Instant::now())));
             thread::sleep(Duration::from_millis(50));
             let released = Instant::now();
-            host.hold_if(false);
+            host.release();
             assert!(is_done.recv().unwrap() >= released);
         });
-        host.hold_if(true);
+        host.hold();
         *host.since.lock().unwrap() = Instant::now().checked_sub(timing::RECOVERY);
         host.wait();
     }
