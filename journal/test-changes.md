@@ -1264,3 +1264,15 @@ Since that reading, the gateway's test asserts that no change is sent back twice
 | `a_front_that_is_just_full_keeps_most_of_its_views…` | It demanded that 850 of 1,300 views stay, and under 450 moves. Now the two servers must end within a tenth of even, with one helper, and no view may move twice. **It allows about 100 more moves, and its viewers come over 100 s.** In 10 s they are a rush, and get four helpers. | A hot spot is now shared evenly. What the test guards against is the same: that a front which gets busier as views leave gives them all away. |
 | `a_member_that_is_behind_is_sent_no_views` | It compared counts, and now demands that each view was there before. | A member that is behind may now give views to an emptier one. |
 | `a_viewer_that_is_shed_and_slow_to_go…` | Its servers also get few seats. | Time no longer makes a server shed. |
+
+## With rounds
+
+[Rounds](rounds.md) changed the rules that these tests were about. No fault test's limit, load or seed has changed.
+
+| test | change | why |
+| --- | --- | --- |
+| `a_welcome_in_an_overload_asks_for_patience…` | It demands 6 s, where it demanded 12. | The silence is now three rounds, so that a failure meanwhile is noticed sooner. |
+| `a_server_that_falls_behind…`, and the levels' tests in `balancer/src/overload.rs` | A login must be refused as soon as a viewer is throttled, and not 1 s later. The test that logins were taken while rationing was enough is gone. | The order is now the one that the guarantees give. |
+| The two tests of `host/src/pace.rs` | Replaced by one of a follower that defers, in `leaders.rs`. | The measure is gone. |
+| The story of an eighth, and `17 --overload` | They must pass. | |
+| The simulator's CPU and front | A starved server's host runs before its other threads, and callers wait in a lobby. A caller that has hung up costs 18 µs, as measured, and not a connection's 75. | The real server does both. It gives way between pieces of work, and the simulated one at once, which is a little kinder. |

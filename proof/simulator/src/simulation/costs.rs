@@ -66,7 +66,7 @@ impl Work {
             Self::LoggedByte => (7, true),
             Self::SnapshotByte => (by_workload(7, 2), true),
             Self::Connection => (75_000, true),
-            Self::HungUpCall => (15_000, true),
+            Self::HungUpCall => (18_000, true),
             Self::View => (300_000, true),
             Self::MirroredObject => (by_workload(4_000, 1_600), true),
         }
