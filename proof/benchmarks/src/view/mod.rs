@@ -6,10 +6,14 @@
 mod moves;
 mod replay;
 mod server;
+mod trace;
 mod truth;
 mod witness;
 
-use std::{num::NonZeroUsize, time::Duration};
+use std::{
+    num::{NonZeroU32, NonZeroUsize},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use meridian_index::Instructions;
@@ -21,6 +25,7 @@ use meridian_world::{Area, HashMap, ObjectId, Place};
 use self::{
     replay::Recording,
     server::{Server, Tally},
+    trace::Trace,
     truth::Truth,
 };
 
@@ -62,6 +67,13 @@ pub struct Args {
     /// Open those views with no set, as at a login.
     #[arg(long, requires = "moves_per_s")]
     empty_handed: bool,
+    /// Play the whole script, with its own warm-up, and print what each tick costs. That shows logins, and the
+    /// moment at which a still crowd starts to move.
+    #[arg(long)]
+    trace: bool,
+    /// Write frames only in one step in so many, as a server that is late does.
+    #[arg(long, value_name = "N", default_value_t = NonZeroU32::MIN)]
+    merge: NonZeroU32,
     /// Search for the most `--viewers` that are served on time, which means that a step and its
     /// intake of changes fit in 20 ms. With `--viewers`, the search begins there.
     #[arg(long, conflicts_with_all = ["one_in", "replay_to"])]
@@ -143,9 +155,14 @@ fn play(args: &Args, script: &Script, pool: &Pool, viewers: Option<usize>) -> Re
     let (mut tally, mut homeless) = (Tally::default(), Vec::new());
     let mut recordings = HashMap::<ObjectId, Recording>::default();
     let timed_ms = script.duration_ms - script.warmup_ms;
-    for t_ms in (0..WARMUP_MS + timed_ms).step_by(config.step_ms as usize) {
-        if t_ms == WARMUP_MS {
-            tally = Tally::default();
+    let warmup_ms = if args.trace { script.warmup_ms } else { WARMUP_MS };
+    let mut trace = Trace::default();
+    for t_ms in (0..warmup_ms + timed_ms).step_by(config.step_ms as usize) {
+        if args.trace && t_ms.is_multiple_of(config.step_ms * config.steps_per_tick) {
+            trace.print(t_ms, &tally);
+        }
+        if t_ms == warmup_ms {
+            (tally, trace) = Default::default();
             servers.iter_mut().for_each(Server::start_counting);
         }
         while let Some((track, mut timed)) = schedule.pop_due(t_ms) {
@@ -168,6 +185,10 @@ fn play(args: &Args, script: &Script, pool: &Pool, viewers: Option<usize>) -> Re
             }
         }
         for server in &mut servers {
+            if !(t_ms / config.step_ms).is_multiple_of(args.merge.get()) {
+                server.skip_step();
+                continue;
+            }
             let record =
                 |avatar, frame: &[u8]| recordings.entry(avatar).or_default().push(t_ms, frame);
             let on_frame = (!args.replay_to.is_empty()).then_some(record);
