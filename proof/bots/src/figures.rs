@@ -2,6 +2,7 @@
 
 mod bots;
 mod network;
+mod stolen_cpu;
 
 use std::{collections::BTreeMap, fmt, ops::Range};
 
@@ -9,7 +10,7 @@ use meridian_checker::{Fault, Report, Run};
 use meridian_world::Moment;
 use serde::Serialize;
 
-pub use self::{bots::BotFigures, network::NetworkFigures};
+pub use self::{bots::BotFigures, network::NetworkFigures, stolen_cpu::StolenCpu};
 use crate::{
     Bench, Cause, FaultCosts, LoadSample, MirrorSizes, ServerCores, Tally, Usage, Verdict,
     attackers::AttackTallies,
@@ -48,6 +49,10 @@ impl Observed {
             ServerCores::Count(count) => Some(count),
             ServerCores::Shared | ServerCores::Load(_) => None,
         }
+    }
+
+    fn all_threads(&self) -> Vec<ThreadUsage> {
+        self.threads.iter().chain(self.totals.iter().flat_map(|it| &it.threads)).cloned().collect()
     }
 
     fn timed_s(&self) -> f64 {
@@ -112,6 +117,7 @@ pub struct Figures {
     pub calls: Option<CallFigures>,
     pub misses: Vec<Cause>,
     pub misses_by_witness: Vec<WitnessMisses>,
+    pub stolen_cpu: Option<StolenCpu>,
     pub server_loads: Vec<Vec<LoadSample>>,
     #[serde(flatten)]
     pub report: Report,
@@ -121,14 +127,14 @@ pub struct Figures {
 
 impl Figures {
     pub(crate) fn new(bench: &Bench, run: &Run, observed: &Observed, report: Report) -> Self {
-        let (bots, timed_s) = (BotFigures::new(observed), observed.timed_s());
+        let (bots, timed_s) = (BotFigures::new(observed, |_| true), observed.timed_s());
+        let misses_by_witness = observed.evidence.misses_by_witness(&report);
         let network = NetworkFigures::new(observed, report.timed_changes);
         let Observed { ref totals, usage, metrics, .. } = *observed;
         let (distances, local) = (bench.distances, bench.target.local());
         let (tally, broken_sessions) = add_up(totals);
         let per_s = |count: u64| count as f64 / timed_s;
-        let mut threads = observed.threads.clone();
-        threads.extend(totals.iter().flat_map(|meter| meter.threads.clone()));
+        let threads = observed.all_threads();
         let busiest_thread = threads.iter().max_by(|one, other| one.cores.total_cmp(&other.cores));
         let slowness = |server: &str| Some(local?.slowness(server.parse().ok()?));
         let describe = |it: &Fault| format!("{:.1} s: {}", it.at.0 as f64 / 1e6, it.what);
@@ -175,6 +181,7 @@ impl Figures {
             viewer_bytes_per_s_max: per_s(
                 totals.iter().map(|it| it.busiest_viewer_bytes).max().unwrap_or(0),
             ),
+            stolen_cpu: StolenCpu::new(observed, &network, &misses_by_witness),
             network,
             bots,
             clock_error_ms: run.clock_error_us as f64 / 1000.0,
@@ -185,7 +192,7 @@ impl Figures {
             attacks: observed.attacks.clone(),
             calls: bench.makes_calls.then(|| CallFigures::new(totals.iter().map(|it| &it.calls))),
             misses: report.worst_misses.iter().map(|it| observed.evidence.explain(it)).collect(),
-            misses_by_witness: observed.evidence.misses_by_witness(&report),
+            misses_by_witness,
             server_loads: observed.loads.clone(),
             report,
             run: run.clone(),
@@ -372,6 +379,7 @@ impl fmt::Display for Figures {
             writeln!(f, "  BROKEN   {count} sessions: {why}")?;
         }
         write!(f, "\n{}", self.report)?;
+        self.stolen_cpu.iter().try_for_each(|it| it.fmt(f))?;
         self.write_worst_misses(f)
     }
 }
