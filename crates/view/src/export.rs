@@ -51,6 +51,7 @@ impl View {
             versions,
             is_replayable,
             waits,
+            crowded_steps: viewer.ration.crowding.steps_left(self.now),
             bookmark: None,
             is_on_entry: false,
         })

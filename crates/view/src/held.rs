@@ -29,6 +29,8 @@ pub struct HeldSet {
     pub is_replayable: bool,
     /// For how many steps each of its children has been waiting for news, if it has.
     pub waits: Vec<(ObjectId, Step)>,
+    /// For how many more steps its viewer counts as crowded, if a view has said.
+    pub crowded_steps: Step,
     /// The frame that left it so, if it is straight from a `Watch` whose floor says that.
     pub bookmark: Option<Bookmark>,
     /// Whether its floor is still that of a `Watch`, and is the stamp of an entry that a restore may have undone.
@@ -84,6 +86,7 @@ impl HeldSet {
             versions: Vec::new(),
             is_replayable: false,
             waits: Vec::new(),
+            crowded_steps: 0,
             bookmark: None,
             is_on_entry: false,
         }

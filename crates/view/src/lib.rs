@@ -15,6 +15,7 @@ mod admission;
 mod choice;
 mod clearance;
 mod config;
+mod crowding;
 mod debts;
 mod digest;
 mod districts;

@@ -9,12 +9,13 @@
 //! A viewer with *less detail* is rationed even outside a crowd. It gets fewer of the nearest every tick, and
 //! the rest all together twice a second.
 
-use std::{collections::VecDeque, ops::RangeInclusive};
+use std::ops::RangeInclusive;
 
 use meridian_index::{LOTS, prefetch};
 
 use crate::{
     Config, Step,
+    crowding::Crowding,
     rota::{LAP_MS, Lots, Offer, Rota, is_sweep},
 };
 
@@ -30,12 +31,6 @@ const FEWEST_NEAREST: usize = 24;
 const BYTES_PER_S_FOR_FEWEST: f32 = 3_000.0;
 pub(crate) const LARGEST: RangeInclusive<usize> = 192..=320;
 
-/// The promise allows rationing from this rate in any one second, and for 5 s after.
-const CROWDED_CHANGES_PER_MS: f32 = 15.0;
-/// Changes may come this late, and so in bunches. Over the longer window that matters less.
-const BUNCHING_MS: u32 = 250;
-const WINDOWS_MS: [u32; 2] = [1_000, 2_000];
-const CALM_MS: u32 = 2_000;
 /// A client stays told that it is throttled for this long, so that the news doesn't flap.
 const THROTTLED_MS: u32 = 1_000;
 
@@ -119,10 +114,8 @@ pub(crate) struct Ration {
     credit_bytes: f32,
     /// A subscriber is sent everything. Only its socket can slow that.
     is_unlimited: bool,
-    /// For each frame of the longer window: the step after which it counts, and how many changed.
-    recent: VecDeque<(Step, usize)>,
+    pub crowding: Crowding,
     now: Step,
-    crowded_until: Step,
     throttled_until: Step,
     /// The last step after which nothing was owed.
     paid: Step,
@@ -139,9 +132,8 @@ impl Ration {
             has_less_detail: config.less_detail,
             credit_bytes: 0.0,
             is_unlimited: false,
-            recent: VecDeque::new(),
+            crowding: Crowding::default(),
             now,
-            crowded_until: 0,
             throttled_until: 0,
             paid: now,
             rota: None,
@@ -194,7 +186,7 @@ impl Ration {
 
     #[inline]
     pub fn prefetch(&self) {
-        <[_; 2]>::from(self.recent.as_slices()).into_iter().for_each(prefetch);
+        self.crowding.prefetch();
         self.rota.as_deref().into_iter().for_each(prefetch);
     }
 
@@ -223,7 +215,7 @@ impl Ration {
         let most_bytes = LARGEST_BURST_S * self.budget_bytes_per_s;
         let affordable = self.credit_bytes.min(most_bytes) / TYPICAL_UPDATE_BYTES;
         let stretch = Config::FULL_BUDGET_BYTES_PER_S as f32 / self.budget_bytes_per_s;
-        let is_crowded = self.is_crowded(since, changed, stretch);
+        let is_crowded = self.crowding.count([since, now], changed, stretch, &self.config);
         let is_eased = delays.overload.is_some() && owed > WORTH_CHOOSING;
         let is_affordable = stretch <= 1.0 || affordable >= owed as f32;
         let is_calm = is_affordable && !is_crowded && !is_eased;
@@ -309,9 +301,8 @@ impl Ration {
 
     /// Whether it soon will be, if so many objects go on changing in each tick.
     pub fn will_be_crowded(&self, changed: usize) -> bool {
-        let tick_ms = (self.config.steps_per_tick * self.config.step_ms) as f32;
-        let budgets = (self.budget_bytes_per_s / Config::FULL_BUDGET_BYTES_PER_S as f32).max(1.0);
-        !self.is_unlimited && changed as f32 > 1.5 * CROWDED_CHANGES_PER_MS * tick_ms * budgets
+        let stretch = Config::FULL_BUDGET_BYTES_PER_S as f32 / self.budget_bytes_per_s;
+        !self.is_unlimited && Crowding::is_imminent(changed, stretch, &self.config)
     }
 
     /// Counts a frame against the budget. An empty one isn't sent.
@@ -339,29 +330,11 @@ impl Ration {
     }
 
     fn crowded_lap_ms(&self) -> f32 {
-        // One frame may have come early, and counted few.
-        let changing = self.recent.iter().rev().take(2).map(|&(_, changed)| changed).max();
-        LAP_MS * (changing.unwrap_or(0) as f32 / CHANGING_PER_LAP).max(1.0)
+        LAP_MS * (self.crowding.changing() as f32 / CHANGING_PER_LAP).max(1.0)
     }
 
     fn earn(&mut self, bytes: f32) {
         let [least, most] = [CREDIT_S.start(), CREDIT_S.end()].map(|s| s * self.budget_bytes_per_s);
         self.credit_bytes = (self.credit_bytes + bytes).clamp(least, most);
-    }
-
-    fn is_crowded(&mut self, since: Step, changed: usize, stretch: f32) -> bool {
-        self.recent.push_back((since, changed));
-        let [short, long] = WINDOWS_MS.map(|ms| self.now.saturating_sub(self.config.steps_in(ms)));
-        while self.recent.pop_front_if(|(since, _)| *since < long).is_some() {}
-        for (start, window_ms) in [short, long].into_iter().zip(WINDOWS_MS) {
-            let frames = self.recent.iter().filter(|(since, _)| *since >= start);
-            let changes: usize = frames.map(|(_, changed)| changed).sum();
-            // An operator who raises the budget puts rationing off in proportion.
-            let most = CROWDED_CHANGES_PER_MS * (window_ms + BUNCHING_MS) as f32 / stretch.min(1.0);
-            if changes as f32 > most {
-                self.crowded_until = self.now + self.config.steps_in(CALM_MS);
-            }
-        }
-        self.now < self.crowded_until
     }
 }

@@ -174,6 +174,28 @@ fn changes_that_come_in_a_bunch_do_not_make_a_viewer_crowded() {
 }
 
 #[test]
+fn a_still_crowd_that_starts_to_move_is_rationed_as_soon_as_the_promise_allows() {
+    let mut crowd = Crowd::new(4_000, 0, tower);
+    crowd.play(5, 1);
+    let ages = [(); 4].map(|()| crowd.play_ticks(1, crowd.size).age);
+    assert_eq!(ages, [0, 0, 0, 1]);
+}
+
+#[test]
+fn a_crowded_viewer_is_rationed_from_its_first_frames_in_another_view() {
+    let mut crowd = Crowd::new(4_000, 0, tower);
+    let held = crowd.stage.export(&crowd.client);
+    let old = crowd.stage.open(&mut crowd.client, &held);
+    crowd.stage.view.remove_viewer(old);
+    crowd.play_ticks(1, crowd.size);
+    for _ in 0..30 {
+        let figures = crowd.play_ticks(1, crowd.size);
+        assert!(crowd.client.written.updates < 1_000);
+        assert!(figures.nearest_age == 0 && figures.age <= 17, "{figures:?}");
+    }
+}
+
+#[test]
 fn a_distant_giant_is_updated_more_often_than_a_nearer_walker() {
     let mut crowd =
         Crowd::new(

@@ -17,7 +17,8 @@ impl Trace {
         let cpu = tally.changing.cpu + tally.stepping.cpu + tally.writing.cpu;
         let counts = [tally.frames, tally.enters, tally.updates, tally.bytes];
         let before = std::mem::replace(self, Self { cpu, counts });
-        let [frames, enters, updates, bytes] = [0, 1, 2, 3].map(|at| counts[at] - before.counts[at]);
+        let [frames, enters, updates, bytes] =
+            [0, 1, 2, 3].map(|at| counts[at] - before.counts[at]);
         if frames > 0 {
             println!(
                 "until {t_ms:5} ms: {:6.1} ms of CPU for {frames:5} frames, each with {:5} enters, {:5} updates and {:6} bytes",

@@ -1,0 +1,82 @@
+//! Whether a viewer is *crowded*, so that the promise lets its distant objects wait.
+//!
+//! Until that is certain it must be sent every change, which in a crowd is ten times its usual frame. So the sooner the better.
+
+use std::collections::VecDeque;
+
+use meridian_index::prefetch;
+
+use crate::{Config, Step};
+
+/// The promise allows rationing from this rate in any one second, and for 5 s after.
+const CHANGES_PER_MS: f32 = 15.0;
+/// Changes may come this late, and so in bunches. Over a longer window that matters less.
+const BUNCHING_MS: u32 = 250;
+/// With its bunching, the shortest is just over the promise's second. So it tells soonest of a crowd that starts to move.
+const WINDOWS_MS: [u32; 3] = [800, 1_000, 2_000];
+const CALM_MS: u32 = 2_000;
+
+#[derive(Debug, Default)]
+pub(crate) struct Crowding {
+    /// For each frame of the longest window: the step after which it counts, and how many changed.
+    recent: VecDeque<(Step, usize)>,
+    /// How many changed for the last two frames.
+    latest: [usize; 2],
+    until: Step,
+}
+
+impl Crowding {
+    /// Counts the objects that have `changed` between two frames. Returns whether the viewer is crowded at the second.
+    ///
+    /// An operator who raises the budget, so that its `stretch` is under 1, puts rationing off in proportion.
+    pub fn count(
+        &mut self,
+        [since, now]: [Step; 2],
+        changed: usize,
+        stretch: f32,
+        config: &Config,
+    ) -> bool {
+        self.latest = [self.latest[1], changed];
+        self.recent.push_back((since, changed));
+        let starts = WINDOWS_MS.map(|ms| now.saturating_sub(config.steps_in(ms)));
+        while self.recent.pop_front_if(|(since, _)| *since < starts[2]).is_some() {}
+        let mut changes = 0;
+        for &(since, changed) in self.recent.iter().rev() {
+            changes += changed;
+            let window_ms =
+                WINDOWS_MS[usize::from(since < starts[0]) + usize::from(since < starts[1])];
+            if changes as f32 * stretch.min(1.0) > CHANGES_PER_MS * (window_ms + BUNCHING_MS) as f32
+            {
+                self.until = now + config.steps_in(CALM_MS);
+                break;
+            }
+        }
+        now < self.until
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        <[_; 2]>::from(self.recent.as_slices()).into_iter().for_each(prefetch);
+    }
+
+    /// Whether a viewer soon will be, if so many objects go on changing in each tick.
+    pub fn is_imminent(changed: usize, stretch: f32, config: &Config) -> bool {
+        let tick_ms = (config.steps_per_tick * config.step_ms) as f32;
+        changed as f32 * stretch.min(1.0) > 1.5 * CHANGES_PER_MS * tick_ms
+    }
+
+    /// About how many objects are changing. One frame may have come early, and counted few.
+    pub fn changing(&self) -> usize {
+        self.latest[0].max(self.latest[1])
+    }
+
+    /// For how many more steps the viewer is crowded in any case.
+    pub fn steps_left(&self, now: Step) -> Step {
+        self.until.saturating_sub(now)
+    }
+
+    /// Carries on from another view, where it had so many `steps` left.
+    pub fn inherit(&mut self, steps: Step, now: Step, config: &Config) {
+        self.until = now + steps.min(config.steps_in(CALM_MS));
+    }
+}
