@@ -175,6 +175,14 @@ impl Ration {
         is_low || self.spends_budget || delays.overload.is_some() && changed <= WORTH_CHOOSING
     }
 
+    /// Whether its plan is the same for any count of changed objects from the `least` to the `most`.
+    pub fn needs_no_count(&self, now: Step, [least, most]: [usize; 2]) -> bool {
+        self.crowding.steps_left(now) > 0
+            && self.will_be_crowded(least)
+            && most as f32 <= CHANGING_PER_LAP
+            && !self.weighs_debts(Delays::default(), least)
+    }
+
     pub fn set_steps_per_tick(&mut self, steps: u32) {
         self.config.steps_per_tick = steps;
     }
@@ -187,6 +195,12 @@ impl Ration {
     #[inline]
     pub fn prefetch(&self) {
         self.crowding.prefetch();
+        self.rota.as_deref().into_iter().for_each(prefetch);
+    }
+
+    /// A hint that [`Self::oldest`] will soon be asked for.
+    #[inline]
+    pub fn prefetch_oldest(&self) {
         self.rota.as_deref().into_iter().for_each(prefetch);
     }
 

@@ -209,7 +209,14 @@ impl Turn<'_> {
         }
         let Self { view, desk, scratch, out } = self;
         let count = items.len();
-        for (at, item) in items.iter_mut().enumerate() {
+        for at in 0..count {
+            // The row's work has pushed its viewers out of the cache again.
+            items.get_mut(at + 2).into_iter().for_each(|later| prefetch::<Viewer>(later.as_mut()));
+            if let Some(next) = items.get_mut(at + 1).map(T::as_mut) {
+                next.ration.prefetch_oldest();
+                view.expect_place_of(next);
+            }
+            let item = &mut items[at];
             // In two stages, since an entry must be read to find the rest of its object.
             let moves = |ahead: usize| {
                 desk.sheets[..count]
@@ -417,7 +424,10 @@ impl<'a> Turn<'a> {
         if sheets[..viewers.len()].iter().any(|it| matches!(it.tally, Tally::Together { .. })) {
             owed.any(older);
             older.subtract(changed);
-            counts = [seen.count(changed, None), [u32::from(!older.is_empty()); SEATS]];
+            let bounds = seen.count_roughly(changed);
+            let is_enough = viewers.iter().all(|it| it.ration.needs_no_count(view.now, bounds));
+            counts[0] = if is_enough { [bounds[0] as u32; _] } else { seen.count(changed, None) };
+            counts[1] = [u32::from(!older.is_empty()); _];
             let weighs_debts = |(viewer, sheet): (&&mut Viewer, &Sheet)| match sheet.tally {
                 Tally::Together { entered } => {
                     let changed = (counts[0][sheet.seat] as usize).saturating_sub(entered);
@@ -435,7 +445,8 @@ impl<'a> Turn<'a> {
             let (changed, owed) =
                 match (sheet.tally, counts.each_ref().map(|it| it[sheet.seat] as usize)) {
                     (Tally::Together { entered }, [changed, older]) => {
-                        (changed - entered, changed - entered + older)
+                        let changed = changed.saturating_sub(entered);
+                        (changed, changed + older)
                     }
                     (Tally::Own { changed, owed }, _) => (changed, owed),
                 };
