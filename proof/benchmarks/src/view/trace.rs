@@ -19,14 +19,10 @@ impl Trace {
         let before = std::mem::replace(self, Self { cpu, counts });
         let [frames, enters, updates, bytes] =
             [0, 1, 2, 3].map(|at| counts[at] - before.counts[at]);
-        if frames > 0 {
-            println!(
-                "until {t_ms:5} ms: {:6.1} ms of CPU for {frames:5} frames, each with {:5} enters, {:5} updates and {:6} bytes",
-                (cpu - before.cpu).as_secs_f64() * 1e3,
-                enters / frames,
-                updates / frames,
-                bytes / frames,
-            );
-        }
+        let [enters, updates, bytes] = [enters, updates, bytes].map(|it| it / frames.max(1));
+        println!(
+            "until {t_ms:5} ms: {:6.1} ms of CPU for {frames:5} frames, each with {enters:5} enters, {updates:5} updates and {bytes:6} bytes",
+            (cpu - before.cpu).as_secs_f64() * 1e3,
+        );
     }
 }
