@@ -5,9 +5,6 @@ pub trait Workers {
     /// How many jobs can run at once.
     fn count(&self) -> usize;
 
-    /// Does `work` on each job, in any order or all at once, and returns when all are done.
-    fn run<J: Send>(&self, jobs: &mut [J], work: impl Fn(&mut J) + Sync);
-
     /// Works through `items` from the front, on as many threads as they turn out to be worth.
     ///
     /// `piece` says how many of the remaining items to take next, and 0 leaves the rest undone. Each
@@ -31,10 +28,6 @@ pub struct Inline;
 impl Workers for Inline {
     fn count(&self) -> usize {
         1
-    }
-
-    fn run<J: Send>(&self, jobs: &mut [J], work: impl Fn(&mut J) + Sync) {
-        jobs.iter_mut().for_each(work);
     }
 }
 
