@@ -279,7 +279,8 @@ refusal_codes! {
     UnknownParent, WrongParent, Cycle, GroupTooLarge,
     BadLayer, TooManyLayers, BadThreshold, WrongKind, NotInControl,
     BadProperty, PropertiesTooLong, BadArea,
-    BadOutfit, BadRule, NotOwner, Reserved, TooFast, Moved, OnParcel
+    BadOutfit, BadRule, NotOwner, Reserved, TooFast, Moved, OnParcel,
+    WrongValue, BadCondition
 }
 
 impl wire::Notice {

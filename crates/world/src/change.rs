@@ -68,6 +68,26 @@ impl Patch {
         Self { extras: extras.boxed(), ..Self::default() }
     }
 
+    /// Sets these [private properties](crate::Private), and clears those of them whose value is empty.
+    pub fn of_private<V: AsRef<[u8]>>(values: impl IntoIterator<Item = (u8, V)>) -> Self {
+        let rules = RulesPatch { private: values.into_iter().collect(), ..RulesPatch::default() };
+        ExtrasPatch { rules, ..ExtrasPatch::default() }.into()
+    }
+
+    /// Whether it sets private properties, and nothing else.
+    #[inline]
+    pub fn is_private(&self) -> bool {
+        self.extras.as_ref().is_some_and(|it| !it.rules.private.is_empty()) && self.has_only_private()
+    }
+
+    fn has_only_private(&self) -> bool {
+        let mut rest = self.clone();
+        if let Some(extras) = &mut rest.extras {
+            (extras.rules.private, extras.rules.is_for_avatar) = (Properties::NONE, false);
+        }
+        rest == Self { extras: Some(Box::default()), ..Self::default() }
+    }
+
     /// `pose` with this patch's fields set.
     #[inline]
     pub fn applied_to(&self, pose: Pose) -> Pose {
@@ -176,8 +196,13 @@ impl Edit {
     }
 
     /// Whether the object gets a new version if this is accepted.
+    #[inline]
     pub fn takes_a_version(&self) -> bool {
-        !matches!(self, Self::Emit(_))
+        match self {
+            Self::Emit(_) => false,
+            Self::Update(patch) => !patch.is_private(),
+            _ => true,
+        }
     }
 
     /// Whether it sets the opaque bytes or any extras.
@@ -251,6 +276,16 @@ impl Edit {
         Some(properties).filter(|properties| !properties.is_empty())
     }
 
+    /// The private properties that this edit sets or clears, if there are any.
+    #[inline]
+    pub fn private(&self) -> Option<&Properties> {
+        let private = match self {
+            Self::Create(_, data) | Self::Login(_, data) => &data.extras().rules.private,
+            _ => &self.extras_patch()?.rules.private,
+        };
+        Some(private).filter(|private| !private.is_empty())
+    }
+
     /// The garments that this edit puts on or takes off, if there are any.
     pub fn outfit(&self) -> Option<&Outfit> {
         let outfit = match self {
@@ -280,10 +315,9 @@ impl Edit {
 
     /// About how much it carries in opaque bytes, properties and garments together.
     pub fn carried_bytes(&self) -> usize {
-        // A number and two lengths go with each property.
-        let of_properties = self.properties().map(|it| it.bytes() + 8 * it.iter().len());
         self.data().map_or(0, |data| data.len())
-            + of_properties.unwrap_or(0)
+            + self.properties().map_or(0, Properties::carried_bytes)
+            + self.private().map_or(0, Properties::carried_bytes)
             + self.outfit().map_or(0, Outfit::size_bytes)
     }
 
@@ -319,6 +353,8 @@ impl Change {
             Err(Refusal::BadSize)
         } else if self.edit.data().is_some_and(|data| data.len() > MAX_DATA_BYTES) {
             Err(Refusal::DataTooLong)
+        } else if self.expected.is_some() && self.edit.extras_patch().and(self.edit.private()).is_some() {
+            Err(Refusal::BadCondition)
         } else {
             self.validate_attachment()?;
             self.validate_area(land)?;
@@ -404,4 +440,8 @@ pub enum Refusal {
     Moved,
     #[error("the change would put an object on a parcel that is reserved for other accounts")]
     OnParcel,
+    #[error("the object doesn't have the expected values; read it and try again")]
+    WrongValue,
+    #[error("a version says nothing of private properties; name the values that you expect instead")]
+    BadCondition,
 }

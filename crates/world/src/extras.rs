@@ -4,7 +4,7 @@ mod stored;
 
 use crate::{
     Access, Account, Area, Attachment, Control, ControlChange, Layer, MAX_LAYERS, ObjectId, Outfit,
-    Properties, Refusal, RulesPatch, SharedRules, Threshold, Version, ViewSettings,
+    Properties, Refusal, Reserved, RulesPatch, SharedRules, Threshold, Version, ViewSettings,
 };
 
 /// All that an object has besides its pose and its opaque bytes.
@@ -57,6 +57,7 @@ impl Extras {
         self.settings.layers.validate(MAX_LAYERS)?;
         self.outfit.validate()?;
         self.rules.owner.iter().try_for_each(Account::validate)?;
+        self.rules.private.validate()?;
         if self.control.holder.is_none_or(ObjectId::is_legal) {
             Ok(())
         } else {
@@ -71,6 +72,8 @@ impl Extras {
             true if self.control != Control::NONE => Err(Refusal::WrongKind),
             false if self.settings != ViewSettings::NONE => Err(Refusal::WrongKind),
             true if self.rules.owner.is_some() => Err(Refusal::WrongKind),
+            true if self.rules.reserved.has_locks() => Err(Refusal::WrongKind),
+            true if !self.rules.private.is_empty() => Err(Refusal::WrongKind),
             false if self.acknowledges_moves || !self.outfit.is_empty() => Err(Refusal::WrongKind),
             false if self.layer == Layer::CAMERA => Err(Refusal::BadLayer),
             _ => self.validate(),
@@ -125,12 +128,20 @@ impl ExtrasPatch {
         self.properties.validate()?;
         self.outfit.validate()?;
         self.rules.owner.iter().flatten().try_for_each(Account::validate)?;
+        self.rules.private.validate()?;
+        if self.rules.is_for_avatar && self.sets_locks() {
+            return Err(Refusal::WrongKind);
+        }
         if self.layer == Some(Layer::CAMERA)
             || self.access.is_some_and(|it| !it.layer().is_private())
         {
             return Err(Refusal::BadLayer);
         }
         self.control.map_or(Ok(()), ControlChange::validate)
+    }
+
+    fn sets_locks(&self) -> bool {
+        self.rules.reserved.is_some_and(Reserved::has_locks)
     }
 
     /// Whether it sets anything. A holder's every move has a patch, which only names its term.
@@ -146,7 +157,7 @@ impl ExtrasPatch {
             || self.acknowledged_move.is_some()
             || self.rules.is_for_avatar
             || !self.outfit.is_empty();
-        let is_for_thing = self.control.is_some() || self.rules.owner.is_some();
+        let is_for_thing = self.control.is_some() || self.rules.owner.is_some() || self.sets_locks();
         if (is_for_avatar && !extras.is_avatar) || (is_for_thing && extras.is_avatar) {
             return Err(Refusal::WrongKind);
         } else if self.layer.is_some() && extras.layer == Layer::CAMERA {

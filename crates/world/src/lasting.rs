@@ -43,7 +43,7 @@ impl Lasting {
 
     /// Those fields of `whole` that its rules protect, and that are `pending` too.
     pub fn of(whole: &SavedAvatar, pending: &SavedAvatar) -> Self {
-        let Reserved { data, size, outfit, properties } = whole.reserved;
+        let Reserved { data, size, outfit, properties, .. } = whole.reserved;
         Self {
             place: pending.place.is_some() && !whole.movement.may_teleport(),
             size: pending.size_mm.is_some() && size,
@@ -57,7 +57,7 @@ impl Lasting {
     /// The values of `whole` that depend on no rule: these, and the unprotected ones. Those that were saved up to
     /// the date `delivered` are left out.
     pub fn pending_in(&self, whole: SavedAvatar, delivered: Stamp) -> SavedAvatar {
-        let Reserved { data, size, outfit, properties } = whole.reserved;
+        let Reserved { data, size, outfit, properties, .. } = whole.reserved;
         let numbers = self.properties | !properties;
         let garments = whole.outfit.iter().filter(|it| !outfit || self.outfit & bit(it.0) != 0);
         let pending = SavedAvatar {

@@ -1,13 +1,16 @@
 //! The rules that a game sets on one object. Only a service sets them, and they bind only players.
 
+mod stored;
+
 use std::{ops::Deref, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Account, Patch, Version};
+use crate::{Account, Patch, Properties, Version};
 
 /// The fields of an object that only services may set.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "stored::StoredReserved", into = "stored::StoredReserved")]
 pub struct Reserved {
     /// Its opaque bytes.
     pub data: bool,
@@ -17,11 +20,22 @@ pub struct Reserved {
     pub outfit: bool,
     /// Bit `n` stands for the property with the number `n`.
     pub properties: u64,
+    /// A lock: no player deletes it, by itself or with an ancestor.
+    pub deletion: bool,
+    /// A lock: no player moves it, turns it or changes its parent, or moves what it hangs from.
+    pub place: bool,
+    /// A lock: no player takes it to another layer, by itself or with its group.
+    pub layer: bool,
 }
 
 impl Reserved {
     /// Nothing is reserved.
-    pub const NONE: Self = Self { data: false, size: false, outfit: false, properties: 0 };
+    pub const NONE: Self = Self { data: false, size: false, outfit: false, properties: 0, deletion: false, place: false, layer: false };
+
+    /// Whether it has any of the locks, which no avatar may have.
+    pub fn has_locks(self) -> bool {
+        self.deletion || self.place || self.layer
+    }
 
     /// Whether the property with this number is.
     pub fn has_property(self, number: u8) -> bool {
@@ -68,6 +82,7 @@ impl Movement {
 
 /// All of one object's rules.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "stored::StoredRules", into = "stored::StoredRules")]
 pub struct ObjectRules {
     /// Whose it is. With no owner, it is the player's whose token has its id.
     pub owner: Option<Account>,
@@ -77,6 +92,9 @@ pub struct ObjectRules {
     pub movement: Movement,
     /// For an avatar: the version at which a service moved it, until its client has acknowledged that.
     pub unacknowledged_move: Option<Version>,
+    /// Its [private properties](crate::Private). A region keeps those apart, so only a creation, a read, a scan and
+    /// a cut have them here.
+    pub private: Properties,
 }
 
 impl ObjectRules {
@@ -86,6 +104,7 @@ impl ObjectRules {
         reserved: Reserved::NONE,
         movement: Movement::NONE,
         unacknowledged_move: None,
+        private: Properties::NONE,
     };
 }
 
@@ -130,6 +149,7 @@ impl Deref for SharedRules {
 
 /// The rules that a service's update sets. It keeps the rest.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "stored::StoredPatch", into = "stored::StoredPatch")]
 pub struct RulesPatch {
     /// Another owner, or with `Some(None)` none.
     pub owner: Option<Option<Account>>,
@@ -139,6 +159,8 @@ pub struct RulesPatch {
     pub movement: Option<Movement>,
     /// The id is an avatar's. If that is logged out, the update is made to [what is saved of it](crate::SavedAvatar).
     pub is_for_avatar: bool,
+    /// The [private properties](crate::Private) to set. An empty value clears one. A region applies them.
+    pub private: Properties,
 }
 
 impl RulesPatch {
@@ -159,6 +181,7 @@ impl From<&ObjectRules> for RulesPatch {
             reserved: Some(rules.reserved).filter(|&it| it != Reserved::NONE),
             movement: Some(rules.movement).filter(|&it| it != Movement::NONE),
             is_for_avatar: false,
+            private: rules.private.clone(),
         }
     }
 }

@@ -40,6 +40,11 @@ impl Properties {
         self.iter().map(|(_, value)| value.len()).sum()
     }
 
+    /// About what they take in a change. A number and two lengths go with each.
+    pub fn carried_bytes(&self) -> usize {
+        self.bytes() + 8 * self.0.len()
+    }
+
     /// Sets and clears those that `changes` names, and keeps the rest.
     pub fn apply(&mut self, changes: &Self) {
         self.0.extend(changes.0.iter().map(|(&number, value)| (number, value.clone())));

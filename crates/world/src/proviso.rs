@@ -1,4 +1,4 @@
-//! The conditions of an import's changes.
+//! The conditions of a service's changes. All but [`Proviso::Expected`] are an import's.
 //!
 //! An import reads the world at one instant, and writes later. Only a region, as it commits, can tell whether
 //! such a change would undo somebody else's.
@@ -6,11 +6,11 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Blob, Edit, Lasting, MAX_DATA_BYTES, MAX_GROUP_OBJECTS, Object, ObjectId, Provenance,
-    SavedAvatar, Stamp, Version,
+    Account, Blob, Edit, Expected, Lasting, MAX_DATA_BYTES, MAX_GROUP_OBJECTS, Object, ObjectId, Provenance,
+    Refusal, SavedAvatar, Stamp, Version,
 };
 
-/// Says that a service's change is an import's.
+/// What must hold for a service's change to be made.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Proviso {
     /// A creation goes on with a life from a backup, unless another import has done that.
@@ -31,6 +31,10 @@ pub enum Proviso {
     Alike(Likeness),
     /// The same as `Missing` for a child, which is refused as `WrongParent` unless its parent is in the last of these lives.
     MissingChild(Version, Provenance, Version),
+    /// A game's own update or deletion is made only if the object has these values. Otherwise it is refused as `WrongValue`.
+    Expected(Expected),
+    /// An avatar's private properties are set only if it has never had any.
+    NeverPrivate,
 }
 
 /// What makes an object the same thing, wherever it has been taken.
@@ -68,8 +72,20 @@ impl Proviso {
             (Self::Alike(it), Edit::Delete) => {
                 it.data.len() <= MAX_DATA_BYTES && it.owner.iter().all(|it| it.validate().is_ok())
             }
+            (Self::Expected(_), _) => matches!(edit, Edit::Update(_)) || edit.is_deletion(),
+            (Self::NeverPrivate, Edit::Update(patch)) => patch.is_private(),
             _ => false,
         }
+    }
+
+    /// Checks the values that a game has named in it.
+    pub fn validate(&self) -> Result<(), Refusal> {
+        if let Self::Expected(it) = self { it.validate() } else { Ok(()) }
+    }
+
+    /// Whether it is an import's.
+    pub fn is_an_imports(&self) -> bool {
+        !matches!(self, Self::Expected(_))
     }
 
     /// About what it adds to a change on the wire.
@@ -79,7 +95,8 @@ impl Proviso {
                 it.fell_from.as_ref().map_or(0, |it| it.as_str().len())
             }
             Self::Unruled(it, _) => it.carried_bytes(),
-            Self::Ungranted(_) => 0,
+            Self::Ungranted(_) | Self::NeverPrivate => 0,
+            Self::Expected(it) => it.size_bytes(),
             Self::Unridden { parts, vehicles } => {
                 size_of_val(&parts[..]) + size_of_val(&vehicles[..])
             }

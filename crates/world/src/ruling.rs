@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Area, Land, MAX_GROUP_RADIUS_MM, ObjectId, Place, Refusal, RegionId, SavedAvatar,
+    Account, Area, Land, MAX_GROUP_RADIUS_MM, ObjectId, Place, Properties, Refusal, RegionId, SavedAvatar,
     TimeOfDay,
 };
 
@@ -149,6 +149,8 @@ pub enum SavedRule {
     Ruling(Ruling),
     /// The rules of an avatar that is logged out.
     Avatar(ObjectId, SavedAvatar),
+    /// The [private properties](crate::Private) of an avatar that is logged out.
+    Private(ObjectId, Properties),
 }
 
 impl SavedRule {
@@ -162,6 +164,7 @@ impl SavedRule {
         match self {
             Self::Ruling(it) => it.size_bytes(),
             Self::Avatar(_, it) => FIXED_BYTES + it.carried_bytes(),
+            Self::Private(_, it) => FIXED_BYTES + it.carried_bytes(),
         }
     }
 }

@@ -65,7 +65,7 @@ impl SavedAvatar {
                 attachment: Attachment { parent: detachment, offset: None },
                 properties: extras.properties.clone(),
                 outfit: extras.outfit.clone(),
-                rules: RulesPatch { owner: None, ..extras.rules },
+                rules: RulesPatch { owner: None, ..extras.rules.clone() },
                 ..ExtrasPatch::default()
             };
             extras.rules.is_for_avatar && patch.rotation.is_none() && *extras == savable()
@@ -78,7 +78,7 @@ impl SavedAvatar {
             self.clone();
         let data = data.or(reserved.data.then(Blob::default));
         let (reserved, movement) = (Some(reserved), Some(movement));
-        let rules = RulesPatch { owner: None, reserved, movement, is_for_avatar: true };
+        let rules = RulesPatch { reserved, movement, is_for_avatar: true, ..RulesPatch::default() };
         let extras = ExtrasPatch { properties, outfit, rules, ..ExtrasPatch::default() };
         Patch { place, size_mm, data, ..extras.into() }
     }

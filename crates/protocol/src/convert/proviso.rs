@@ -1,7 +1,8 @@
-//! Between the world's types and the schema's, for the conditions of an import's changes.
+//! Between the world's types and the schema's, for the conditions of a service's changes.
 
-use meridian_world::{Account, Edit, Likeness, ObjectId, Provenance, Proviso, Stamp, Version};
+use meridian_world::{Account, Edit, Expected, Likeness, ObjectId, Provenance, Proviso, Stamp, Version};
 
+use super::{gather, list};
 use crate::{
     Malformed,
     wire::{self, proviso, proviso::Kind},
@@ -22,6 +23,8 @@ impl From<&Proviso> for wire::Proviso {
             &Proviso::Unruled(ref lasting, Stamp(read_at)) => {
                 Kind::Unruled(proviso::Unruled { lasting: Some(lasting.clone().into()), read_at })
             }
+            Proviso::Expected(it) => Kind::Expected(it.into()),
+            Proviso::NeverPrivate => Kind::NeverPrivate(true),
             Proviso::Ungranted(read_at) => Kind::Ungranted(read_at.0),
             Proviso::Unridden { parts, vehicles } => {
                 let [parts, vehicles] =
@@ -53,6 +56,8 @@ impl wire::Proviso {
             Kind::Unruled(it) => {
                 Proviso::Unruled(it.lasting.unwrap_or_default().into(), Stamp(it.read_at))
             }
+            Kind::Expected(it) => Proviso::Expected(it.into()),
+            Kind::NeverPrivate(_) => Proviso::NeverPrivate,
             Kind::Ungranted(read_at) => Proviso::Ungranted(Stamp(read_at)),
             Kind::Unridden(it) => {
                 let [parts, vehicles] =
@@ -68,6 +73,23 @@ impl wire::Proviso {
         };
         let problem = "a proviso is too long, or is for another kind of change";
         Ok(Some(proviso).filter(|it| it.suits(edit)).ok_or(problem)?)
+    }
+}
+
+impl From<&Expected> for wire::Expected {
+    fn from(Expected { properties, private, owner }: &Expected) -> Self {
+        let name = |it: &Option<Account>| it.as_ref().map(Account::to_string).unwrap_or_default();
+        Self { properties: list(properties), private_properties: list(private), owner: owner.as_ref().map(name) }
+    }
+}
+
+impl From<wire::Expected> for Expected {
+    fn from(wire::Expected { properties, private_properties, owner }: wire::Expected) -> Self {
+        Self {
+            properties: gather(&properties),
+            private: gather(&private_properties),
+            owner: owner.map(|name| (!name.is_empty()).then(|| name[..].into())),
+        }
     }
 }
 

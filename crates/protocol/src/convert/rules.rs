@@ -2,7 +2,7 @@
 
 use meridian_world::{
     Account, Ban, Edit, Extras, ExtrasPatch, Garment, Lasting, Movement, ObjectId, ObjectRules,
-    Outfit, Parcel, Reserved, RulesPatch, Ruling, SavedAvatar, SavedRule, SharedRules, Stamp,
+    Outfit, Parcel, Private, Reserved, RulesPatch, Ruling, SavedAvatar, SavedRule, SharedRules, Stamp,
     Version,
 };
 
@@ -76,6 +76,7 @@ impl wire::Rules {
             reserved: patch.reserved.map(Into::into),
             movement: patch.movement.map(Into::into),
             is_for_avatar: patch.is_for_avatar,
+            private_properties: list(&patch.private),
         })
     }
 
@@ -85,6 +86,7 @@ impl wire::Rules {
             reserved: self.reserved.map(Into::into),
             movement: self.movement.map(Into::into),
             is_for_avatar: self.is_for_avatar,
+            private: gather(&self.private_properties),
         }
     }
 
@@ -94,6 +96,7 @@ impl wire::Rules {
             reserved: self.reserved.unwrap_or_default().into(),
             movement: self.movement.unwrap_or_default().into(),
             unacknowledged_move: None,
+            private: gather(&self.private_properties),
         })
     }
 }
@@ -121,14 +124,29 @@ fn outfit(garments: &[wire::Garment]) -> Outfit {
 }
 
 impl From<Reserved> for wire::Reserved {
-    fn from(Reserved { data, size, outfit, properties }: Reserved) -> Self {
-        Self { data, size, outfit, properties }
+    fn from(Reserved { data, size, outfit, properties, deletion, place, layer }: Reserved) -> Self {
+        Self { data, size, outfit, properties, deletion, place, layer }
     }
 }
 
 impl From<wire::Reserved> for Reserved {
-    fn from(wire::Reserved { data, size, outfit, properties }: wire::Reserved) -> Self {
-        Self { data, size, outfit, properties }
+    fn from(it: wire::Reserved) -> Self {
+        let wire::Reserved { data, size, outfit, properties, deletion, place, layer } = it;
+        Self { data, size, outfit, properties, deletion, place, layer }
+    }
+}
+
+impl wire::PrivateProperties {
+    /// Those that the avatar `id` has at this `version`.
+    pub fn new(id: ObjectId, version: Version, private: &Private) -> Self {
+        let (properties, revision) = (list(&private.properties), private.revision);
+        Self { id: id.0, properties, version: version.0, revision }
+    }
+}
+
+impl From<&wire::PrivateProperties> for Private {
+    fn from(it: &wire::PrivateProperties) -> Self {
+        Self { revision: it.revision, properties: gather(&it.properties) }
     }
 }
 
@@ -184,6 +202,11 @@ impl From<&SavedRule> for wire::Rule {
                 until_s: ban.until_s,
                 reason: ban.reason.clone(),
             }),
+            SavedRule::Private(id, properties) => Kind::PrivateProperties(wire::PrivateProperties {
+                id: id.0,
+                properties: list(properties),
+                ..Default::default()
+            }),
             SavedRule::Avatar(id, saved) => Kind::Avatar(wire::SavedAvatar {
                 id: id.0,
                 reserved: Some(saved.reserved.into()),
@@ -215,6 +238,7 @@ impl TryFrom<wire::Rule> for SavedRule {
             Kind::Ban(wire::Ban { account, until_s, reason }) => {
                 Self::Ruling(Ruling::Ban(Ban { account: account[..].into(), until_s, reason }))
             }
+            Kind::PrivateProperties(it) => Self::Private(ObjectId(it.id), gather(&it.properties)),
             Kind::Avatar(it) => {
                 let saved = SavedAvatar {
                     reserved: it.reserved.unwrap_or_default().into(),
