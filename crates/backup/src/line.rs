@@ -24,8 +24,8 @@ use self::rules::{MovementFields, OutfitFields, ReservedFields};
 use crate::Item;
 
 /// The format that this release writes, and the newest that it reads. Format 1 has no outfits and no rules,
-/// and format 2 has no `created`, `lasting`, `put_back`, `fell_from` or `by_player`.
-pub const FORMAT: u32 = 3;
+/// format 2 has no `created`, `lasting`, `put_back`, `fell_from` or `by_player`, and format 3 no private properties and no locks.
+pub const FORMAT: u32 = 4;
 
 /// What a line says, once it has been checked.
 pub(crate) enum Line {
@@ -78,7 +78,7 @@ fn parse<'a, T: Deserialize<'a>>(text: &'a str) -> Result<T, String> {
 struct Kind {
     format: Option<Whole<u32>>,
     revoked: Option<IgnoredAny>,
-    #[serde(rename = "parcel", alias = "ban", alias = "avatar_rules")]
+    #[serde(rename = "parcel", alias = "ban", alias = "avatar_rules", alias = "avatar_private")]
     rule: Option<IgnoredAny>,
 }
 
@@ -161,6 +161,8 @@ pub(crate) struct ObjectLine {
     avatar: bool,
     #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
     properties: BTreeMap<u8, String>,
+    #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    private: BTreeMap<u8, String>,
     /// Like the place and rotation, it is what an attached object would have if it were detached.
     #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
     layer: Whole<u32>,
@@ -243,6 +245,7 @@ impl From<&Item> for ObjectLine {
             data: BASE64_STANDARD.encode(&*object.data),
             avatar: *is_avatar,
             properties: encode_properties(&extras.properties),
+            private: encode_properties(&extras.rules.private),
             layer: Whole(layer.0),
             claimable: extras.control.is_claimable,
             featured: extras.is_featured,
@@ -267,12 +270,14 @@ impl ObjectLine {
         let mut data = Data::from(decode_data(&self.data)?);
         let (properties, outfit) = (decode_properties(self.properties)?, self.outfit.try_into()?);
         let (reserved, movement) = (self.reserved.try_into()?, self.movement.into());
+        let private = decode_private(self.private)?;
         data.edit_extras(|extras| {
             extras.properties.apply(&properties);
             extras.outfit.apply(&outfit);
             extras.is_featured = self.featured;
             extras.rules =
-                ObjectRules { owner: self.owner, reserved, movement, ..ObjectRules::NONE }.into();
+                ObjectRules { owner: self.owner, reserved, movement, private, ..ObjectRules::NONE }
+                    .into();
             (extras.layer, extras.control) =
                 (layer, Control::new(None, self.claimable, Version(0)));
         });
@@ -331,6 +336,11 @@ fn decode_properties(properties: BTreeMap<u8, String>) -> Result<Properties, Str
     let decode = |(number, value)| BASE64_STANDARD.decode(value).map(|value| (number, value));
     let properties: Result<_, _> = properties.into_iter().map(decode).collect();
     Ok(properties.map_err(|_| "a property isn't base64")?)
+}
+
+/// Leaves out the empty values, which stand for none.
+fn decode_private(private: BTreeMap<u8, String>) -> Result<Properties, String> {
+    Ok(decode_properties(private)?.iter().filter(|(_, value)| !value.is_empty()).collect())
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {

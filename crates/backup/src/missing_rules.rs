@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meridian_client::Client;
 use meridian_world::{
-    Edit, Garment, Lasting, MAX_GARMENTS, MAX_PROPERTIES, Object, ObjectId, Patch, Proviso, Ruling,
-    SavedAvatar, SavedRule, Stamp,
+    Edit, ExtrasPatch, Garment, Lasting, MAX_GARMENTS, MAX_PROPERTIES, Object, ObjectId, Patch,
+    Properties, Proviso, RulesPatch, Ruling, SavedAvatar, SavedRule, Stamp,
 };
 
 use crate::{
@@ -22,6 +22,7 @@ type Avatars = BTreeMap<ObjectId, SavedAvatar>;
 pub(crate) struct MissingRules {
     rulings: Vec<Ruling>,
     avatars: Avatars,
+    private: Vec<(ObjectId, Properties)>,
     undelivered: Vec<ObjectId>,
 }
 
@@ -44,6 +45,9 @@ impl MissingRules {
                 (SavedRule::Ruling(ruling), rival) => missing
                     .rulings
                     .extend(rival.is_none_or(|it| it == rule).then(|| ruling.clone())),
+                (SavedRule::Private(id, private), rival) => missing.private.extend(
+                    (rival.is_none() && !private.is_empty()).then(|| (*id, private.clone())),
+                ),
                 (_, Some(rival @ SavedRule::Avatar(_, it)))
                     if rival == rule || it.clone().protected().is_some() => {}
                 (SavedRule::Avatar(id, saved), rival) => {
@@ -70,10 +74,11 @@ impl MissingRules {
 
     /// Sets each, unless its subject has had a rule since the `world` was read.
     pub async fn set(self, client: &Client, world: &Export) -> Result<Exceptions, ImportError> {
-        let Self { rulings, avatars, undelivered } = self;
+        let Self { rulings, avatars, private, undelivered } = self;
         let Outcome { mut crowded, overtaken: mut taken, .. } =
             update(client, &avatars, world).await?;
         taken.retain(|id| avatars[id].gives_anything());
+        taken.extend(set_private(client, private).await?);
         let mut roomier = Avatars::new();
         for &id in &crowded {
             if let Ok(live) = patiently(|| client.read(id)).await {
@@ -93,6 +98,20 @@ impl MissingRules {
         answers.try_collect::<()>().await.map_err(ImportError::at_ruling)?;
         Ok(Exceptions { undelivered, trimmed, crowded, taken })
     }
+}
+
+/// An avatar that has had any keeps what it has, even if that is nothing now. Returns the ids that are no avatars'.
+async fn set_private(
+    client: &Client,
+    wanted: Vec<(ObjectId, Properties)>,
+) -> Result<Vec<ObjectId>, ImportError> {
+    let mut pipeline = Pipeline::new(client);
+    for (id, private) in wanted {
+        let rules = RulesPatch { private, is_for_avatar: true, ..RulesPatch::default() };
+        let edit = Edit::Update(ExtrasPatch { rules, ..ExtrasPatch::default() }.into());
+        pipeline.push(Write { id, edit, proviso: Some(Proviso::NeverPrivate) }, None).await?;
+    }
+    Ok(pipeline.finish().await?.overtaken)
 }
 
 async fn update(

@@ -122,7 +122,7 @@ impl<'a> Pipeline<'a> {
             }
             // The avatar's rules have been set or lifted meanwhile, and that stays.
             (Err(Error::Refused(Refusal::WrongVersion)), _)
-                if matches!(proviso, Some(Proviso::Unruled(..))) => {}
+                if matches!(proviso, Some(Proviso::Unruled(..) | Proviso::NeverPrivate)) => {}
             (
                 Err(Error::Refused(
                     why @ (Refusal::WrongVersion | Refusal::DuplicateId | Refusal::WrongKind),

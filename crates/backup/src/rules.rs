@@ -16,6 +16,7 @@ pub(crate) enum Subject {
     Parcel(Area),
     Ban(Account),
     Avatar(ObjectId),
+    Private(ObjectId),
 }
 
 impl From<&SavedRule> for Subject {
@@ -24,6 +25,7 @@ impl From<&SavedRule> for Subject {
             SavedRule::Ruling(Ruling::Parcel(parcel)) => Self::Parcel(parcel.area),
             SavedRule::Ruling(Ruling::Ban(ban)) => Self::Ban(ban.account.clone()),
             SavedRule::Avatar(id, _) => Self::Avatar(*id),
+            SavedRule::Private(id, _) => Self::Private(*id),
         }
     }
 }
@@ -34,7 +36,7 @@ impl Rules {
         self.0.insert((&rule).into(), rule)
     }
 
-    /// The parcels, then the bans, and then the avatars.
+    /// The parcels, then the bans, the avatars, and their private properties.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &SavedRule> {
         self.0.values()
     }
@@ -52,11 +54,14 @@ impl Rules {
     /// Whether it has anything for an avatar with this id, which no other object may then have.
     pub(crate) fn has_avatar(&self, id: ObjectId) -> bool {
         matches!(self.0.get(&Subject::Avatar(id)), Some(SavedRule::Avatar(_, it)) if it.gives_anything())
+            || self.0.contains_key(&Subject::Private(id))
     }
 
-    /// Those avatars, in rising order.
+    /// Those avatars. One may come twice.
     pub(crate) fn avatars(&self) -> impl Iterator<Item = ObjectId> {
-        let id = |it: &Subject| if let Subject::Avatar(id) = it { Some(*id) } else { None };
+        let id = |it: &Subject| {
+            if let Subject::Avatar(id) | Subject::Private(id) = it { Some(*id) } else { None }
+        };
         self.0.keys().filter_map(id).filter(|&id| self.has_avatar(id))
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use meridian_world::{
-    HashMap, Holdings, Land, Layers, ObjectId, Remains, Ruling, SavedRule, Stamp, Version,
+    HashMap, Holdings, Land, Layers, ObjectId, Private, Remains, Ruling, SavedRule, Stamp, Version,
 };
 
 use crate::{Backup, rules::Subject};
@@ -13,6 +13,7 @@ use crate::{Backup, rules::Subject};
 pub struct Salvage {
     objects: Backup,
     records: HashMap<ObjectId, Record>,
+    private: HashMap<ObjectId, (Version, Private)>,
     rulings: BTreeMap<Subject, (Stamp, Ruling)>,
 }
 
@@ -25,7 +26,7 @@ struct Record {
 
 impl Salvage {
     /// Adds one copy.
-    pub fn add(&mut self, Remains { groups, absent, rulings }: Remains, land: &Land) {
+    pub fn add(&mut self, Remains { groups, absent, private, rulings }: Remains, land: &Land) {
         for group in &groups {
             self.objects.add_groups(group, land);
             for object in &group.objects {
@@ -34,6 +35,13 @@ impl Salvage {
         }
         for (id, version, holdings) in absent {
             self.add_record(id, version, &holdings);
+        }
+        for (id, version, private) in private {
+            let is_older =
+                |(at, it): &(Version, Private)| (*at, it.revision) < (version, private.revision);
+            if self.private.get(&id).is_none_or(is_older) {
+                self.private.insert(id, (version, private));
+            }
         }
         for (stamp, ruling) in rulings {
             let subject = Subject::from(&SavedRule::Ruling(ruling.clone()));
@@ -54,8 +62,16 @@ impl Salvage {
 
     /// Leaves out what the newest copy has as deleted, freed or lifted.
     pub fn finish(self) -> Backup {
-        let Self { objects: mut backup, records, rulings } = self;
+        let Self { objects: mut backup, records, private, rulings } = self;
         backup.items.retain(|id, item| item.object.version == records[id].version);
+        for (id, (version, Private { properties, .. })) in private {
+            match backup.items.get_mut(&id).filter(|it| !it.is_avatar) {
+                _ if version != records[&id].version => {}
+                Some(item) => item.object = item.object.clone().with_private(&properties),
+                None if properties.is_empty() => {}
+                None => _ = backup.rules.insert(SavedRule::Private(id, properties)),
+            }
+        }
         backup.detach_secrets();
         for (id, Record { revoked, rule, .. }) in records {
             backup.revoked.extend(revoked.map(|layers| (id, layers)));
@@ -89,10 +105,11 @@ mod tests {
         let old = Remains {
             groups: vec![Holdings { objects, ..Holdings::default() }],
             absent: vec![(ada, Version(1), Holdings { revoked, ..Holdings::default() })],
+            private: vec![],
             rulings: vec![(Stamp(1), ban(Ban::FOR_GOOD_S))],
         };
         let absent = [lamp, ada].map(|id| (id, Version(2), Holdings::default())).into();
-        let new = Remains { groups: vec![], absent, rulings: vec![(Stamp(2), ban(0))] };
+        let new = Remains { absent, rulings: vec![(Stamp(2), ban(0))], ..Remains::default() };
         for copies in [[&old, &new], [&new, &old]] {
             let mut salvage = Salvage::default();
             copies.into_iter().for_each(|copy| salvage.add(copy.clone(), &land));

@@ -98,13 +98,19 @@ fn write_rules(extras: &Extras, out: &mut impl Write) -> io::Result<()> {
     if extras.is_featured {
         writeln!(out, "featured  yes")?;
     }
-    let ObjectRules { owner, reserved, movement, .. } = &*extras.rules;
+    let ObjectRules { owner, reserved, movement, private, .. } = &*extras.rules;
     if let Some(owner) = owner {
         writeln!(out, "owner     {:?}", owner.as_str())?;
     }
     if *reserved != Reserved::NONE {
-        let fields =
-            [(reserved.data, "data"), (reserved.size, "size"), (reserved.outfit, "outfit")];
+        let fields = [
+            (reserved.data, "data"),
+            (reserved.size, "size"),
+            (reserved.outfit, "outfit"),
+            (reserved.deletion, "deletion"),
+            (reserved.place, "place"),
+            (reserved.layer, "layer"),
+        ];
         let fields = fields
             .into_iter()
             .filter(|(is_reserved, _)| *is_reserved)
@@ -113,6 +119,9 @@ fn write_rules(extras: &Extras, out: &mut impl Write) -> io::Result<()> {
         let all =
             Vec::from_iter(fields.chain(properties.map(|number| format!("property {number}"))));
         writeln!(out, "reserved  {}", all.join(", "))?;
+    }
+    for (number, value) in private.iter() {
+        writeln!(out, "private   {number}: \"{}\"", value.escape_ascii())?;
     }
     if *movement != Movement::NONE {
         let speed = movement

@@ -45,7 +45,7 @@ mod withheld;
 pub use config::Config;
 pub use edition::Edition;
 pub use interest::Interest;
-pub use merge::{Move, Orphan, Scene, Source};
+pub use merge::{Move, Orphan, Privates, Scene, Source};
 pub use message::{Ask, Delivery, Hanging, Takeover, ToPublisher};
 pub use mirror::Mirror;
 pub use observation::Observation;

@@ -11,13 +11,14 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
     time::Duration,
 };
 
 use meridian_region::{Departure, Emitted, Found, IdTable, WriterId};
 use meridian_world::{
-    Bounds, Data, HashMap, HashSet, Land, Moment, Object, ObjectId, Pose, RegionId, Stamp, Version,
-    World,
+    Bounds, Data, HashMap, HashSet, Land, Moment, Object, ObjectId, Pose, Private, RegionId, Stamp,
+    Version, World,
 };
 
 use crate::{
@@ -92,6 +93,9 @@ pub struct Source {
     pub stamp: Stamp,
 }
 
+/// Avatars' private properties, each with a version that its avatar had.
+pub type Privates = HashMap<ObjectId, (Version, Arc<Private>)>;
+
 /// An object, with the region that it has come to and its version then, or `None` if it has left the mirror.
 pub type Move = (ObjectId, Option<(RegionId, Version)>);
 
@@ -133,6 +137,8 @@ pub(crate) struct Merge<K> {
     handoffs: BTreeMap<ObjectId, Handoff>,
     /// The session that is logged in as each avatar, as of the data that the scene has.
     pub sessions: HashMap<ObjectId, WriterId>,
+    /// The private properties of each avatar that has ever had any, with the version at which they were told.
+    pub private: Privates,
     /// Objects that have come, changed region or gone, since this was last taken.
     pub moves: Vec<Move>,
 }
@@ -224,6 +230,7 @@ impl<K: Copy> Merge<K> {
             withheld: Withheld::default(),
             handoffs: BTreeMap::new(),
             sessions: HashMap::default(),
+            private: HashMap::default(),
             moves: Vec::new(),
         }
     }
@@ -393,10 +400,14 @@ impl<K: Copy> Merge<K> {
         if let Some(&departure) = departure {
             self.handoffs.insert(id, Handoff { departure, since: now });
         }
-        details.inspect(|it| self.note_session(id, it));
+        details.inspect(|it| self.note_login(id, version, it));
     }
 
-    fn note_session(&mut self, id: ObjectId, details: &Details) {
+    fn note_login(&mut self, id: ObjectId, version: Version, details: &Details) {
+        match &details.private {
+            Some(private) => self.private.insert(id, (version, private.clone())),
+            None => self.private.remove(&id),
+        };
         match details.session {
             Some(session) => self.sessions.insert(id, session),
             None => self.sessions.remove(&id),
@@ -511,6 +522,7 @@ impl<K: Copy> Merge<K> {
     /// Returns the object's key, if the scene has it.
     fn forget(&mut self, id: ObjectId) -> Option<K> {
         self.sessions.remove(&id);
+        self.private.remove(&id);
         self.withheld.remove(id);
         self.handoffs.remove(&id);
         self.orphans.remove(&id);
@@ -552,6 +564,7 @@ impl<K: Copy> Merge<K> {
         self.graves.shrink_to(2 * self.graves.len());
         self.objects.shrink();
         self.sessions.shrink_to(2 * self.sessions.len());
+        self.private.shrink_to(2 * self.private.len());
         self.regions.iter_mut().for_each(|it| it.told.shrink_to(2 * it.told.len()));
     }
 

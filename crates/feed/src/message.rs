@@ -1,10 +1,12 @@
 //! What mirrors and publishers say to each other.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, sync::Arc};
 
 use bytes::Bytes;
 use meridian_region::{Departure, Emitted, Pauses, Transition, WriterId};
-use meridian_world::{Bounds, Data, Land, Layer, Moment, ObjectId, Pose, RegionId, Stamp, Version};
+use meridian_world::{
+    Bounds, Data, Land, Layer, Moment, ObjectId, Pose, Private, RegionId, Stamp, Version,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Interest, Observation, plain_move};
@@ -205,6 +207,8 @@ pub(crate) struct Details<'a> {
     pub load: Option<Load<'a>>,
     /// For an avatar, the session that is logged in as it.
     pub session: Option<WriterId>,
+    /// For an avatar, its private properties if it has ever had any. No scene is given them.
+    pub private: Option<Arc<Private>>,
 }
 
 /// An object's children.
@@ -264,7 +268,8 @@ impl<'a> Event<'a> {
                 let (data, children) = (Cow::Borrowed(data), Cow::Borrowed(transition.children));
                 let details = (sets_data || !reached).then(|| {
                     let load = (!children.is_empty()).then_some(Load { children });
-                    Details { data, created, load, session }
+                    let private = session.and(transition.private).cloned();
+                    Details { data, created, load, session, private }
                 });
                 Self::Present { id, version, pose, details, departure, hanging }
             }

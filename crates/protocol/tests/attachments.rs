@@ -49,8 +49,12 @@ fn attachments_are_encoded_as_the_vectors_say() {
     let watch = wire::Watch { floor: vec![4], held_ids, held_versions, held_parents };
     let object = Object { id: ObjectId(9), version: Version(2), pose: lamp, data };
     assert_eq!(Object::from(wire::Object::from(&object)), object);
-    let reading =
-        wire::Reading { request: 1, refusal: 0, object: Some((&object).into()), revoked: None };
+    let reading = wire::Reading {
+        request: 1,
+        refusal: 0,
+        object: Some((&object).into()),
+        ..Default::default()
+    };
     let notice = wire::Notice { readings: vec![reading], ..Default::default() };
     let request = |kind| wire::Request { kind: Some(kind) }.encode_to_vec();
     for (name, bytes) in [

@@ -2,7 +2,7 @@
 
 use meridian_world::{
     Bounds, CutAnswer, CutRequest, Land, Layer, Layers, Object, ObjectId, Outcome, Place, Pose,
-    Refusal, RegionId, SavedRule, TimeOfDay, Version,
+    Properties, Refusal, RegionId, SavedRule, TimeOfDay, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -33,8 +33,8 @@ pub enum Answer {
     Seek(ObjectId),
     /// The change has gone with the record to this region, where it may be made. Ask again there.
     Forwarded(RegionId),
-    /// The object, if there is one, and the layers that are revoked for its id in any case.
-    ReadWithRevocations(Box<(Option<Object>, Layers)>),
+    /// All that a service may know of an id.
+    ReadWithRevocations(Box<Dossier>),
     /// A page of a scan that is too large for one answer. Only a host gives it.
     ScanPage(Box<Page>),
     /// The scan that was to be continued is not kept here, so it must start again. A region keeps
@@ -60,7 +60,18 @@ pub enum Answer {
     Quote(u32),
 }
 
-/// What a read has found.
+/// What a service's read has found.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dossier {
+    /// The object with its private properties, if there is one.
+    pub object: Option<Object>,
+    /// The layers that are revoked for its id.
+    pub revoked: Layers,
+    /// If there is no object, what is saved for an avatar with that id.
+    pub saved: Vec<SavedRule>,
+}
+
+/// What any other read has found.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Found {
     /// The object.
@@ -75,6 +86,8 @@ pub struct Found {
     pub layer: Layer,
     /// The owner of the hidden thing that it has fallen off. Its place would tell others where that was.
     pub fell_from: Option<meridian_world::Account>,
+    /// Its private properties, which only its own player may be told.
+    pub private: Properties,
 }
 
 impl From<Object> for Found {
@@ -83,6 +96,7 @@ impl From<Object> for Found {
         Self {
             created: Version(0),
             fell_from: None,
+            private: Properties::NONE,
             world: object.pose,
             bounds: object.pose.into(),
             layer: object.data.extras().layer,

@@ -5,7 +5,7 @@
 
 use std::hash::{Hash, Hasher};
 
-use meridian_world::{MAX_GROUP_DEPTH, Movement, ObjectId};
+use meridian_world::{MAX_GROUP_DEPTH, ObjectId};
 
 use crate::{forest::Forest, record::Record};
 
@@ -16,7 +16,7 @@ pub(crate) enum Cargo {
     #[default]
     Unknown,
     OnlyThings,
-    /// There is a rider, a thing with a top speed of its own, or a child that is away.
+    /// There is a rider, a thing with a top speed or a lock on its place, or a child that is away.
     MoreThanThings,
 }
 
@@ -54,8 +54,7 @@ impl Forest {
 
     pub fn has_only_things(&self, root: ObjectId) -> bool {
         self.downward(root).all(|it| {
-            (it.depth == 0
-                || (!it.record.is_avatar() && it.record.rules().movement == Movement::NONE))
+            (it.depth == 0 || (!it.record.is_avatar() && !it.record.rules().limit_moves()))
                 && it.record.absences().next().is_none()
         })
     }

@@ -61,7 +61,7 @@ struct Saved {
     life: Version,
     provenance: Provenance,
     revoked: Option<Layers>,
-    rule: Option<Box<SavedRule>>,
+    rules: Box<[SavedRule]>,
     children: Box<[ObjectId]>,
     absent_children: Box<[ObjectId]>,
 }
@@ -179,7 +179,7 @@ impl Mark {
         while let Some(member) = next {
             stack.extend(member.children.iter().map(child));
             to.put_back.extend(self.put_back.get(&member.id).map(|&it| (member.id, it)));
-            other_bytes += member.rule.as_deref().map_or(0, SavedRule::size_bytes);
+            other_bytes += member.rules.iter().map(SavedRule::size_bytes).sum::<usize>();
             other_bytes += member.provenance.fell_from.as_ref().map_or(0, |it| it.as_str().len());
             member.add_to(to);
             next = stack.pop();
@@ -207,11 +207,11 @@ impl Saved {
         let absent_children = record.absences().map(|(ticket, _)| ticket.child).filter(is_intact);
         Self {
             id,
-            object: record.object(id),
+            object: record.backed_up_object(id),
             life: record.life(),
             provenance: record.provenance(id),
             revoked: record.saved.layers().cloned(),
-            rule: record.backed_up_rule(id).map(Box::new),
+            rules: record.backed_up_rules(id).collect(),
             children: record.children().into(),
             absent_children: absent_children.collect(),
         }
@@ -224,7 +224,7 @@ impl Saved {
         }
         holdings.objects.extend(self.object);
         holdings.revoked.extend(self.revoked.map(|layers| (self.id, layers)));
-        holdings.rules.extend(self.rule.map(|rule| *rule));
+        holdings.rules.extend(self.rules);
         holdings.absent_children.extend(self.absent_children.iter().map(|&child| (self.id, child)));
     }
 }

@@ -84,7 +84,8 @@ impl Doubtful {
             origin: *origin,
             is_live: record.body.is_some()
                 || record.saved.layers().is_some()
-                || record.saved.inheritance().is_some(),
+                || record.saved.inheritance().is_some()
+                || record.saved.private_if_any().is_some(),
             history: Some(history(record, *origin)),
         })
     }

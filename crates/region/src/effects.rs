@@ -1,7 +1,9 @@
 //! What applying an entry means for the rest of the cluster.
 
+use std::sync::Arc;
+
 use meridian_world::{
-    Bounds, Data, Layer, Object, ObjectId, Place, Pose, RegionId, ServerId, Stamp, Version,
+    Bounds, Data, Layer, Object, ObjectId, Place, Pose, Private, RegionId, ServerId, Stamp, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -88,6 +90,8 @@ pub struct Transition<'a> {
     pub sets_data: bool,
     /// If it is an avatar, the session that is logged in as it. A login sets the data.
     pub session: Option<WriterId>,
+    /// Its private properties, if it has ever had any. A step that changes an avatar's counts as setting the data.
+    pub private: Option<&'a Arc<Private>>,
     /// The events that it has emitted lately.
     pub events: &'a [Emitted],
     /// The version at which it was created, or 0 if that is not known.

@@ -217,16 +217,20 @@ impl Exchange {
     pub fn contents_with(&self, forest: &Forest) -> Contents {
         let mut contents = Contents::default();
         let steps = forest.all_arrivals(self.land).chain(self.outbox.objects(self.land));
-        for Transition { id, version, after, departure, .. } in steps {
+        for Transition { id, version, after, departure, private, .. } in steps {
             let Some((pose, data)) = after else { continue };
             let list =
                 if departure.is_some() { &mut contents.departed } else { &mut contents.owned };
-            list.push(Object { id, version, pose, data: data.clone() });
+            let object = Object { id, version, pose, data: data.clone() };
+            list.push(match private {
+                Some(it) => object.with_private(&it.properties),
+                None => object,
+            });
             contents.avatars.extend(data.extras().is_avatar.then_some(id));
         }
         let revoked = |(id, it): (ObjectId, &Record)| Some((id, it.saved.layers()?.clone()));
         contents.revoked.extend(forest.iter().filter_map(revoked));
-        contents.rules.extend(forest.iter().filter_map(|(id, record)| record.saved_rule(id)));
+        contents.rules.extend(forest.iter().flat_map(|(id, record)| record.saved_rules(id)));
         contents
             .away
             .extend(self.whereabouts.ids().filter(|&id| self.land.home_of(id) == self.here));

@@ -7,8 +7,8 @@
 use std::ops::{Index, IndexMut};
 
 use meridian_world::{
-    Area, CutId, CutPage, Land, Layer, Layers, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, Movement,
-    ObjectId, Place, Pose, RegionId, Stamp, Transform, Version,
+    Area, CutId, CutPage, Land, Layer, Layers, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, ObjectId, Place,
+    Pose, RegionId, Stamp, Transform, Version,
 };
 use serde::Deserialize;
 use smallvec::SmallVec;
@@ -141,9 +141,9 @@ impl Forest {
         })
     }
 
-    /// Whether the object has a movement rule, or anything that hangs from it has.
+    /// Whether the object has a movement rule or a lock on its place, or anything that hangs from it has.
     pub fn has_movement_rule_under(&self, id: ObjectId) -> bool {
-        self.downward(id).any(|it| it.record.rules().movement != Movement::NONE)
+        self.downward(id).any(|it| it.record.rules().limit_moves())
     }
 
     /// How far from the object its descendants can be.
@@ -201,6 +201,7 @@ impl Forest {
             bounds: root.bounds()?,
             layer: root.layer(),
             fell_from,
+            private: self[id].saved.private().clone(),
         })
     }
 
@@ -243,7 +244,7 @@ impl Forest {
 
     /// The same for the one descendant `id`.
     ///
-    /// An object with a holder may be hidden or revealed only by a service. Any other may be the
+    /// An object with a holder or a lock on its layer may be hidden or revealed only by a service. Any other may be the
     /// player's own. Or a player hung it there, and so consented for what is that player's own. Or
     /// an avatar takes it to the very layer that a service gave it, if the service also put it on that avatar.
     pub fn may_take_along(
@@ -259,6 +260,7 @@ impl Forest {
         };
         let record = &self[id];
         record.tenure().is_none()
+            && !record.rules().reserved.layer
             && (player.is_some_and(|it| it.owns(id, record))
                 || record.is_hung_by_player()
                 || (record.layer() == layer && is_worn()))
@@ -473,7 +475,7 @@ impl Forest {
         }
         self.lowest_first(id, |it| {
             self.is_a_capped_rider(it, ground)
-                || it.record.rules().movement != Movement::NONE && ground.heeds_rules()
+                || it.record.rules().limit_moves() && ground.heeds_rules()
         })
     }
 

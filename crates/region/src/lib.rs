@@ -61,6 +61,7 @@ mod id_order;
 mod id_table;
 mod inheritance;
 mod line;
+mod locks;
 mod merged;
 mod outbox;
 mod packing;
@@ -97,7 +98,7 @@ mod whereabouts;
 
 pub use absence::AbsentChildren;
 pub use absence_check::{AbsenceCheck, Absentee};
-pub use answer::{Answer, Contents, Found};
+pub use answer::{Answer, Contents, Dossier, Found};
 pub use appraisal::{Appraisal, NewlyReaches};
 #[cfg(feature = "planted-bugs")]
 pub use bug::Bug;

@@ -90,7 +90,7 @@ impl Cutter {
 }
 
 pub(crate) fn object_bytes(object: &Object) -> usize {
-    OBJECT_BYTES + object.data.size_bytes()
+    OBJECT_BYTES + object.data.size_bytes() + object.data.extras().rules.private.carried_bytes()
 }
 
 pub(crate) fn revocation_bytes((_, layers): &(ObjectId, Layers)) -> usize {

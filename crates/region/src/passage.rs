@@ -120,13 +120,19 @@ fn is_left(id: ObjectId, forest: &Forest) -> bool {
 fn end(root: ObjectId, forest: &mut Forest, site: Site) -> Option<()> {
     let (passage, ground) = (forest[root].links_mut().passage.take()?, site.ground());
     let at = forest.transform(root).filter(|it| !passage.may_end(root, it, forest, site))?;
-    if Spot::of(&at, ground) == passage.origin || passage.has_delivered(root, forest, site) {
+    let is_locked = |id, forest: &Forest| forest[id].rules().reserved.place;
+    if Spot::of(&at, ground) == passage.origin
+        || passage.has_delivered(root, forest, site)
+        || is_locked(root, forest)
+    {
         return None;
     }
     // The highest first, so that a sold chest keeps its lid.
     for part in forest.parts_of(root) {
         if forest.root_of(part).id == root
-            && (forest[part].passage().is_some() || passage.has_delivered(part, forest, site))
+            && (forest[part].passage().is_some()
+                || is_locked(part, forest)
+                || passage.has_delivered(part, forest, site))
         {
             forest.let_off(part, ground);
         }

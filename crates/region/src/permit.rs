@@ -69,7 +69,7 @@ impl<'a> Permit<'a> {
             return None;
         };
         let limit = match attempt.submission.asker {
-            _ if record.parent().is_some() => return None,
+            _ if record.parent().is_some() || attempt.submission.proviso.is_some() => return None,
             Asker::Service if record.passage().is_some() => return None,
             Asker::Service => None,
             Asker::Avatar(pace) if !record.has_load() || swings_nothing(record) => {
@@ -133,6 +133,7 @@ impl<'a> Permit<'a> {
     /// Whether the object's data will be set.
     pub fn sets_data(&self) -> bool {
         matches!(self.plan, Plan::Put(State { data: Some(_), .. }))
+            || self.attempt.edit().private().is_some()
     }
 
     /// Makes the change, and returns the object's version. Nothing may have altered `forest` since
@@ -160,6 +161,11 @@ impl<'a> Permit<'a> {
         record.is_unused = false;
         match plan {
             Plan::Emit => record.version,
+            Plan::Private(saved) => {
+                record.saved = saved;
+                // An avatar that has never logged in has no version yet, and 0 is no acknowledgement.
+                record.version.max(Version(1))
+            }
             Plan::Save(saved) => {
                 record.saved = saved;
                 record.take_version()

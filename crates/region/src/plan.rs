@@ -1,7 +1,7 @@
 //! What a change would do, worked out in full before anything is altered.
 
 use meridian_world::{
-    Control, Data, Edit, Land, Layer, ObjectId, Pose, Refusal, SavedAvatar, Version,
+    Control, Data, Edit, Land, Layer, ObjectId, Pose, Properties, Refusal, SavedAvatar, Version,
 };
 
 use crate::{
@@ -19,6 +19,8 @@ pub(crate) enum Plan {
     /// An event, which alters nothing.
     Emit,
     Delete,
+    /// A change of nothing but private properties, which takes no version.
+    Private(Saved),
     /// A grant, a revocation or rules for an avatar that is logged out.
     Save(Saved),
     /// A creation, a login or an update.
@@ -56,7 +58,17 @@ impl Plan {
         let edit = attempt.edit();
         let access = edit.extras_patch().and_then(|patch| patch.access);
         let mut saved = access.map(|access| record.saved.after(access)).transpose()?;
+        if let (Edit::Update(_), Some(private)) = (edit, edit.private()) {
+            saved = Some(saved.as_ref().unwrap_or(&record.saved).with_private(private)?);
+        }
         let (pose, data) = match (edit, &record.body) {
+            (Edit::Update(patch), body) if patch.is_private() => {
+                let is_for_avatar = patch.extras.as_ref().is_some_and(|it| it.rules.is_for_avatar);
+                if is_for_avatar && body.is_some() && !record.is_avatar() {
+                    return Err(Refusal::WrongKind);
+                }
+                return Ok(Self::Private(saved.expect("it names private properties")));
+            }
             (Edit::Emit(_), _) => return Ok(Self::Emit),
             (&Edit::DeleteInArea(area), _) if !forest.stands_in(attempt.id(), area) => {
                 return Err(Refusal::WrongVersion);
@@ -74,14 +86,15 @@ impl Plan {
                 let inheritance = Inheritance::after(record, patch, record.saved.next_date(stamp))?;
                 // An import puts back what its file has, whatever that is.
                 let movement = patch.extras.as_ref().and_then(|it| it.rules.movement);
-                if attempt.submission.proviso.is_none()
+                if !attempt.is_an_imports()
                     && movement.is_some_and(|it| it.is_halted())
                     && inheritance.place().is_none()
                 {
                     // The next login could name any place.
                     return Err(Refusal::UnknownId);
                 }
-                return Ok(Self::Save(record.saved.with_inheritance(inheritance)));
+                let saved = saved.as_ref().unwrap_or(&record.saved);
+                return Ok(Self::Save(saved.with_inheritance(inheritance)));
             }
             (Edit::Update(_), None) => {
                 return saved.map(Self::Save).ok_or(Refusal::UnknownId);
@@ -103,8 +116,10 @@ impl Plan {
                 data.edit_extras(|extras| {
                     extras.is_avatar = matches!(edit, Edit::Login(..));
                     extras.settings.layers = record.saved.spare(&extras.settings.layers);
+                    extras.rules.edit(|rules| rules.private = Properties::NONE);
                 });
-                saved = Some(saved_after_birth(attempt, forest, land));
+                let born = saved_after_birth(attempt, forest, land);
+                saved = Some(edit.private().map_or(Ok(born.clone()), |it| born.with_private(it))?);
                 (*pose, Some(data))
             }
         };
@@ -265,11 +280,7 @@ pub(crate) fn admits(record: &Record, attempt: Attempt) -> Result<(), Refusal> {
             Err(Refusal::DuplicateId)
         }
         // The id is still its avatar's.
-        (Edit::Create(..), None)
-            if record.saved.inheritance().is_some_and(Inheritance::gives_anything) =>
-        {
-            Err(Refusal::WrongKind)
-        }
+        (Edit::Create(..), None) if record.awaits_a_login() => Err(Refusal::WrongKind),
         _ => Ok(()),
     }
 }

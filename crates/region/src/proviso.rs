@@ -1,4 +1,4 @@
-//! Holding an import's changes to their [provisos](Proviso).
+//! Holding a service's changes to their [provisos](Proviso).
 
 use meridian_world::{
     Access, Edit, ExtrasPatch, Likeness, Movement, Object, ObjectId, Patch, Provenance, Proviso,
@@ -11,6 +11,7 @@ use crate::{
     forest::Forest,
     inheritance::Inheritance,
     permit::{Permit, Site},
+    plan,
     record::Record,
     repeals::Restriction,
     request::Attempt,
@@ -24,6 +25,11 @@ pub(crate) fn check(
 ) -> Result<(), Refusal> {
     let (id, record) = (attempt.id(), &forest[attempt.id()]);
     let holds = match (proviso, attempt.edit()) {
+        (Proviso::Expected(expected), _) => {
+            plan::admits(record, attempt)?;
+            return record.meets(expected).then_some(()).ok_or(Refusal::WrongValue);
+        }
+        (Proviso::NeverPrivate, _) => record.saved.private_if_any().is_none(),
         (&Proviso::MissingChild(.., life), edit) if record.body.is_none() => {
             let parent = edit.parent().and_then(|it| forest.get(it)).filter(|it| it.body.is_some());
             if parent.is_some_and(|it| it.is_avatar() || it.life() != life) {
@@ -159,7 +165,9 @@ pub(crate) fn carry_out(
             return version;
         }
         (_, Edit::Create(..)) => forest[id].set_life(Version(site.stamp.0)),
-        (None, Edit::Update(Patch { extras: Some(extras), .. })) if attempt.player().is_none() => {
+        (_, Edit::Update(Patch { extras: Some(extras), .. }))
+            if attempt.player().is_none() && !attempt.is_an_imports() =>
+        {
             let version = permit.carry_out(forest, site, now);
             note_repeals(extras, &mut forest[id], site.stamp);
             return version;

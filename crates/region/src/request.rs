@@ -138,7 +138,7 @@ pub struct Submission {
     pub lead: Lead,
     /// Whether the writer is a player, and what the region must then know of it.
     pub asker: Asker,
-    /// Present if it is an import's.
+    /// A service's condition.
     pub proviso: Option<Box<Proviso>>,
 }
 
@@ -204,7 +204,7 @@ impl Submission {
     /// Its patch, if that sets the place and perhaps the rest of the pose, with no conditions.
     #[inline(always)]
     pub(crate) fn plain_move(&self) -> Option<&Patch> {
-        self.change.plain_move()
+        self.change.plain_move().filter(|_| self.proviso.is_none())
     }
 
     fn is_avatars_move(&self) -> bool {
@@ -215,7 +215,8 @@ impl Submission {
         let is_astray =
             matches!(self.lead, Lead::In(region) | Lead::InOrBeyond(region) if !land.has(region));
         let says_enough = !matches!(self.asker, Asker::Avatar(_)) || self.is_avatars_move();
-        let is_suited = self.proviso.iter().all(|it| it.suits(&self.change.edit));
+        let is_suited =
+            self.proviso.iter().all(|it| it.suits(&self.change.edit) && it.validate().is_ok());
         self.change.validate(land).is_ok() && !is_astray && says_enough && is_suited
     }
 }
@@ -321,6 +322,10 @@ impl<'a> Attempt<'a> {
     #[inline]
     pub fn player(self) -> Option<&'a Player> {
         self.player
+    }
+
+    pub fn is_an_imports(self) -> bool {
+        self.submission.proviso.as_deref().is_some_and(Proviso::is_an_imports)
     }
 
     /// Whether it is a service's move of another session's avatar, whose client must acknowledge that.

@@ -4,7 +4,7 @@
 //! what it boards or claims, and names nothing that is for services. Whether the object [is its own](is_stranger) only the record can say.
 //! A change also reaches other objects by way of a group, in four ways.
 //!
-//! - **Moving** needs no check. Whoever attached an object could move it, and so consented. When
+//! - **Moving** needs no check, but for [locks]. Whoever attached an object could move it, and so consented. When
 //!   that right passes to someone else, the object [comes off](Forest::comes_off_for).
 //! - **Hiding and revealing** need the right to change [each object's layer](Forest::may_follow).
 //! - **Deleting** [spares](may_delete) whatever the player could not delete directly.
@@ -20,6 +20,7 @@ use meridian_world::{Account, ControlChange, Edit, Layer, Layers, ObjectId, Refu
 use crate::{
     Player,
     forest::{Forest, Member},
+    locks,
     permit::Site,
     plan::State,
     record::Record,
@@ -121,7 +122,7 @@ pub(crate) fn would_tell_its_owner(id: ObjectId, forest: &Forest) -> bool {
 
 /// Whether a player's deletion of an ancestor may take this object along.
 pub(crate) fn may_delete(player: &Player, id: ObjectId, record: &Record) -> bool {
-    player.owns(id, record) && record.tenure().is_none()
+    player.owns(id, record) && record.tenure().is_none() && !record.rules().reserved.deletion
 }
 
 /// Whether a player's change to `id` may send that object to another region while it hangs where it does.
@@ -171,8 +172,9 @@ impl Rights<'_> {
         if edit.layer().is_some_and(|layer| layer != Layer::CAMERA && !self.sees(layer)) {
             return Err(Refusal::Forbidden);
         }
-        if let Edit::Update(patch) = edit
-            && self.forest[self.attempt.id()].rules().reserved.is_named_by(patch)
+        let reserved = self.forest[self.attempt.id()].rules().reserved;
+        if matches!(edit, Edit::Update(patch) if reserved.is_named_by(patch))
+            || reserved.deletion && edit.is_deletion()
         {
             return Err(Refusal::Reserved);
         }
@@ -212,6 +214,7 @@ impl Rights<'_> {
     /// Guests that stand in the way are added to those that the state leaves behind.
     pub fn check_effects(&self, state: &mut State) -> Result<Charges, Refusal> {
         let record = &self.forest[self.attempt.id()];
+        locks::check(self.attempt, state, self.forest)?;
         let new_parent = state.parent.filter(|&it| Some(it) != record.parent());
         if let Some(parent) = new_parent {
             state.left_behind.extend(self.check_riders(parent)?);

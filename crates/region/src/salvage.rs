@@ -1,6 +1,6 @@
 //! Reading all that is left in a copy which will never take part in its region again.
 
-use meridian_world::{HashSet, Holdings, ObjectId, RegionId, Remains};
+use meridian_world::{HashSet, Holdings, ObjectId, Private, RegionId, Remains};
 
 use crate::{
     Effects, Shipment, arrival::Arrivals, commit::Commit, cut::holdings_of, exchange::Exchange,
@@ -72,6 +72,10 @@ pub(crate) fn remains(
     let doubtful = doubtful.map(|group| group.0.iter().map(|(id, it)| (*id, it)).collect());
     let mut remains = Remains { rulings: rulebook.all().collect(), ..Remains::default() };
     for group in owned.chain(sent).chain(doubtful) {
+        for (id, record) in &group {
+            let private = record.saved.private_if_any().map(|it| Private::clone(it));
+            remains.private.extend(private.map(|it| (*id, record.version, it)));
+        }
         match group.first() {
             Some((_, top)) if top.body.is_some() => remains.groups.push(put_down(&group, site)),
             Some(&(id, top)) if !top.is_unused => {
@@ -89,7 +93,7 @@ fn put_down(group: &[(ObjectId, &Record)], site: Site) -> Holdings {
     if record.anchor().is_some() {
         let mut forest = Forest::from_iter(group.iter().map(|&(id, it)| (id, it.clone())));
         forest.detach(top, Ground::bare(site.land));
-        holdings.objects[0] = forest[top].object(top).expect("it is a live object");
+        holdings.objects[0] = forest[top].backed_up_object(top).expect("it is a live object");
     }
     holdings
 }

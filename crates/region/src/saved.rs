@@ -1,7 +1,12 @@
 //! What belongs to an avatar's record and not to its object, and so is sent to no viewer: the layers that it may
 //! not see whatever its token says, its player's account, what that player's next login inherits, and what its logins have had.
+//! Any object's private properties are here too.
 
-use meridian_world::{Access, Account, Layers, MAX_REVOCATIONS, Refusal, Stamp};
+use std::sync::Arc;
+
+use meridian_world::{
+    Access, Account, Layers, MAX_REVOCATIONS, Private, Properties, Refusal, Stamp,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -21,6 +26,9 @@ struct Parts {
     /// As in [`Lasting`](meridian_world::Lasting).
     delivered: Stamp,
     repeals: Repeals,
+    /// Absent unless it has ever had any.
+    #[serde(skip)]
+    private: Option<Arc<Private>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -37,6 +45,7 @@ enum Stored {
     LoggedOut(Layers, Box<Inheritance>),
     LoggedIn(Layers, Account),
     WithAPast(Parts),
+    WithPrivate(Parts, Arc<Private>),
 }
 
 impl Saved {
@@ -60,6 +69,27 @@ impl Saved {
     /// That of the player who is logged in as the avatar.
     pub fn account(&self) -> Option<&Account> {
         if let Some(Presence::LoggedIn(it)) = &self.0.as_ref()?.presence { Some(it) } else { None }
+    }
+
+    /// Its private properties, if it has ever had any.
+    #[inline]
+    pub fn private_if_any(&self) -> Option<&Arc<Private>> {
+        self.0.as_ref()?.private.as_ref()
+    }
+
+    pub fn private(&self) -> &Properties {
+        self.private_if_any().map_or(const { &Properties::NONE }, |it| &it.properties)
+    }
+
+    /// The same, once these private properties have been set or cleared.
+    pub fn with_private(&self, changes: &Properties) -> Result<Self, Refusal> {
+        let before = self.private_if_any().map_or(const { &Private::NONE }, |it| it);
+        Ok(Self::new(Parts { private: Some(before.after(changes)?.into()), ..self.parts() }))
+    }
+
+    /// The same for an object that has been deleted, and was no avatar.
+    pub fn without_private(&self) -> Self {
+        Self::new(Parts { private: None, ..self.parts() })
     }
 
     /// The date of the newest saved update that the avatar's player has had.
@@ -140,6 +170,9 @@ impl From<Stored> for Saved {
         let (revoked, presence) = match stored {
             Stored::Nothing => return Self::default(),
             Stored::WithAPast(parts) => return Self::new(parts),
+            Stored::WithPrivate(parts, it) => {
+                return Self::new(Parts { private: Some(it), ..parts });
+            }
             Stored::Revocations(revoked) => (revoked, None),
             Stored::LoggedOut(revoked, it) => (revoked, Some(Presence::LoggedOut(it))),
             Stored::LoggedIn(revoked, it) => (revoked, Some(Presence::LoggedIn(it))),
@@ -151,7 +184,10 @@ impl From<Stored> for Saved {
 impl From<Saved> for Stored {
     #[inline]
     fn from(saved: Saved) -> Self {
-        let Some(parts) = saved.0 else { return Self::Nothing };
+        let Some(mut parts) = saved.0 else { return Self::Nothing };
+        if let Some(private) = parts.private.take() {
+            return Self::WithPrivate(*parts, private);
+        }
         match parts.presence {
             _ if parts.delivered > Stamp(0) || parts.repeals != Repeals::default() => {
                 Self::WithAPast(*parts)

@@ -3,8 +3,8 @@
 use meridian_world::{Edit, Emission, ObjectId, Outcome, Refusal};
 
 use crate::{
-    Answer, Asker, Batch, Command, Effects, Emitted, Emitter, Merged, Operation, Player, Request,
-    Submission, WriterId, absence, attaching,
+    Answer, Asker, Batch, Command, Dossier, Effects, Emitted, Emitter, Merged, Operation, Player,
+    Request, Submission, WriterId, absence, attaching,
     batch_reader::{BatchReader, Heading},
     commit::{Commit, Unpublished},
     hold, proviso,
@@ -127,10 +127,12 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
                 Answer::Read(forest.read(*id, land).map(Box::new))
             }
             Operation::ReadWithRevocations(id) => {
-                let record = forest.get(*id);
-                let revoked = record.and_then(|it| it.saved.layers().cloned());
-                let object = record.and_then(|it| it.object(*id));
-                Answer::ReadWithRevocations(Box::new((object, revoked.unwrap_or_default())))
+                let dossier = forest.get(*id).map(|record| Dossier {
+                    object: record.object_with_private(*id),
+                    revoked: record.saved.layers().cloned().unwrap_or_default(),
+                    saved: record.saved_rules(*id).filter(|_| record.body.is_none()).collect(),
+                });
+                Answer::ReadWithRevocations(Box::new(dossier.unwrap_or_default()))
             }
             // A follower's answer goes nowhere, and this one would be costly.
             Operation::Scan if !E::HEARD || exchange.is_missing_records() => Answer::Unavailable,
@@ -196,6 +198,13 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
     #[inline(always)]
     fn change(&mut self, attempt: Attempt) -> Answer {
         let (id, edit) = (attempt.id(), attempt.edit());
+        if matches!(edit, Edit::Update(patch) if patch.is_private()) {
+            // Or the moves before it would be told with the data, which a viewer might notice.
+            self.publish();
+            if let Some(next) = self.commit.whereto(id) {
+                return Answer::Elsewhere(next);
+            }
+        }
         if let Some(outcome) = self.fence(attempt) {
             let residence = self.commit.forest.has(id).then(|| self.commit.residence(id));
             return Answer::Changed(outcome, residence.unwrap_or(self.commit.here));
@@ -220,6 +229,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         match (outcome, edit) {
             (Err(_), _) => {}
             (Ok(_), Edit::Emit(emission)) => self.emit(id, emission),
+            (Ok(_), Edit::Update(patch)) if patch.is_private() => self.tell_of_private(id),
             (Ok(_), _) => {
                 let run = self.unpublished.get_or_insert(first);
                 run.sets_data |= edit.sets_data();
@@ -281,6 +291,15 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         match recalled.unwrap_or_else(|| self.commit.make(attempt, Err(why))) {
             Err(Refusal::Unavailable | Refusal::NotInControl) => Err(why),
             outcome => outcome,
+        }
+    }
+
+    /// Only an avatar's go to mirrors, for its own viewer. They are told apart from any change that has taken a version.
+    fn tell_of_private(&mut self, id: ObjectId) {
+        if self.commit.forest[id].is_avatar() {
+            let step =
+                Unpublished { sets_data: true, ..Unpublished::of(id, &self.commit.forest[id]) };
+            self.commit.publish(&step);
         }
     }
 

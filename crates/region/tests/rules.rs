@@ -204,7 +204,8 @@ fn a_buyer_has_the_object_and_not_its_id() {
 #[test]
 fn neither_an_owner_nor_a_holder_sets_a_reserved_field() {
     let town = &mut Town::new();
-    let reserved = Reserved { data: true, size: true, outfit: true, properties: 1 << 63 };
+    let reserved =
+        Reserved { data: true, size: true, outfit: true, properties: 1 << 63, ..Reserved::NONE };
     town.by(ADA, ADA + 1, create(100)).unwrap();
     town.service(GEM, lend_to(ADA));
     for id in [ADA, ADA + 1, GEM] {

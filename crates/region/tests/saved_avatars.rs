@@ -10,7 +10,8 @@ use meridian_world::{
 };
 
 const GOLD: u8 = 3;
-const ALL: Reserved = Reserved { data: true, size: true, outfit: true, properties: 1 << GOLD };
+const ALL: Reserved =
+    Reserved { data: true, size: true, outfit: true, properties: 1 << GOLD, ..Reserved::NONE };
 
 fn for_avatar(edit: Edit) -> Edit {
     let Edit::Update(mut patch) = edit else { unreachable!() };

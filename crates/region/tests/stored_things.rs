@@ -189,7 +189,10 @@ fn an_import_undoes_no_grant_that_has_been_forgotten() {
 fn an_import_undoes_no_release_that_came_while_the_avatar_had_another_rule() {
     let stage = &mut Stage::new();
     let ruling = |reserved, movement| {
-        extras(|it| it.rules = RulesPatch { owner: None, reserved, movement, is_for_avatar: true })
+        extras(|it| {
+            it.rules =
+                RulesPatch { reserved, movement, is_for_avatar: true, ..RulesPatch::default() }
+        })
     };
     let gold = Reserved { properties: 1, ..Reserved::NONE };
     for (reserved, movement) in

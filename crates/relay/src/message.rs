@@ -6,7 +6,7 @@ use bytes::Bytes;
 use meridian_gateway::ConnectionId;
 use meridian_region::WriterId;
 use meridian_view::{HeldSet, Observation};
-use meridian_world::{Land, Layers, ObjectId, Place, ServerId, Stamp, Version, Viewpoint};
+use meridian_world::{Land, Layers, ObjectId, Place, Private, ServerId, Stamp, Version, Viewpoint};
 use serde::{Deserialize, Serialize};
 
 use crate::Clearance;
@@ -123,6 +123,8 @@ pub struct Terms {
     pub takes_packed: bool,
     /// Whether its server's clients have so much left to read that sets must fill in small portions.
     pub is_short_of_memory: bool,
+    /// That of the avatar's private properties, as the session has them. So the loss of a [`FromView::Private`] shows.
+    pub private_revision: u64,
 }
 
 /// From a view to its session.
@@ -165,6 +167,8 @@ pub enum FromView {
     Undone,
     /// There is no such view here.
     Unknown,
+    /// The avatar's private properties, and a version at which it had them.
+    Private(Version, Arc<Private>),
 }
 
 /// What a session must know of a frame.

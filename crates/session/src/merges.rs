@@ -36,7 +36,8 @@ impl Merges {
         let mut changes = submit.changes.iter();
         let check = |Merge { sequence, replaced }: &Merge| {
             let (_, change) = changes.find(|(own, _)| own == sequence)?;
-            change.plain_move().filter(|_| replaced.len() <= Submit::MAX_REPLACED)?;
+            change.plain_move().filter(|_| !submit.provisos.contains_key(sequence))?;
+            (replaced.len() <= Submit::MAX_REPLACED).then_some(())?;
             Some((*sequence, Replaced::of(replaced, *sequence)?))
         };
         let merges: Option<Vec<_>> = submit.merges.iter().map(check).collect();

@@ -82,6 +82,7 @@ impl FrameWriter {
         self.jobs.resize_with(workers.count(), Job::default);
         let mirror = Mirrored {
             view: &state.view,
+            privates: state.mirror.privates(),
             horizon: state.mirror.horizon(),
             newest_entry: state.mirror.newest_entry(),
             first_bookmark: state.first_bookmark(),
@@ -116,6 +117,7 @@ impl Job {
             |due: &mut Due, _, scratch: &mut Scratch, out: &mut Vec<u8>| {
                 let Due { view, is_fed } = due;
                 let session = view.session();
+                self.frames.extend(view.take_private(mirror.privates).map(|it| (session, it)));
                 view.send_frames(mirror, (scratch, out), |header, frame| {
                     self.frames.push((session, FromView::Frame(header, self.arena.copy(frame))));
                 });

@@ -74,10 +74,18 @@ impl Patch {
         ExtrasPatch { rules, ..ExtrasPatch::default() }.into()
     }
 
+    /// Whether it names a place, an offset, a rotation or a parent.
+    pub fn sets_place(&self) -> bool {
+        self.place.is_some()
+            || self.rotation.is_some()
+            || self.extras.as_ref().is_some_and(|it| it.attachment != Default::default())
+    }
+
     /// Whether it sets private properties, and nothing else.
     #[inline]
     pub fn is_private(&self) -> bool {
-        self.extras.as_ref().is_some_and(|it| !it.rules.private.is_empty()) && self.has_only_private()
+        self.extras.as_ref().is_some_and(|it| !it.rules.private.is_empty())
+            && self.has_only_private()
     }
 
     fn has_only_private(&self) -> bool {
@@ -353,7 +361,9 @@ impl Change {
             Err(Refusal::BadSize)
         } else if self.edit.data().is_some_and(|data| data.len() > MAX_DATA_BYTES) {
             Err(Refusal::DataTooLong)
-        } else if self.expected.is_some() && self.edit.extras_patch().and(self.edit.private()).is_some() {
+        } else if self.expected.is_some()
+            && self.edit.extras_patch().and(self.edit.private()).is_some()
+        {
             Err(Refusal::BadCondition)
         } else {
             self.validate_attachment()?;
@@ -442,6 +452,8 @@ pub enum Refusal {
     OnParcel,
     #[error("the object doesn't have the expected values; read it and try again")]
     WrongValue,
-    #[error("a version says nothing of private properties; name the values that you expect instead")]
+    #[error(
+        "a version says nothing of private properties; name the values that you expect instead"
+    )]
     BadCondition,
 }

@@ -157,7 +157,8 @@ impl ExtrasPatch {
             || self.acknowledged_move.is_some()
             || self.rules.is_for_avatar
             || !self.outfit.is_empty();
-        let is_for_thing = self.control.is_some() || self.rules.owner.is_some() || self.sets_locks();
+        let is_for_thing =
+            self.control.is_some() || self.rules.owner.is_some() || self.sets_locks();
         if (is_for_avatar && !extras.is_avatar) || (is_for_thing && extras.is_avatar) {
             return Err(Refusal::WrongKind);
         } else if self.layer.is_some() && extras.layer == Layer::CAMERA {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Data, Land, MAX_GROUP_RADIUS_MM, Offset, Place, number};
+use crate::{Data, Land, MAX_GROUP_RADIUS_MM, Offset, Place, Properties, number};
 
 /// The largest legal size. The smallest is 1 mm.
 pub const MAX_SIZE_MM: u32 = 500_000;
@@ -87,4 +87,14 @@ pub struct Object {
     pub pose: Pose,
     /// Its opaque bytes and its extras.
     pub data: Data,
+}
+
+impl Object {
+    /// The same with its [private properties](crate::Private), for a client that may know them.
+    pub fn with_private(mut self, private: &Properties) -> Self {
+        if *private != self.data.extras().rules.private {
+            self.data.edit_extras(|it| it.rules.edit(|rules| rules.private = private.clone()));
+        }
+        self
+    }
 }

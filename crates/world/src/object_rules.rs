@@ -30,7 +30,15 @@ pub struct Reserved {
 
 impl Reserved {
     /// Nothing is reserved.
-    pub const NONE: Self = Self { data: false, size: false, outfit: false, properties: 0, deletion: false, place: false, layer: false };
+    pub const NONE: Self = Self {
+        data: false,
+        size: false,
+        outfit: false,
+        properties: 0,
+        deletion: false,
+        place: false,
+        layer: false,
+    };
 
     /// Whether it has any of the locks, which no avatar may have.
     pub fn has_locks(self) -> bool {
@@ -47,8 +55,10 @@ impl Reserved {
     pub fn is_named_by(self, patch: &Patch) -> bool {
         self.data && patch.data.is_some()
             || self.size && patch.size_mm.is_some()
+            || self.place && patch.sets_place()
             || patch.extras.as_ref().is_some_and(|extras| {
                 self.outfit && !extras.outfit.is_empty()
+                    || self.layer && extras.layer.is_some()
                     || extras.properties.iter().any(|(number, _)| self.has_property(number))
             })
     }
@@ -106,6 +116,12 @@ impl ObjectRules {
         unacknowledged_move: None,
         private: Properties::NONE,
     };
+
+    /// Whether they bind a player that carries the object, or drives what it is on.
+    #[inline]
+    pub fn limit_moves(&self) -> bool {
+        self.movement != Movement::NONE || self.reserved.place
+    }
 }
 
 /// [`ObjectRules`] as an object holds them: in one pointer, which is null if there are none.

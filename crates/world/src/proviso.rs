@@ -6,8 +6,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Blob, Edit, Expected, Lasting, MAX_DATA_BYTES, MAX_GROUP_OBJECTS, Object, ObjectId, Provenance,
-    Refusal, SavedAvatar, Stamp, Version,
+    Account, Blob, Edit, Expected, Lasting, MAX_DATA_BYTES, MAX_GROUP_OBJECTS, Object, ObjectId,
+    Provenance, Refusal, SavedAvatar, Stamp, Version,
 };
 
 /// What must hold for a service's change to be made.

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Area, Land, MAX_GROUP_RADIUS_MM, ObjectId, Place, Properties, Refusal, RegionId, SavedAvatar,
-    TimeOfDay,
+    Account, Area, Land, MAX_GROUP_RADIUS_MM, ObjectId, Place, Properties, Refusal, RegionId,
+    SavedAvatar, TimeOfDay,
 };
 
 /// The most accounts for which one parcel may be reserved.
@@ -149,7 +149,7 @@ pub enum SavedRule {
     Ruling(Ruling),
     /// The rules of an avatar that is logged out.
     Avatar(ObjectId, SavedAvatar),
-    /// The [private properties](crate::Private) of an avatar that is logged out.
+    /// The [private properties](crate::Private) of an avatar that is logged out, or in a cut of any avatar.
     Private(ObjectId, Properties),
 }
 

@@ -10,17 +10,25 @@ use meridian_world::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Angles, Whole, angles, decode_data, decode_properties, encode_properties, is_default,
-    or_default, rotation,
+    Angles, Whole, angles, decode_data, decode_private, decode_properties, encode_properties,
+    is_default, or_default, rotation,
 };
 
-/// A line for a parcel, a ban or an avatar's rules.
+/// A line for a parcel, a ban, or an avatar's rules or private properties.
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub(crate) enum RuleLine {
     Parcel(ParcelFields),
     Ban(BanFields),
     AvatarRules(AvatarFields),
+    AvatarPrivate(PrivateFields),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct PrivateFields {
+    id: Whole<u64>,
+    private: BTreeMap<u8, String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,6 +80,10 @@ impl From<&SavedRule> for RuleLine {
             SavedRule::Ruling(Ruling::Ban(Ban { account, until_s, reason })) => {
                 Self::Ban(BanFields { account, until_s: Whole(until_s), reason })
             }
+            SavedRule::Private(id, private) => Self::AvatarPrivate(PrivateFields {
+                id: Whole(id.0),
+                private: encode_properties(&private),
+            }),
             SavedRule::Avatar(id, saved) => Self::AvatarRules(AvatarFields {
                 id: Whole(id.0),
                 reserved: saved.reserved.into(),
@@ -97,6 +109,9 @@ impl RuleLine {
             Self::Ban(BanFields { account, until_s: Whole(until_s), reason }) => {
                 SavedRule::Ruling(Ruling::Ban(Ban { account, until_s, reason }))
             }
+            Self::AvatarPrivate(it) => {
+                SavedRule::Private(ObjectId(it.id.0), decode_private(it.private)?)
+            }
             Self::AvatarRules(it) => {
                 let saved = SavedAvatar {
                     reserved: it.reserved.try_into()?,
@@ -113,6 +128,8 @@ impl RuleLine {
         };
         let verdict = match &rule {
             SavedRule::Ruling(ruling) => ruling.validate(land),
+            SavedRule::Private(id, _) if !id.is_legal() => Err(Refusal::BadId),
+            SavedRule::Private(_, private) => private.validate(),
             &SavedRule::Avatar(id, ref saved) => {
                 Change { id, edit: Edit::Update(saved.to_patch()), expected: None }.validate(land)
             }
@@ -132,11 +149,17 @@ pub(super) struct ReservedFields {
     outfit: bool,
     #[serde(deserialize_with = "or_default", skip_serializing_if = "is_default")]
     properties: Vec<Whole<u8>>,
+    #[serde(deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    deletion: bool,
+    #[serde(deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    place: bool,
+    #[serde(deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    layer: bool,
 }
 
 impl From<Reserved> for ReservedFields {
-    fn from(Reserved { data, size, outfit, properties }: Reserved) -> Self {
-        Self { data, size, outfit, properties: numbers(properties) }
+    fn from(Reserved { data, size, outfit, properties, deletion, place, layer }: Reserved) -> Self {
+        Self { data, size, outfit, properties: numbers(properties), deletion, place, layer }
     }
 }
 
@@ -144,9 +167,10 @@ impl TryFrom<ReservedFields> for Reserved {
     type Error = String;
 
     fn try_from(
-        ReservedFields { data, size, outfit, properties }: ReservedFields,
+        ReservedFields { data, size, outfit, properties, deletion, place, layer }: ReservedFields,
     ) -> Result<Self, String> {
-        Ok(Self { data, size, outfit, properties: bits(properties, Refusal::BadProperty)? })
+        let properties = bits(properties, Refusal::BadProperty)?;
+        Ok(Self { data, size, outfit, properties, deletion, place, layer })
     }
 }
 

@@ -177,6 +177,7 @@ fn an_object_that_comes_into_reach_brings_its_recent_events() {
         absent: Default::default(),
         created: Version(1),
         session: None,
+        private: None,
         id: ObjectId(7),
         version: Version(2),
         before: Some(small),

@@ -1,6 +1,8 @@
 //! Between the world's types and the schema's, for the conditions of a service's changes.
 
-use meridian_world::{Account, Edit, Expected, Likeness, ObjectId, Provenance, Proviso, Stamp, Version};
+use meridian_world::{
+    Account, Edit, Expected, Likeness, ObjectId, Provenance, Proviso, Stamp, Version,
+};
 
 use super::{gather, list};
 use crate::{
@@ -79,7 +81,11 @@ impl wire::Proviso {
 impl From<&Expected> for wire::Expected {
     fn from(Expected { properties, private, owner }: &Expected) -> Self {
         let name = |it: &Option<Account>| it.as_ref().map(Account::to_string).unwrap_or_default();
-        Self { properties: list(properties), private_properties: list(private), owner: owner.as_ref().map(name) }
+        Self {
+            properties: list(properties),
+            private_properties: list(private),
+            owner: owner.as_ref().map(name),
+        }
     }
 }
 

@@ -2,8 +2,8 @@
 
 use meridian_world::{
     Account, Ban, Edit, Extras, ExtrasPatch, Garment, Lasting, Movement, ObjectId, ObjectRules,
-    Outfit, Parcel, Private, Reserved, RulesPatch, Ruling, SavedAvatar, SavedRule, SharedRules, Stamp,
-    Version,
+    Outfit, Parcel, Private, Reserved, RulesPatch, Ruling, SavedAvatar, SavedRule, SharedRules,
+    Stamp, Version,
 };
 
 use super::{gather, list};
@@ -202,11 +202,13 @@ impl From<&SavedRule> for wire::Rule {
                 until_s: ban.until_s,
                 reason: ban.reason.clone(),
             }),
-            SavedRule::Private(id, properties) => Kind::PrivateProperties(wire::PrivateProperties {
-                id: id.0,
-                properties: list(properties),
-                ..Default::default()
-            }),
+            SavedRule::Private(id, properties) => {
+                Kind::PrivateProperties(wire::PrivateProperties {
+                    id: id.0,
+                    properties: list(properties),
+                    ..Default::default()
+                })
+            }
             SavedRule::Avatar(id, saved) => Kind::Avatar(wire::SavedAvatar {
                 id: id.0,
                 reserved: Some(saved.reserved.into()),

@@ -20,7 +20,8 @@ const DROPPED: [&str; 9] = [
     "cargo",
 ];
 /// Those that only the current format has, as a conversion leaves them.
-const ADDED: [&str; 2] = [", has_lost_nothing: false", ", recovery: [Stamp(0), Stamp(0)]"];
+const ADDED: [&str; 3] =
+    [", has_lost_nothing: false", ", recovery: [Stamp(0), Stamp(0)]", ", private: None"];
 
 /// Each is a snapshot, an entry, and the snapshot after that.
 #[expect(clippy::disallowed_methods, reason = "the recorded files are another crate's")]
@@ -84,13 +85,12 @@ fn check_conversion(snapshot: &[u8]) {
         (Vec::from_iter(&old.forest.0), Vec::from_iter(new.forest().iter()));
     old_records.sort_by_key(|(id, _)| **id);
     records.sort_by_key(|(id, _)| *id);
-    assert_eq!(text_of(&records, &["cargo"]), text_of(&old_records, &DROPPED));
+    let without_added =
+        |(text, away): (String, _)| (ADDED.iter().fold(text, |text, it| text.replace(it, "")), away);
+    assert_eq!(without_added(text_of(&records, &["cargo"])), text_of(&old_records, &DROPPED));
 
-    let (mut rest, away) = text_of(&new, &["forest", "old", "bug", "cargo"]);
-    for added in ADDED {
-        rest = rest.replace(added, "");
-    }
-    assert_eq!((rest, away), text_of(&old, &[&["forest", "older"], &DROPPED[..]].concat()));
+    let rest = without_added(text_of(&new, &["forest", "old", "bug", "cargo"]));
+    assert_eq!(rest, text_of(&old, &[&["forest", "older"], &DROPPED[..]].concat()));
     assert!(Region::restore(&new.snapshot()) == new);
 }
 

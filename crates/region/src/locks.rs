@@ -1,0 +1,35 @@
+//! Holding a player's change to the locks on an object's place and layer.
+//!
+//! A change that names a locked field of its own object is refused as any reserved field is. But a move or a change of
+//! layer also takes along all that hangs from the object, so it is judged by the locks of all that.
+
+use meridian_world::{Edit, Refusal, Reserved};
+
+use crate::{forest::Forest, plan::State, request::Attempt};
+
+/// Refuses a change that would take a locked object along. If a guest carries that, the guest is left behind instead.
+/// A player must be able to log in whatever its avatar carries, so a login leaves the object itself behind.
+#[inline]
+pub(crate) fn check(attempt: Attempt, state: &mut State, forest: &Forest) -> Result<(), Refusal> {
+    let (id, edit) = (attempt.id(), attempt.edit());
+    let record = &forest[id];
+    if record.children().is_empty() && !record.rules().reserved.layer {
+        return Ok(());
+    }
+    let is_login = matches!(edit, Edit::Login(..));
+    let moves = is_login || matches!(edit, Edit::Update(patch) if patch.sets_place());
+    let changes_layer = state.data.as_ref().is_some_and(|data| {
+        let above = state.parent.map(|it| forest.seen_layer(it));
+        above.unwrap_or(data.extras().layer) != forest.seen_layer(id)
+    });
+    if !moves && !changes_layer {
+        return Ok(());
+    }
+    let is_in_the_way = |locks: Reserved| locks.place && moves || locks.layer && changes_layer;
+    for (it, guest) in forest.downward_with_guests(id, attempt.player()) {
+        if is_in_the_way(it.record.rules().reserved) {
+            state.left_behind.push(guest.or(is_login.then_some(it.id)).ok_or(Refusal::Reserved)?);
+        }
+    }
+    Ok(())
+}
