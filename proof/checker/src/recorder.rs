@@ -186,7 +186,18 @@ impl ChangeLog {
     /// A session's next change, numbered from 1, at the time for which it was *scheduled*.
     /// Retries are not recorded.
     pub fn submit(&mut self, session: u64, sequence: u64, scheduled: Moment, change: &Change) {
+        self.change(session, sequence, scheduled, change).end_line();
+    }
+
+    fn change(
+        &mut self,
+        session: u64,
+        sequence: u64,
+        scheduled: Moment,
+        change: &Change,
+    ) -> &mut Text {
         let (verb, rotation) = match &change.edit {
+            Edit::Update(patch) if patch.is_private() => ("private", None),
             Edit::Create(pose, _) => ("create", Some(pose.rotation)),
             Edit::Login(pose, _) => ("login", Some(pose.rotation)),
             Edit::Update(patch) => ("update", patch.rotation),
@@ -214,7 +225,7 @@ impl ChangeLog {
         {
             self.0.word(" radius").number(radius_mm.into());
         }
-        self.0.end_line();
+        &mut self.0
     }
 
     /// The answer to a change, at the time when it was read.

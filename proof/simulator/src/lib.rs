@@ -59,9 +59,9 @@ impl Scenario {
     pub fn run(&self) -> Verdict {
         let mut verdict = catch_unwind(AssertUnwindSafe(|| {
             let mut verdict = Simulation::new(self).run();
-            self.secrecy
-                .into_iter()
-                .for_each(|seed| simulation::secrecy::compare(seed, self.bug, &mut verdict));
+            self.secrecy.into_iter().for_each(|seed| {
+                simulation::secrecy::compare((seed, self.has_economy), self.bug, &mut verdict)
+            });
             verdict
         }))
         .unwrap_or_else(|panic| {
@@ -95,9 +95,9 @@ impl Scenario {
 }
 
 /// Runs only the test of secrecy that `simulate SEED --hostile` has, and says how it failed if it did.
-pub fn giveaway(seed: u64, bug: Option<Bug>) -> Option<String> {
+pub fn giveaway(seed: u64, has_economy: bool, bug: Option<Bug>) -> Option<String> {
     let mut verdict = Verdict::default();
-    simulation::secrecy::compare(seed, bug, &mut verdict);
+    simulation::secrecy::compare((seed, has_economy), bug, &mut verdict);
     verdict.giveaway.or(verdict.complaints.pop()).map(|it| format!("seed {seed}: {it}"))
 }
 

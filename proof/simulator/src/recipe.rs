@@ -14,7 +14,7 @@ pub struct Recipe {
     pub seed: u64,
     /// Use every feature, add hostile players and the test of secrecy, and sometimes stop a region
     /// past the retry limit.
-    #[arg(long, conflicts_with = "overload")]
+    #[arg(long, conflicts_with = "overload", group = "with_players")]
     pub hostile: bool,
     /// Charge virtual time for work, and draw overload and slow machines as the faults.
     #[arg(long)]
@@ -26,8 +26,11 @@ pub struct Recipe {
     #[arg(long, conflicts_with = "overload")]
     pub restarts: bool,
     /// Have a service set outfits, owners, reserved fields, speeds, parcels and bans, which hostile players try to get round.
-    #[arg(long, conflicts_with_all = ["hostile", "overload", "tumble"])]
+    #[arg(long, conflicts_with_all = ["hostile", "overload", "tumble"], group = "with_players")]
     pub rules: bool,
+    /// With `--rules` or `--hostile`: add two services that keep private properties, set conditions and lock things.
+    #[arg(long, requires = "with_players")]
+    pub economy: bool,
     /// How far away the players are: `local`, `internet`, or a round trip in milliseconds.
     #[arg(long, value_name = "PROFILE", default_value_t = Links::Local)]
     pub links: Links,
@@ -43,6 +46,7 @@ impl Recipe {
             tumble: false,
             restarts: false,
             rules: false,
+            economy: false,
             links: Links::Local,
         }
     }
@@ -62,6 +66,7 @@ impl Recipe {
             _ => Scenario::new,
         };
         let scenario = Scenario { links: self.links, ..draw(self.seed) };
+        let scenario = if self.economy { scenario.with_economy() } else { scenario };
         if self.restarts { scenario.with_orderly_restarts() } else { scenario }
     }
 }
@@ -83,6 +88,7 @@ impl fmt::Display for Recipe {
             (self.tumble, "tumble"),
             (self.restarts, "restarts"),
             (self.rules, "rules"),
+            (self.economy, "economy"),
         ] {
             if is_set {
                 write!(f, " --{flag}")?;

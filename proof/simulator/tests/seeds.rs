@@ -202,13 +202,25 @@ fn the_seeds_in_which_a_part_once_fell_or_went_back_wrongly_pass() {
 #[test]
 fn nothing_hidden_shows_in_the_first_tests_of_secrecy() {
     let giveaways: Vec<_> =
-        (100..160).into_par_iter().filter_map(|seed| giveaway(seed, None)).collect();
+        (100..160).into_par_iter().filter_map(|seed| giveaway(seed, false, None)).collect();
     assert!(giveaways.is_empty(), "{giveaways:#?}");
 }
 
 #[test]
+fn nothing_private_shows_in_the_first_tests_of_secrecy() {
+    let giveaways: Vec<_> = (100..130).into_par_iter().filter_map(|seed| giveaway(seed, true, None)).collect();
+    assert!(giveaways.is_empty(), "{giveaways:#?}");
+}
+
+#[test]
+fn private_properties_conditions_and_locks_hold_in_the_first_seeds() {
+    check_first(60, "2000000 --rules --economy");
+    check_first(10, "300000000 --hostile --economy");
+}
+
+#[test]
 fn a_hidden_object_that_stays_in_a_set_fails_the_test_of_secrecy() {
-    assert!((0..10).any(|seed| giveaway(seed, Some(Bug::IgnoreNewLayers)).is_some()));
+    assert!((0..10).any(|seed| giveaway(seed, false, Some(Bug::IgnoreNewLayers)).is_some()));
 }
 
 #[test]

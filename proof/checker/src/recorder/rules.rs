@@ -1,6 +1,11 @@
 //! Recording outfits and a game's own rules.
 
-use meridian_world::{Account, Ban, Edit, Moment, Offset, Parcel, Reserved, RulesPatch, Ruling};
+use std::ops::Range;
+
+use meridian_world::{
+    Account, Ban, Change, Edit, Expected, Moment, ObjectId, Offset, Parcel, Properties, Reserved,
+    RulesPatch, Ruling, Version,
+};
 
 use super::{ChangeLog, Text};
 use crate::fingerprint;
@@ -26,6 +31,36 @@ impl ChangeLog {
             }
         }
         .end_line();
+    }
+
+    /// The same as [`Self::submit`], for a change with a condition.
+    pub fn submit_if(
+        &mut self,
+        (session, sequence): (u64, u64),
+        scheduled: Moment,
+        change: &Change,
+        expected: &Expected,
+    ) {
+        let line = self.change(session, sequence, scheduled, change);
+        line.values(" expects", &expected.properties).values(" expects-private", &expected.private);
+        if let Some(owner) = &expected.owner {
+            line.word(" expects-owner").optional(owner.as_ref().map(|it| [crc(it)]));
+        }
+        line.end_line();
+    }
+
+    /// A session was told all the `private` properties of an id at some version, which is 0 for an avatar that is logged out.
+    /// They must have been true at some instant of the `wait`.
+    pub fn knows(
+        &mut self,
+        session: u64,
+        wait: Range<Moment>,
+        (id, version): (ObjectId, Version),
+        private: &Properties,
+    ) {
+        let line =
+            self.0.word("knows").numbers([wait.end.0, session, wait.start.0, id.0, version.0]);
+        line.values("", private).end_line();
     }
 
     /// That request was acknowledged.
@@ -68,13 +103,25 @@ impl Text {
         }
     }
 
+    fn values(&mut self, word: &str, values: &Properties) -> &mut Self {
+        values
+            .iter()
+            .fold(self, |line, it| line.word(word).optional(Some(fingerprint::of_property(it))))
+    }
+
     fn rules_patch(&mut self, rules: &RulesPatch) {
         if let Some(owner) = &rules.owner {
             self.word(" owner").optional(owner.as_ref().map(|it| [crc(it)]));
         }
-        if let Some(Reserved { data, size, outfit, properties }) = rules.reserved {
+        if let Some(it @ Reserved { data, size, outfit, properties, deletion, place, layer }) =
+            rules.reserved
+        {
             self.word(" reserved").optional(Some([data, size, outfit])).number(properties);
+            if it.has_locks() {
+                self.word(" locks").optional(Some([deletion, place, layer]));
+            }
         }
+        self.values(" private", &rules.private);
         if let Some(movement) = rules.movement {
             self.word(" movement").optional(movement.top_speed_mm_per_s.map(|it| [it]));
             self.number(movement.forbids_teleports.into());

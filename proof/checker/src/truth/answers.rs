@@ -44,6 +44,10 @@ pub(super) fn check(
                 judge.measure(change, 0, findings);
                 judge.emission(&request, version).or_else(|| request.objection(version))
             }
+            Answer::Accepted(_) if change.verb == Verb::Private => {
+                judge.measure(change, 0, findings);
+                judge.private_update(&request)
+            }
             Answer::Accepted(version) => {
                 judge.measure(change, version, findings);
                 let before = bounds[0];
@@ -137,6 +141,31 @@ impl Judge<'_> {
         (is_met && !states.iter().any(is_in_term)).then(|| {
             (Promise::TwoOwners, format!("was emitted at version {version}, outside its term"))
         })
+    }
+
+    /// Its values are [judged apart](super::values). A version that it took would be one that nobody has made.
+    fn private_update(&self, request: &Request) -> Option<(Promise, String)> {
+        let (change, track) = (request.change, self.track);
+        let suits = |version| {
+            track.possible(version).iter().any(|it| change.asked().suits(it.is_avatar))
+                || change.needs_no_login() && track.may_be_absent(version)
+        };
+        let met = request.versions_met();
+        let is_possible =
+            met.end >= track.untraced_from || met.is_empty() || met.clone().any(suits);
+        if change.player.is_some() {
+            Some((
+                Promise::Exceeded,
+                "was accepted, though only a service sets private properties".to_owned(),
+            ))
+        } else if !is_possible || flaws(track.id, change, self.terms).next().is_some() {
+            Some((
+                Promise::WrongState,
+                "was accepted, though it suits no object that was there".to_owned(),
+            ))
+        } else {
+            None
+        }
     }
 
     fn refusal(

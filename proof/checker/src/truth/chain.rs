@@ -76,7 +76,7 @@ pub(super) fn trace(
         findings,
     };
     // Each change makes at most one version, and each login or term of control at most one more by expiring.
-    let most = 2 * changes.iter().filter(|change| change.verb != Verb::Emit).count() as u64;
+    let most = 2 * changes.iter().filter(|change| change.verb.takes_a_version()).count() as u64;
     // And each attachment may end with its parent's deletion.
     let most = most + changes.iter().filter_map(|it| it.more().hanging.named()).count() as u64;
     // A recovery takes a version, and all that it undid may happen again.
@@ -324,7 +324,7 @@ impl Chain<'_> {
                 self.track.answered_logins.push((version + 1, change.answered));
             }
             Verb::Delete => _ = self.track.deletions.insert(version + 1),
-            Verb::Create | Verb::Update | Verb::Emit => {}
+            Verb::Create | Verb::Update | Verb::Emit | Verb::Private => {}
         }
     }
 

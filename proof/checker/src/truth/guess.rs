@@ -69,7 +69,7 @@ impl Guess {
         let fits = match change.verb {
             Verb::Create => self.body.is_none() && !self.is_saved(),
             Verb::Login => self.body.is_none() || self.player.is_some(),
-            Verb::Update | Verb::Delete | Verb::Emit => {
+            Verb::Update | Verb::Delete | Verb::Emit | Verb::Private => {
                 self.body.is_some() && !self.overflows(change) || change.needs_no_login()
             }
         };
@@ -181,7 +181,7 @@ impl Guess {
         }
         self.player = match change.verb {
             Verb::Login => Some(change.writer),
-            Verb::Update | Verb::Emit => self.player,
+            Verb::Update | Verb::Emit | Verb::Private => self.player,
             Verb::Create | Verb::Delete => None,
         };
         (self.scheduled, self.allowance) = (change.scheduled, change.allowance);
@@ -336,6 +336,13 @@ pub(super) fn flaws(
         Refusal::BadArea,
     )])
     .chain(change.more().properties.flaws())
+    .chain(change.asked().values.private.flaws())
+    .chain([(
+        change.verb != Verb::Create
+            && change.expected.is_some()
+            && !change.asked().values.private.0.is_empty(),
+        Refusal::BadCondition,
+    )])
     .chain(change.more().hanging.flaws(id, change.place))
     .filter_map(|(is_so, flaw)| is_so.then_some(flaw))
     .chain(change.rights.as_ref().and_then(|it| it.flaw(change.verb, &terms.rule)))

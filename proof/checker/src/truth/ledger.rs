@@ -19,6 +19,7 @@ use super::{
     properties::Properties,
     rights::{Asked, PUBLIC},
     rulings::Rulings,
+    values::Telling,
 };
 use crate::{
     HistoryError,
@@ -44,6 +45,14 @@ pub(super) enum Verb {
     Update,
     Delete,
     Emit,
+    /// An update of nothing but private properties.
+    Private,
+}
+
+impl Verb {
+    pub fn takes_a_version(self) -> bool {
+        !matches!(self, Self::Emit | Self::Private)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -125,7 +134,7 @@ impl Submission {
     /// The version that it made.
     pub fn version(&self) -> Option<u64> {
         match self.answer {
-            Answer::Accepted(version) if self.verb != Verb::Emit => Some(version),
+            Answer::Accepted(version) if self.verb.takes_a_version() => Some(version),
             _ => None,
         }
     }
@@ -169,7 +178,7 @@ impl Submission {
 
     /// Whether its writer never learned if it made a version.
     pub fn is_open(&self) -> bool {
-        self.answer.is_open() && self.verb != Verb::Emit
+        self.answer.is_open() && self.verb.takes_a_version()
     }
 }
 
@@ -207,6 +216,7 @@ pub(super) struct Sessions {
     /// By avatar: each session that was closed as superseded, and when.
     pub superseded: HashMap<ObjectId, Vec<(Writer, Time)>>,
     pub readings: Vec<Reading>,
+    pub tellings: HashMap<ObjectId, Vec<Telling>>,
     pub rulings: Rulings,
     /// Each player that was closed as banned, from when that may have been decided until it was read.
     pub banned: Vec<(Arc<Player>, Span)>,
@@ -244,6 +254,7 @@ impl Sessions {
             turned_away,
             superseded,
             readings,
+            tellings,
             rulings,
             banned,
             players,
@@ -258,6 +269,9 @@ impl Sessions {
             self.superseded.entry(avatar).or_default().extend(closed);
         }
         self.readings.extend(readings);
+        for (id, told) in tellings {
+            self.tellings.entry(id).or_default().extend(told);
+        }
         self.players.extend(players);
     }
 }
@@ -354,6 +368,7 @@ impl Reader {
             b"login" => Verb::Login,
             b"delete" => Verb::Delete,
             b"emit" => Verb::Emit,
+            b"private" => Verb::Private,
             b"ok" => {
                 return self.answer(writer, line.number()?, at, Answer::Accepted(line.number()?));
             }
@@ -453,6 +468,10 @@ impl Reader {
                 all.banned.push((session.player.clone().ok_or(NO_PLAYER)?, since..at + 1));
             }
             b"parcel" | b"ban" | b"ruled" => all.rulings.read(word, writer, at, line)?,
+            b"knows" => {
+                let (id, told) = Telling::read(session.player.clone(), at, line)?;
+                all.tellings.entry(id).or_default().push(told);
+            }
             b"read" => {
                 let (under_way, id) = (line.time()?..at + 1, ObjectId(line.number()?));
                 let (version, player) = (line.number()?, session.player.clone());

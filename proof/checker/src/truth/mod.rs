@@ -27,6 +27,7 @@ mod skips;
 mod stored;
 mod survival;
 mod track;
+mod values;
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -41,6 +42,7 @@ use self::{
     reports::Reports,
     rulings::{Certainty, Rulings},
     stored::Stored,
+    values::Values,
 };
 pub use self::{contact::Contact, players::Player, recovered::check_recovered};
 pub(crate) use self::{
@@ -208,6 +210,8 @@ impl Truth {
             let track = self.track(id).expect("it has been traced");
             groups::check_steps(self, track, &mut findings);
             groups::check_parking(self, track, &mut findings);
+            let told = evidence.sessions.tellings.get(&id).map_or(&[][..], Vec::as_slice);
+            Values { changes: &changes, terms: evidence.terms }.check(track, told, &mut findings);
             answers::check(track, &changes, self, evidence, &mut findings);
             findings
         };

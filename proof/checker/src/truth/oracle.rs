@@ -299,6 +299,7 @@ pub(super) fn may_change_seen_layer(
         && below.iter().all(|&below| {
             let ties = at.ties(below);
             ties.tenure.holder.is_none()
+                && !ties.rules.reserved.layer
                 && (player.owns(at, below)
                     || ties.hung_by.is_some()
                     || at.is_avatar(id) && at.own_layer(below) == Some(layer) && is_worn(at, below))

@@ -106,6 +106,7 @@ impl Player {
                 "its token lacks the parent",
             ),
             (asked.rules.is_for_services(), "only a service sets rules"),
+            (!asked.values.is_empty(), "only a service sets private properties or conditions"),
             (asked.has_access() || asked.has_area(), "only a service grants layers or subscribes"),
             (change.more().hanging.within.is_some(), "only a service clears an area"),
             (asked.sets_featured(), "only a service says what is featured"),

@@ -15,6 +15,7 @@ use super::{
     rights::CAMERA,
     rulings::Certainty,
     skips::may_skip,
+    values::Values,
 };
 use crate::{
     Promise, Terms,
@@ -197,7 +198,11 @@ impl Request<'_> {
             (Refusal::OverLimit, Some(player)) => player.cap_passed(id, change, caps).is_some(),
             _ => false,
         };
-        if is_earned_alone || flaws(id, change, self.terms).any(|flaw| flaw == refusal) {
+        let values = Values { changes: self.changes, terms: self.terms };
+        if is_earned_alone
+            || values.have_cause(change, refusal)
+            || flaws(id, change, self.terms).any(|flaw| flaw == refusal)
+        {
             return true;
         }
         let (span, case) = (self.under_way(), self.case(self.under_way(), true));

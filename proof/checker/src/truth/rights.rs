@@ -9,6 +9,7 @@ use meridian_world::{Land, ObjectId, Place, Refusal, Threshold};
 use super::{
     ledger::Verb,
     rules::{AskedRules, Rules},
+    values::AskedValues,
 };
 use crate::{
     line::{Line, Problem},
@@ -57,6 +58,7 @@ pub(super) struct Asked {
     area: Option<Area>,
     is_featured: Option<bool>,
     pub rules: AskedRules,
+    pub values: AskedValues,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -106,7 +108,7 @@ impl Asked {
             b"claim" => self.control = in_term(Act::Claim, line)?,
             b"use" => self.control = in_term(Act::Use, line)?,
             b"release" => self.control = in_term(Act::Release, line)?,
-            _ => return self.rules.read(word, line),
+            _ => return Ok(self.rules.read(word, line)? || self.values.read(word, line)?),
         }
         Ok(true)
     }
@@ -156,7 +158,10 @@ impl Asked {
     }
 
     pub fn is_only_access(&self) -> bool {
-        self.has_access() && !self.has_more() && self.rules == AskedRules::default()
+        self.has_access()
+            && !self.has_more()
+            && self.rules == AskedRules::default()
+            && self.values.private.0.is_empty()
     }
 
     /// Whether all of it can be saved for an avatar that is logged out.
@@ -224,6 +229,9 @@ impl Asked {
             || (self.layer == Some(CAMERA) && verb != Verb::Login)
         {
             return Some(Refusal::BadLayer);
+        }
+        if self.rules.is_for_avatar && self.rules.sets_locks() {
+            return Some(Refusal::WrongKind);
         }
         let is_finer =
             self.threshold.flatten().is_some_and(|own| Rule::of(own).is_finer_than(rule));

@@ -43,7 +43,18 @@ impl AskedRules {
             b"owner" => self.owner = Some(line.optional()?.map(|[account]| account)),
             b"reserved" => {
                 let (data, size, outfit) = (flag(line)?, flag(line)?, flag(line)?);
-                self.reserved = Some(Reserved { data, size, outfit, properties: line.number()? });
+                self.reserved = Some(Reserved {
+                    data,
+                    size,
+                    outfit,
+                    properties: line.number()?,
+                    ..Reserved::default()
+                });
+            }
+            b"locks" => {
+                let reserved = self.reserved.get_or_insert_default();
+                (reserved.deletion, reserved.place, reserved.layer) =
+                    (flag(line)?, flag(line)?, flag(line)?);
             }
             b"movement" => {
                 let top_speed_mm_per_s = line.optional()?.map(|[speed]| speed);
@@ -78,13 +89,17 @@ impl AskedRules {
             || self.is_for_avatar
     }
 
+    pub fn sets_locks(&self) -> bool {
+        self.reserved.is_some_and(|it| it.deletion || it.place || it.layer)
+    }
+
     /// Whether it may be made to an avatar, or else to an object that is none.
     pub fn suits(&self, is_avatar: bool) -> bool {
         let is_for_avatar = self.is_for_avatar
             || self.acknowledges_moves
             || self.acknowledged_move.is_some()
             || !self.outfit.0.is_empty();
-        if is_avatar { self.owner.is_none() } else { !is_for_avatar }
+        if is_avatar { self.owner.is_none() && !self.sets_locks() } else { !is_for_avatar }
     }
 
     /// Whether its garments may be illegal, beside others that have so many bytes.
@@ -105,6 +120,9 @@ pub(crate) struct Reserved {
     pub size: bool,
     pub outfit: bool,
     properties: u64,
+    pub deletion: bool,
+    pub place: bool,
+    pub layer: bool,
 }
 
 impl Reserved {
@@ -115,6 +133,8 @@ impl Reserved {
     pub(super) fn is_named_by(self, change: &Submission) -> bool {
         self.data && change.data.is_some()
             || self.size && change.size_mm.is_some()
+            || self.place && (change.is_a_move() || change.rotation.is_some())
+            || self.layer && change.asked().layer().is_some()
             || self.outfit && !change.asked().rules.outfit.0.is_empty()
             || change.more().properties.0.iter().any(|&[number, ..]| self.has_property(number))
     }
@@ -162,6 +182,11 @@ pub(crate) struct Rules {
 }
 
 impl Rules {
+    /// Whether it has a movement rule, or a lock on its place.
+    pub fn limit_moves(self) -> bool {
+        self.movement.is_set() || self.reserved.place
+    }
+
     /// Follows a `change` that left an object.
     pub(super) fn apply(&mut self, change: &Submission) {
         let asked = &change.asked().rules;

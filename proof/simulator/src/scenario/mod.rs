@@ -66,6 +66,8 @@ pub struct Scenario {
     pub(crate) time_of_a_view: Option<Duration>,
     /// Plain frames have none, so then no client asks for those.
     pub(crate) has_outfits: bool,
+    /// Whether any client uses private properties.
+    pub(crate) has_economy: bool,
     pub(crate) feed: meridian_feed::Config,
     pub(crate) most_latency_us: u32,
     /// What each way of each link between servers carries. No seed draws this, so bytes take no time.
@@ -200,6 +202,7 @@ impl Scenario {
             min_log_bytes: dice.scale(1 << 10..=1 << 17) as usize,
             time_of_a_view: None,
             has_outfits: false,
+            has_economy: false,
             feed: meridian_feed::Config::default(),
             most_latency_us: dice.scale(100..=2000),
             link_bytes_per_s: None,

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     time::Duration,
 };
 
@@ -16,7 +17,7 @@ use meridian_protocol::{
 };
 use meridian_workloads::Terms;
 use meridian_world::{
-    Change, ControlChange, Edit, HashMap, Moment, Object, ObjectId, Outcome, Refusal, RegionId,
+    Change, ControlChange, Edit, Expected, HashMap, Moment, Object, ObjectId, Outcome, Properties, Proviso, Refusal, RegionId, SavedRule,
     Version,
 };
 use prost::Message;
@@ -26,6 +27,7 @@ use super::{
     agenda::Event,
     outages::Outages,
     pipes::{Segment, Way},
+    purses::saved_in,
     url,
 };
 use crate::dice::Dice;
@@ -67,6 +69,7 @@ struct Client<'a> {
     session: Option<Session>,
     sights: Option<SightLog>,
     first_frame_at: Option<Moment>,
+    frame_bytes: usize,
     pipes: BTreeMap<ConnectionId, usize>,
     /// For each read that is awaited, its object, when it was asked for, and the oldest version that it may find.
     reads: BTreeMap<u64, (ObjectId, Moment, Version)>,
@@ -119,9 +122,28 @@ impl<'a> Clients<'a> {
     }
 
     /// Whether a client has `id` in its set.
-    #[cfg(test)]
     pub fn holds(&self, client: usize, id: ObjectId) -> bool {
         self.all[client].session.as_ref().is_some_and(|it| it.set().get(id).is_some())
+    }
+
+    /// Those of its own avatar, as a client has them.
+    pub fn private_of(&self, client: usize) -> &Properties {
+        self.all[client].session.as_ref().map_or(const { &Properties::NONE }, Session::private_properties)
+    }
+
+    pub fn note_private(&mut self, client: usize, wait: Range<Moment>, of: (ObjectId, Version), private: &Properties) {
+        self.log.knows(client as u64, wait, of, private);
+    }
+
+    /// The size of all the frames that a client has been sent.
+    #[cfg(test)]
+    pub fn frame_bytes(&self, client: usize) -> usize {
+        self.all[client].frame_bytes
+    }
+
+    /// What each region was last found to store.
+    pub fn scans(&self) -> impl Iterator<Item = &Scan> {
+        self.scanned.values().map(|it| &**it)
     }
 
     /// The objects of a client's unanswered reads, each with when it was asked for.
@@ -149,12 +171,23 @@ impl<'a> Clients<'a> {
     }
 
     fn submit(&mut self, index: usize, now: Moment, change: &Change) {
+        self.submit_if(index, now, change, None);
+    }
+
+    fn submit_if(&mut self, index: usize, now: Moment, change: &Change, expected: Option<&Expected>) {
         let client = &mut self.all[index];
         let avatar = client.role.and_then(|role| role.avatar);
         client.has_logged_out |=
             change.edit.is_deletion() && avatar.is_some_and(|(id, _)| id == change.id);
-        if let Some(Ok(sequence)) = client.session.as_mut().map(|it| it.submit(change.clone())) {
-            self.log.submit(index as u64, sequence, now, change);
+        let submit = |session: &mut Session| match expected {
+            Some(it) => session.submit_with(change.clone(), Proviso::Expected(it.clone())),
+            None => session.submit(change.clone()),
+        };
+        if let Some(Ok(sequence)) = client.session.as_mut().map(submit) {
+            match expected {
+                Some(it) => self.log.submit_if((index as u64, sequence), now, change, it),
+                None => self.log.submit(index as u64, sequence, now, change),
+            }
             self.terms.note_change((index, sequence), change);
             if matches!(change.edit, Edit::Login(..)) {
                 client.last_login = Some((sequence, change.id));
@@ -300,6 +333,11 @@ impl Simulation<'_> {
                 self.clients.submit(index, self.agenda.now, &change);
                 self.clients.all[index].past.push(change);
             }
+            Deed::SubmitIf(change, expected) => {
+                self.clients.submit_if(index, self.agenda.now, &change, Some(&expected));
+                self.clients.all[index].past.push(change);
+                self.count("changes with a condition on values", 1);
+            }
             Deed::Read(id) => self.clients.read(index, self.agenda.now, id),
             Deed::Scan(region) => {
                 self.clients.all[index].session.iter_mut().for_each(|it| _ = it.scan(region))
@@ -342,7 +380,7 @@ impl Simulation<'_> {
 
     pub(super) fn reach_client(&mut self, index: usize, id: ConnectionId, segment: Segment) {
         let (now, told) = (self.agenda.now, &mut self.clients.told);
-        let Client { session: Some(session), sights, first_frame_at, .. } =
+        let Client { session: Some(session), sights, first_frame_at, frame_bytes, .. } =
             &mut self.clients.all[index]
         else {
             return;
@@ -368,6 +406,7 @@ impl Simulation<'_> {
                     })?;
                     sights.frame(now, version);
                     first_frame_at.get_or_insert(now);
+                    *frame_bytes += frame.len();
                     Ok(())
                 });
             }
@@ -425,7 +464,13 @@ impl Simulation<'_> {
             News::Answered { sequence, id, outcome } => {
                 self.take_answer(index, sequence, id, outcome)
             }
-            News::Read { request, result, .. } => self.take_reading(index, request, result),
+            News::Read { request, result, saved, .. } => self.take_reading(index, request, result, &saved),
+            News::PrivateProperties(private) => {
+                let role = self.clients.all[index].role;
+                let (avatar, _) = role.and_then(|it| it.avatar).expect("only a viewer is told");
+                self.clients.note_private(index, Moment(0)..self.agenda.now, (avatar, Version(0)), &private);
+                self.count("private properties: notices", 1);
+            }
             News::Scanned { request, result } if self.clients.all[index].role.is_some() => {
                 if self.clients.all[index].rulings.remove(&request) && result.is_ok() {
                     self.clients.log.ruled(index as u64, request, self.agenda.now);
@@ -498,6 +543,7 @@ impl Simulation<'_> {
             Err(Refusal::OverLimit) => self.count("changes refused as over a cap", 1),
             Err(Refusal::NotOwner) => self.count("changes refused by a rule: an owner", 1),
             Err(Refusal::Reserved) => self.count("changes refused by a rule: a reserved field", 1),
+            Err(Refusal::WrongValue) => self.count("changes refused for a value", 1),
             Err(Refusal::TooFast) => self.count("changes refused by a rule: movement", 1),
             Err(Refusal::Moved) => self.count("changes refused by a rule: a service's move", 1),
             Err(Refusal::OnParcel) => self.count("changes refused by a rule: a parcel", 1),
@@ -505,12 +551,22 @@ impl Simulation<'_> {
         }
     }
 
-    fn take_reading(&mut self, index: usize, request: u64, result: Result<Object, Refusal>) {
+    fn take_reading(&mut self, index: usize, request: u64, result: Result<Object, Refusal>, saved: &[SavedRule]) {
         let asked = self.clients.all[index].reads.remove(&request);
         let Some((id, asked_at, oldest)) = asked else { return };
         if result == Err(Refusal::Unavailable) {
             self.count("reads refused by a stopped region", 1);
             self.judge_unavailable_read(index, id, asked_at);
+        }
+        let (wait, role) = (asked_at..self.agenda.now, self.clients.all[index].role);
+        match &result {
+            _ if !self.scenario.has_economy => {}
+            Ok(it) => self.clients.note_private(index, wait, (id, it.version), &it.data.extras().rules.private),
+            Err(Refusal::UnknownId) if hostile::AVATARS.contains(&id) && role.is_none_or(|it| it.grant.is_none()) => {
+                self.clients.note_private(index, wait, (id, Version(0)), &saved_in(saved, id));
+                self.count("private properties: reads of a player who is logged out", 1);
+            }
+            Err(_) => {}
         }
         let Ok(found) = result else { return };
         self.clients.log.read(index as u64, asked_at..self.agenda.now, &found);

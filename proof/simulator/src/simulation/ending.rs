@@ -66,6 +66,9 @@ impl Simulation<'_> {
             let is_still =
                 changed_at < began && changed_at + self.settling_time() <= self.agenda.now;
             if is_still || self.complaints.len() > complaints {
+                if self.scenario.has_economy && self.complaints.len() == complaints {
+                    self.audit_private_properties(began);
+                }
                 return self.clients.record_scans(&self.recorder);
             }
         }

@@ -17,6 +17,7 @@ mod outages;
 #[cfg(test)]
 mod packet_meter;
 mod pipes;
+mod purses;
 mod seats;
 pub(crate) mod secrecy;
 mod servers;

@@ -1,5 +1,8 @@
 //! Plays [a plot](crate::scenario::hostile::secrecy) with its hidden objects and without them, and
 //! compares what the players were told after each turn.
+//!
+//! With an economy, the secrets include private properties, of anything but the first player's ids. The second player
+//! may know some of those, so only the first is compared.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -13,7 +16,9 @@ use crate::{
         OPENING,
         hostile::{
             self, Deed, Improviser,
-            secrecy::{HIDDEN, KEEPER, PLAYERS, Plot, SERVICE, Turn, free_on, kept_hidden},
+            secrecy::{
+                HIDDEN, KEEPER, PLAYERS, Plot, SERVICE, Turn, free_on, kept_hidden, private_change,
+            },
         },
     },
 };
@@ -26,9 +31,9 @@ const PATIENCE: Duration = Duration::from_secs(30);
 /// All that the players have been told so far, and all that they now hold, by client.
 type Knowledge = BTreeSet<(usize, Told)>;
 
-pub(crate) fn compare(seed: u64, bug: Option<Bug>, verdict: &mut Verdict) {
+pub(crate) fn compare((seed, has_economy): (u64, bool), bug: Option<Bug>, verdict: &mut Verdict) {
     let mut plot = Plot::new(seed);
-    plot.scenario.bug = bug;
+    (plot.scenario.bug, plot.scenario.has_economy) = (bug, has_economy);
     let [mut with, mut without] =
         [true, false].map(|has_secrets| Performance::new(&plot, has_secrets));
     for (number, turn) in plot.turns.iter().enumerate() {
@@ -104,8 +109,9 @@ impl<'a> Performance<'a> {
         self.pass(span);
         let clients = &self.simulation.clients;
         let held = |client| clients.set_of(client).map(move |it| (client, format!("Holds {it:?}")));
-        let told = clients.told.iter().flatten().filter(|(client, _)| PLAYERS.contains(client));
-        told.cloned().chain(PLAYERS.flat_map(held)).collect()
+        let players = if self.plot.scenario.has_economy { 0..1 } else { PLAYERS };
+        let told = clients.told.iter().flatten().filter(|(client, _)| players.contains(client));
+        told.cloned().chain(players.clone().flat_map(held)).collect()
     }
 
     /// A player takes each hidden id for that of an object that is free to claim, in both runs.
@@ -135,11 +141,16 @@ impl<'a> Performance<'a> {
         let (world, grant) =
             (&self.plot.scenario.world, self.plot.scenario.roles[client].grant.as_ref());
         let (dice, stage) = (Dice::new(luck), self.plot.stage);
+        if self.plot.scenario.has_economy && client != KEEPER && luck.is_multiple_of(4) {
+            return Deed::Read(Dice::new(luck).pick(&cast));
+        }
         let deed = Improviser { dice, stage, world, grant, find: &find, cast: &cast, past: &[] }
             .deeds()
             .remove(0);
         let named = match &deed {
-            Deed::Submit(change) => [Some(change.id), change.edit.parent()],
+            Deed::Submit(change) | Deed::SubmitIf(change, _) => {
+                [Some(change.id), change.edit.parent()]
+            }
             Deed::Read(id) => [Some(*id), None],
             Deed::HangUp | Deed::Scan(_) | Deed::Rule(_) => [None; 2],
         };
@@ -178,6 +189,12 @@ impl<'a> Performance<'a> {
                         .into_iter()
                         .for_each(|it| self.act(KEEPER, Deed::Submit(it)));
                 }
+            }
+            if self.has_secrets && self.plot.scenario.has_economy && self.keepers_dice.chance(30) {
+                self.act(
+                    KEEPER,
+                    Deed::Submit(private_change(&mut Dice::new(self.simulation.agenda.now.0))),
+                );
             }
         }
     }

@@ -31,10 +31,11 @@ impl Rest<'_> {
             return true;
         }
         let Some(stance) = before.stance(id) else { return true };
+        let is_locked = before.ties(id).rules.reserved.place;
         let hand = before.upward(id).into_iter().find(|&it| before.is_avatar(it));
         let hand = hand.filter(|&it| it != id && before.ties(it).is_players_avatar);
         let put_down = Stance::new(self.after.place, self.after.rotation, 0, None);
-        let is_astray = hand.is_some_and(|hand| {
+        let is_astray = hand.filter(|_| !is_locked).is_some_and(|hand| {
             let closed = Closed::surely(truth, hand, self.commit(truth));
             closed.has(before, id, stance)
                 && (self.after.unreported.any() || closed.has(before, id, put_down))
@@ -63,7 +64,8 @@ impl Rest<'_> {
                 && !self.shifts_onto_a_parcel(truth, origin)
         };
         let search = Search { truth, until: self.commit(truth).end, hops_left: 4 * MAX_DEPTH };
-        may_be_astray(before, self.track.id, self.commit(truth))
+        !before.ties(self.track.id).rules.reserved.place
+            && may_be_astray(before, self.track.id, self.commit(truth))
             && search.of_part(before, self.track.id, &is_it)
     }
 
@@ -134,10 +136,7 @@ fn may_slow(truth: &Truth, part: &Track, version: u64) -> bool {
             || is_shifted(part, version)
             || rules(version).any(|new| rules(version - 1).any(|old| old != new)))
         && may_hold(truth, part, [version, version], |at| {
-            at.below(part.id)
-                .into_iter()
-                .chain([part.id])
-                .any(|it| at.ties(it).rules.movement.is_set())
+            at.below(part.id).into_iter().chain([part.id]).any(|it| at.ties(it).rules.limit_moves())
         })
 }
 

@@ -222,6 +222,7 @@ impl Version<'_> {
                         losses_above(before, id).iter().any(|loss| !takes_along(before, loss, id))
                             || is_left_behind(before, id)
                             || is_let_off(before, id)
+                            || is_dropped_at_a_login(before, id)
                             || is_spared_a_shift(before, id)
                             || goes_back_apart(before, id)
                     }
@@ -328,6 +329,7 @@ impl Version<'_> {
             || before.below(id).into_iter().any(|it| {
                 let ties = before.ties(it);
                 (ties.tenure.holder.is_some()
+                    || ties.rules.reserved.layer
                     || ties.hung_by.is_none()
                         && !asker.is_some_and(|asker| asker.owns(before, it))
                         && !(before.own_layer(it) == Some(own) && is_worn(before, it)))
@@ -402,6 +404,19 @@ fn is_left_behind(before: &mut Instant, id: ObjectId) -> bool {
     })
 }
 
+/// Whether `id` has a lock on its place or its layer, and a player logs in again as an avatar that it hangs from.
+fn is_dropped_at_a_login(before: &mut Instant, id: ObjectId) -> bool {
+    let locks = before.ties(id).rules.reserved;
+    (locks.place || locks.layer)
+        && before.upward(id).split_off(1).into_iter().any(|above| {
+            let next = before.ask(above, |version, _| version + 1);
+            before.truth.track(above).is_some_and(|track| {
+                author(track, next) == Some(above)
+                    && (track.has_open_login || track.births.iter().any(|it| it.2 == next))
+            })
+        })
+}
+
 /// Whether `id` is held to a speed by a rule or a cap, and an ancestor is detached while it is off the land.
 /// That is put at the land's edge, and doesn't take `id` along. Nor does one that is put back from a parcel, if `id` is a rider.
 fn is_let_off(before: &mut Instant, id: ObjectId) -> bool {
@@ -412,7 +427,7 @@ fn is_let_off(before: &mut Instant, id: ObjectId) -> bool {
         || [id]
             .into_iter()
             .chain(load)
-            .any(|it| before.truth.has_rules(it) && before.ties(it).rules.movement.is_set()))
+            .any(|it| before.truth.has_rules(it) && before.ties(it).rules.limit_moves()))
         && before.upward(id).split_off(1).into_iter().any(|above| {
             let next = before.ask(above, |version, _| version + 1);
             let after = before.truth.track(above).map_or(&[][..], |it| it.possible(next));
@@ -422,10 +437,10 @@ fn is_let_off(before: &mut Instant, id: ObjectId) -> bool {
         })
 }
 
-/// Whether `id` is a part that has a place of its own to go back to, and an ancestor is put back.
+/// Whether `id` is a part that has a lock on its place or a place of its own to go back to, and an ancestor is put back.
 fn goes_back_apart(before: &mut Instant, id: ObjectId) -> bool {
     before.things_upward(id).into_iter().skip(1).any(|it| may_be_put_back(before, it))
-        && may_have_own_origin(before, id)
+        && (before.ties(id).rules.reserved.place || may_have_own_origin(before, id))
 }
 
 /// Whether the next version of `id` may put it back from a parcel.
@@ -440,7 +455,7 @@ fn may_be_put_back(before: &mut Instant, id: ObjectId) -> bool {
 
 /// How the parent of `id` stands, once each ancestor that is about to be put back has been put down. That rounds its pose.
 fn parents_stance_once_put_down(before: &mut Instant, id: ObjectId) -> Option<Stance> {
-    let may_be_shifted = !before.is_avatar(id) && !before.ties(id).rules.movement.is_set();
+    let may_be_shifted = !before.is_avatar(id) && !before.ties(id).rules.limit_moves();
     let mut stance = None;
     for above in before.upward(id).into_iter().skip(1).rev() {
         let (place, rotation) = before.state(above, |it| (it.place, it.rotation))?;
@@ -486,7 +501,7 @@ impl Passage<'_> {
 
     fn may_be_too_fast(&self, before: &mut Instant) -> bool {
         let mut bound = before.below(self.rider).into_iter().chain([self.rider, self.moved]);
-        bound.any(|it| before.ties(it).rules.movement.is_set())
+        bound.any(|it| before.ties(it).rules.limit_moves())
     }
 
     /// It would join a private group or a third avatar's load, or take to another layer something
@@ -506,7 +521,7 @@ impl Passage<'_> {
         Some(above.unwrap_or(self.after.layer)) != before.group_layer(self.moved)
             && before.below(self.rider).into_iter().chain([self.rider]).any(|it| {
                 let ties = before.ties(it);
-                ties.tenure.holder.is_some() || ties.hung_by.is_none()
+                ties.tenure.holder.is_some() || ties.rules.reserved.layer || ties.hung_by.is_none()
             })
     }
 }
@@ -515,6 +530,8 @@ impl Passage<'_> {
 fn takes_along(before: &mut Instant, loss: &Loss, id: ObjectId) -> bool {
     let Loss::WithChildren(player) = loss else { return false };
     !before.is_avatar(id)
-        && (player.as_ref())
-            .is_none_or(|it| it.owns(before, id) && before.ties(id).tenure.holder.is_none())
+        && (player.as_ref()).is_none_or(|it| {
+            let ties = before.ties(id);
+            it.owns(before, id) && ties.tenure.holder.is_none() && !ties.rules.reserved.deletion
+        })
 }

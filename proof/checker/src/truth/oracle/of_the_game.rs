@@ -3,7 +3,9 @@
 use meridian_world::{ObjectId, Place, Refusal};
 
 use super::{Case, Rule};
-use crate::truth::{Instant, Stance, falls::Falls, ledger::Verb, rulings::Certainty};
+use crate::truth::{
+    Instant, Stance, falls::Falls, ledger::Verb, rights::CAMERA, rulings::Certainty,
+};
 
 pub(in crate::truth) const OF_THE_GAME: &[Rule] = &[
     (Refusal::NotOwner, "the object had another owner", |it, at| {
@@ -33,6 +35,18 @@ pub(in crate::truth) const OF_THE_GAME: &[Rule] = &[
     (Refusal::Reserved, "it set a reserved field", |it, at| {
         it.change.verb == Verb::Update && at.ties(it.id).rules.reserved.is_named_by(it.change)
     }),
+    (Refusal::Reserved, "it deleted a locked object", |it, at| {
+        it.change.verb == Verb::Delete && at.ties(it.id).rules.reserved.deletion
+    }),
+    (Refusal::Reserved, "it moved a locked object along", |it, at| {
+        let is_placed = it.change.verb == Verb::Update && it.change.rotation.is_some();
+        let is_login = it.change.verb == Verb::Login && !it.was_refused;
+        (it.change.is_a_move() || is_placed || is_login)
+            && it.descendant(at).is_some_and(|below| at.ties(below).rules.reserved.place)
+    }),
+    (Refusal::Reserved, "it took a locked object to another layer", |it, at| {
+        it.relayers_a_lock(at)
+    }),
     (Refusal::Moved, "a service's move had yet to be acknowledged", |it, at| {
         let is_other = |version| Some(version) != it.change.asked().rules.acknowledged_move;
         it.change.is_a_move() && at.ties(it.id).rules.unacknowledged_move.is_some_and(is_other)
@@ -60,6 +74,24 @@ impl Case<'_> {
                 && self.lacks_layer_of(at, id)
         };
         player.is_part_of_anothers(at, id) || !at.truth.ruled.is_empty() && has_fallen(at)
+    }
+
+    fn relayers_a_lock(&self, at: &mut Instant) -> bool {
+        let moved = self.descendant(at).unwrap_or(self.id);
+        if self.change.verb != Verb::Update || !at.ties(moved).rules.reserved.layer {
+            return false;
+        }
+        let before = at.seen_layer(self.id);
+        match (self.parent_after(at), self.change.asked().layer()) {
+            (Some(parent), _) if self.named().is_some() => at.seen_layer(parent) != before,
+            (None, Some(named)) => Some(named) != before,
+            // What comes off a camera is seen again. A change of holder may take it off.
+            (parent, _) => {
+                before == Some(CAMERA)
+                    && at.parent(self.id).is_some()
+                    && (parent.is_none() || self.was_refused && self.change.has_control())
+            }
+        }
     }
 
     fn certainty(&self) -> Certainty {

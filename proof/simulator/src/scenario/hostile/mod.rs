@@ -26,7 +26,7 @@ use super::{
 };
 use crate::dice::Dice;
 
-const AVATARS: [ObjectId; 3] = [ObjectId(800_000), ObjectId(800_100), ObjectId(800_200)];
+pub(crate) const AVATARS: [ObjectId; 3] = [ObjectId(800_000), ObjectId(800_100), ObjectId(800_200)];
 /// The ids that follow an avatar's are its player's. The last of them is over the cap on objects.
 const OWN_IDS: u64 = 6;
 /// The service's own objects.
@@ -83,6 +83,26 @@ impl Scenario {
         AVATARS.into_iter().for_each(|avatar| cast.player(avatar, &mut roles));
         Self { roles, ..scenario }
     }
+
+    /// The same with two bankers on the hostile players' stage, if there is one. Those players then read more.
+    pub fn with_economy(mut self) -> Self {
+        let mut cues = self.roles.iter().flat_map(|role| &role.cues);
+        let stage = cues
+            .find_map(|(_, cue)| if let Cue::Improvise(it, _) = cue { Some(*it) } else { None });
+        let Some(stage) = stage.map(|it| Stage { is_a_bank: true, ..it }) else { return self };
+        let mut dice = Dice::new(self.luck ^ u64::from_be_bytes(*b"economy!"));
+        let ids = Vec::from_iter(ids());
+        for role in &mut self.roles {
+            let turns = role.cues.iter().filter(|(_, cue)| matches!(cue, Cue::Improvise(..)));
+            let times = Vec::from_iter(turns.map(|(at, _)| *at).filter(|_| dice.chance(30)));
+            role.cues.extend(times.into_iter().map(|at| (at, Cue::Read(dice.pick(&ids)))));
+            role.cues.sort_by_key(|(at, _)| *at);
+        }
+        let mut cast = Cast { dice, world: &self.world, stage, span: OPENING..self.quiet };
+        let bankers = [cast.service(), cast.service()];
+        self.roles.extend(bankers);
+        Self { has_economy: true, ..self }
+    }
 }
 
 fn caps(dice: &mut Dice) -> Caps {
@@ -114,6 +134,8 @@ pub(crate) struct Stage {
     has_rules: bool,
     /// Whether some of the deeds there are aimed at parcels and at sold objects.
     has_schemers: bool,
+    /// Whether its service has to do only with private properties, conditions and locks.
+    is_a_bank: bool,
 }
 
 impl Stage {
@@ -129,6 +151,7 @@ impl Stage {
             radius_mm: (side_mm / dice.pick(&[1, 3, 10])).min(sight_mm / 4).min(60_000),
             has_rules: false,
             has_schemers: false,
+            is_a_bank: false,
         }
     }
 

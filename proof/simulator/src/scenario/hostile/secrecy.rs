@@ -7,10 +7,11 @@
 use std::{ops::Range, time::Duration};
 
 use meridian_world::{
-    Change, Control, Data, Edit, Extras, ExtrasPatch, Layer, ObjectId, Offset, Patch, Pose, Version,
+    Change, Control, Data, Edit, Extras, ExtrasPatch, Layer, ObjectId, Offset, Patch, Pose,
+    RulesPatch, Version,
 };
 
-use super::{AVATARS, LAYERS, Stage, caps, grant};
+use super::{AVATARS, LAYERS, Stage, caps, grant, ids};
 use crate::{
     Scenario, Weather,
     dice::Dice,
@@ -150,6 +151,24 @@ fn put_on(layer: Layer) -> Edit {
 pub(crate) fn free_on(layer: Layer) -> Data {
     let control = Control::new(None, true, Version(1));
     Data::default().with_extras(Extras { layer, control, ..Extras::NONE })
+}
+
+/// A change of the private properties of any id that is not the first player's.
+pub(crate) fn private_change(dice: &mut Dice) -> Change {
+    let others = Vec::from_iter(ids().filter(|&it| it >= AVATARS[1]));
+    let (other, value) =
+        (dice.pick(&others), dice.any().to_le_bytes().repeat(dice.pick(&[0, 1, 1, 500])));
+    let (id, private) = (
+        dice.pick(&[AVATARS[1], other, other]),
+        [(dice.pick(&[0, 1, 63]), value)].into_iter().collect(),
+    );
+    let rules =
+        RulesPatch { private, is_for_avatar: AVATARS.contains(&id), ..RulesPatch::default() };
+    Change {
+        id,
+        edit: Edit::Update(ExtrasPatch { rules, ..ExtrasPatch::default() }.into()),
+        expected: None,
+    }
 }
 
 /// The keeper's `change`, altered so that its object stays hidden and in no player's hands.

@@ -19,6 +19,7 @@ mod journey;
 mod lost_words;
 mod overload;
 mod packets;
+mod private;
 mod recoveries;
 mod refusals;
 mod retry_limit;
@@ -73,6 +74,7 @@ impl Scenario {
         };
         Self {
             has_outfits: false,
+            has_economy: false,
             weather: Weather::Showers,
             bug: None,
             links: Links::Local,

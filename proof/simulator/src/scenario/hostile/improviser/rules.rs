@@ -34,7 +34,8 @@ impl Improviser<'_> {
             45..=59 => {
                 let [data, size, outfit] = [(); 3].map(|()| self.dice.chance(50));
                 let properties = self.dice.pick(&[0, 1, 2, 1 << 63, u64::MAX]);
-                extras.rules.reserved = Some(Reserved { data, size, outfit, properties });
+                extras.rules.reserved =
+                    Some(Reserved { data, size, outfit, properties, ..Reserved::NONE });
                 extras.properties = self.properties();
             }
             60..=79 => {
