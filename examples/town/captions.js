@@ -1,6 +1,7 @@
 // The words on the picture: why each thing is seen, who the players are, and what they say.
 
 import { kindOf } from "./looks.js";
+import { countOf, GOLD } from "./purse.js";
 import { inMetres, IS_OPEN, NAME, toText } from "./town.js";
 
 /** One thing of each of these kinds gets a label. */
@@ -40,6 +41,7 @@ export class Captions {
 
   draw(things, scene) {
     this.#notePlace();
+    element("purse").textContent = `${countOf(GOLD, this.#player.client.privateProperties)} gold`;
     element("count").textContent = things.length;
     element("threshold").textContent = this.#player.client.world.threshold;
     const pixelOf = ({ x, y, z, size, object }) =>

@@ -81,8 +81,9 @@ element("view").addEventListener("pointermove", ({ buttons, movementX, movementY
 element("map").addEventListener("click", (event) => player.teleport(spotOf(event, player.pose)));
 for (const button of document.querySelectorAll("[data-sight]")) {
   button.addEventListener("click", () => player.teleport(SIGHTS[button.dataset.sight]));
-  button.disabled = false;
 }
+// Until now, a click or a line of chat would have been lost.
+for (const panel of document.querySelectorAll("[inert]")) panel.inert = false;
 
 let drawnAt = performance.now();
 requestAnimationFrame(function draw(now) {

@@ -2,7 +2,7 @@
 
 import { Client, Interpolator } from "../../sdk/typescript/bundle/meridian.js";
 import { kindOf } from "./looks.js";
-import { HAT, HEAD, IS_OPEN, LEASE, NAME, START } from "./town.js";
+import { HAT, HEAD, IS_OPEN, LEASE, NAME, PRICES, START } from "./town.js";
 import { beside, distance, inMetres, toBytes, toPlace, toRotation, toText } from "./town.js";
 
 const NAMES = ["Ada", "Bo", "Cy", "Dee", "Eli", "Fay", "Gus", "Ida", "Jo", "Kit", "Lou", "Max"];
@@ -141,8 +141,8 @@ export class Player {
     if (!nearest("shop")) return;
     const order = (word) => async () => toText(await this.client.call(toBytes(word)));
     return this.client.objects.get(this.id)?.outfit?.has(HEAD)
-      ? { text: "rent the plot", act: order(LEASE) }
-      : { text: "get a hat", act: order(HAT) };
+      ? { text: `rent the plot for ${PRICES[LEASE]} gold`, act: order(LEASE) }
+      : { text: `get a hat for ${PRICES[HAT]} gold`, act: order(HAT) };
   }
 
   #walk(ahead, left, things) {

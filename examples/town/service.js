@@ -4,8 +4,9 @@
 // A real world would run this on a machine of its own. Here worker.js runs it in the browser.
 
 import { Client } from "../../sdk/typescript/bundle/meridian.js";
+import { charge } from "./purse.js";
 import { DOORWAY, GARDEN, GARDEN_LAYER, IS_OPEN, NAME, START, TRACK } from "./town.js";
-import { HAT, HEAD, LEASE, PLOT, SHOP } from "./town.js";
+import { HAT, HEAD, LEASE, PLOT, PRICES, SHOP } from "./town.js";
 import { distance, inMetres, toBytes, toPlace, toRotation, toText } from "./town.js";
 
 const [CAMERA, DOOR] = [8_000_000, 8_000_001];
@@ -72,22 +73,25 @@ function drive(client, id, lead) {
   client.moveLatest(id, place, toRotation(angle + Math.PI / 2)).catch(console.warn);
 }
 
-/** A real shop would look at the account's money first, in the game's own database. */
+/** Answers a player's call, in words for that player. */
 async function keepShop(client, { account, avatar, payload }) {
   if (toText(payload) === HAT) {
+    const buyer = await client.readAvatar(avatar);
+    if (buyer.outfit?.has(HEAD)) return "You wear a hat already.";
     const hat = { data: toBytes("hat"), sizeMm: 700, offset: toPlace({ x: 0, y: 0, z: 0.8 }) };
     // From now on only the shop dresses this avatar, and each of its logins finds the hat on.
-    await client.update(avatar, { outfit: { [HEAD]: hat }, reserved: { outfit: true } });
-    return "You wear a hat. It is a part of your avatar, so it comes and goes with you.";
+    const goods = { outfit: { [HEAD]: hat }, reserved: { outfit: true } };
+    const problem = await charge(client, buyer, PRICES[HAT], goods);
+    return problem ?? "You wear a hat. It is a part of your avatar, so it comes and goes with you.";
   }
   if (toText(payload) !== LEASE) return "The shop has no such thing.";
   // Of two who ask at once, the second must find the plot let.
-  lastLease = lastLease.catch(() => {}).then(() => lease(client, account));
+  lastLease = lastLease.catch(() => {}).then(() => lease(client, account, avatar));
   return lastLease;
 }
 
 /** The plot is let again only once its tenant has left town. */
-async function lease(client, account) {
+async function lease(client, account, buyer) {
   const { x, y, reach } = PLOT;
   const [min, max] = [-reach, reach].map((by) => toPlace({ x: x + by, y: y + by }));
   const { columns, regionSideMm } = client.world;
@@ -101,6 +105,8 @@ async function lease(client, account) {
     error.refusal === "UNKNOWN_ID" ? undefined : Promise.reject(error);
   const avatar = tenant && (await client.read(Number(tenant)).catch(unlessGone));
   if (avatar) return `${toText(avatar.properties.get(NAME))} has the plot, until they leave town.`;
+  const problem = await charge(client, await client.readAvatar(buyer), PRICES[LEASE]);
+  if (problem) return problem;
   await client.setParcel({ minX: min.x, minY: min.y, maxX: max.x, maxY: max.y }, [account]);
   return "The brown plot is yours. The servers let nobody else put a cup down there.";
 }

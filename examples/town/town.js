@@ -11,9 +11,10 @@ export const TRACK = { x: 256, y: 256, radius: 26 };
 /** The private garden is a square with a door in its south wall. */
 export const GARDEN = { x: 238, y: 220, reach: 6 };
 export const DOORWAY = { x: GARDEN.x, y: GARDEN.y - GARDEN.reach };
-/** The shop hands out hats, and lets the plot. A player calls the service with one of these words. */
+/** The shop sells hats, and lets the plot. A player calls the service with one of these words. */
 export const SHOP = { x: 261, y: 204 };
 export const [HAT, LEASE] = ["hat", "lease"];
+export const PRICES = { [HAT]: 30, [LEASE]: 50 };
 export const PLOT = { x: 264, y: 218, reach: 6 };
 /** The slot of an outfit that has the hat. */
 export const HEAD = 0;

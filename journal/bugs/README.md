@@ -116,6 +116,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [W44](w44-unusable-keys-and-line-ends.md) | Keys that verify nothing, a key that is passed over, and line ends. | fixed |
 | [W45](w45-health-misjudged.md) | `/ready` and the status misjudge health. | fixed |
 | [W46](w46-faults-of-the-town.md) | Five faults of the example town. | fixed |
+| | [The town's controls could be used before they had listeners](town-controls-before-their-listeners.md). | fixed |
 | [W47](w47-resumed-session-keeps-undone-states.md) | A session that resumes in a restored site keeps states that were undone. | fixed, with a limit |
 | [W48](w48-import-merges-reserved-fields.md) | An import merges reserved fields with a player's. | fixed |
 | [W49](w49-area-restore-strips-a-spared-car.md) | Restoring an area strips a car that it spares. | fixed |

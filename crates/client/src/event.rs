@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meridian_protocol::wire;
-use meridian_world::{CutAnswer, Layers, Object, ObjectId, Outcome, Refusal, RegionId, SavedRule};
+use meridian_world::{CutAnswer, Layers, Object, ObjectId, Outcome, Properties, Refusal, RegionId, SavedRule};
 
 use crate::{Call, CloseReason, Error, Failure};
 
@@ -43,6 +43,8 @@ pub enum Event {
         /// For a service or an operator: the layers that are revoked for the id, even if it has no
         /// object now.
         revoked: Option<Layers>,
+        /// For the same clients, if the id is an avatar's that is logged out: what a scan would list for it.
+        saved: Vec<SavedRule>,
     },
     /// A scan has its answer.
     Scanned {
@@ -62,6 +64,8 @@ pub enum Event {
     Called(Box<Call>),
     /// A service has sent this player a message.
     Message(Vec<u8>),
+    /// The avatar's private properties are now these.
+    PrivateProperties(Properties),
     /// Something changed about the service.
     Status(Status),
     /// The session is over. This is its last event.
@@ -130,7 +134,7 @@ impl From<wire::Reading> for Event {
             None => reading.object.map(Into::into).ok_or(Refusal::UnknownId),
         };
         let revoked = reading.revoked.map(|it| <(ObjectId, Layers)>::from(it).1);
-        Self::Read { request: reading.request, result, revoked }
+        Self::Read { request: reading.request, result, revoked, saved: wire::Rule::known(reading.saved) }
     }
 }
 

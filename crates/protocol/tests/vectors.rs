@@ -11,7 +11,7 @@ use meridian_protocol::{
 use meridian_world::{
     Access, Change, Control, ControlChange, Data, Edit, Emission, Extras, ExtrasPatch, Layer,
     Layers, Object, ObjectId, Offset, Patch, Place, Pose, Refusal, Rotation, Tenure, Version,
-    ViewSettings, World,
+    ViewSettings, World, Expected, Private, Properties, Proviso, Reserved, RulesPatch, SavedAvatar, SavedRule,
 };
 use prost::Message;
 
@@ -184,6 +184,40 @@ fn properties_and_events_are_encoded_as_the_vectors_say() {
     let mut message = Vec::new();
     join_notice(&Notice { readings: vec![reading], ..Notice::default() }, &mut message);
     check("reading_with_properties", &message);
+}
+
+#[test]
+fn private_properties_conditions_and_locks_are_encoded_as_the_vectors_say() {
+    let values = |value: &[u8]| Properties::from_iter([(0, &[][..]), (63, value)]);
+    let reserved = Reserved { deletion: true, layer: true, properties: 2, ..Reserved::NONE };
+    let rules = RulesPatch { reserved: Some(reserved), private: values(&[1]), ..Default::default() };
+    let edit = Edit::Update(ExtrasPatch { rules, ..ExtrasPatch::default() }.into());
+    let expected = Expected { properties: values(&[2]), private: values(&[3]), owner: Some(None) };
+    let change = wire::Change {
+        proviso: Some(wire::Proviso::from(&Proviso::Expected(expected)).into()),
+        ..wire::Change::new(1, &Change { id: ObjectId(7), edit, expected: None })
+    };
+    let submit = Kind::Submit(wire::Submit { changes: vec![change], ..Default::default() });
+    check("submit_economy", &wire::Request { kind: Some(submit) }.encode_to_vec());
+
+    let private = Private { revision: 3, properties: [(63, [1])].into_iter().collect() };
+    let avatar = SavedAvatar { place: Some(POSE.place), properties: values(&[2]), ..Default::default() };
+    let saved = [
+        SavedRule::Avatar(ObjectId(7), avatar),
+        SavedRule::Private(ObjectId(7), private.properties.clone()),
+    ];
+    let reading = wire::Reading {
+        request: 1,
+        refusal: wire::Refusal::UnknownId.into(),
+        object: None,
+        revoked: Some(wire::Revoked { avatar: 7, layers: Vec::new() }),
+        saved: saved.iter().map(Into::into).collect(),
+    };
+    let own = wire::PrivateProperties::new(ObjectId(7), Version(2), &private);
+    let notice = Notice { readings: vec![reading], private_properties: Some(own.into()), ..Notice::default() };
+    let mut message = Vec::new();
+    join_notice(&notice, &mut message);
+    check("notice_economy", &message);
 }
 
 #[test]

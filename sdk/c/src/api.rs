@@ -109,7 +109,11 @@ pub unsafe extern "C" fn meridian_submit(
     unsafe {
         ask(client, request, |client| {
             let change = one(change)?;
-            Ok(Request::Write(change.copy(change.verb()?, client.avatar())?))
+            let copy = change.copy(change.verb()?, client.avatar())?;
+            Ok(match change.expected()? {
+                Some(expected) => Request::WriteIf(Box::new((copy, expected))),
+                None => Request::Write(copy),
+            })
         })
     }
 }
@@ -136,6 +140,13 @@ pub unsafe extern "C" fn meridian_move_latest(
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn meridian_read(client: *mut Client, id: u64, request: *mut u64) -> Status {
     unsafe { ask(client, request, |_| Ok(Request::Read(ObjectId(id)))) }
+}
+
+/// For a service or an operator: asks for an avatar, logged in or not. One that is logged out has the
+/// version 0, and only what is saved for its next login, which may be nothing.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_read_avatar(client: *mut Client, id: u64, request: *mut u64) -> Status {
+    unsafe { ask(client, request, |_| Ok(Request::ReadAvatar(ObjectId(id)))) }
 }
 
 /// Asks for all that one region stores. Regions are counted row by row from 0.
@@ -307,6 +318,26 @@ pub unsafe extern "C" fn meridian_property(
     value: *mut Bytes,
 ) -> Status {
     guard(|| unsafe { put(value, extras(object)?.properties.get(number).into()) })
+}
+
+/// The same for a private property of an object from a read or a scan.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_private_property(
+    object: *const Object,
+    number: u8,
+    value: *mut Bytes,
+) -> Status {
+    guard(|| unsafe { put(value, extras(object)?.rules.private.get(number).into()) })
+}
+
+/// The same for the viewer's own avatar, as of the last poll.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_own_private_property(
+    client: *mut Client,
+    number: u8,
+    value: *mut Bytes,
+) -> Status {
+    unsafe { with(client, |client| put(value, client.private_properties().get(number).into())) }
 }
 
 /// The area of a subscription's camera, from a read or a scan.

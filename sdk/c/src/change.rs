@@ -3,7 +3,7 @@
 use std::ffi::c_char;
 
 use meridian_world::{
-    self as world, Access, Account, Attachment, Control, ControlChange, Data, Edit, Emission,
+    self as world, Access, Account, Attachment, Control, ControlChange, Data, Edit, Emission, Expected,
     Extras, ExtrasPatch, Layer, ObjectId, ObjectRules, Patch, Properties, RulesPatch, Tenure,
     Threshold, Version, ViewSettings,
 };
@@ -56,6 +56,7 @@ pub enum Field {
     Movement = 16384,
     /// It has no member. A service says so that the id is an avatar's, which may be logged out.
     ForAvatar = 32768,
+    ExpectedOwner = 65536,
 }
 
 /// For a service: what an update of an avatar does to the layers that it sees.
@@ -143,6 +144,16 @@ pub struct Change {
     pub owner: *const c_char,
     pub reserved: Reserved,
     pub movement: Movement,
+    /// The values to set that no other player is sent.
+    pub private_properties: *const Property,
+    pub private_property_count: usize,
+    /// Make the update or the deletion only if the object has these values. An empty one stands for none.
+    pub expected_properties: *const Property,
+    pub expected_property_count: usize,
+    pub expected_private_properties: *const Property,
+    pub expected_private_property_count: usize,
+    /// The same for its owner. Null means none.
+    pub expected_owner: *const c_char,
 }
 
 impl Change {
@@ -175,6 +186,22 @@ impl Change {
         Ok(world::Change { id: ObjectId(self.id), edit, expected })
     }
 
+    /// Its condition on values, if it has one.
+    ///
+    /// # Safety
+    /// Its pointers are null or valid.
+    pub unsafe fn expected(&self) -> Result<Option<Expected>, Problem> {
+        // SAFETY: the caller's promise.
+        let expected = unsafe {
+            Expected {
+                properties: properties(self.expected_properties, self.expected_property_count)?,
+                private: properties(self.expected_private_properties, self.expected_private_property_count)?,
+                owner: self.field(Field::ExpectedOwner, account(self.expected_owner)?),
+            }
+        };
+        Ok(Some(expected).filter(|it| *it != Expected::default()))
+    }
+
     pub fn verb(&self) -> Result<Verb, Problem> {
         use Verb::*;
         pick(self.verb, [Update, Create, Delete, DeleteWithChildren, Emit, Login])
@@ -194,15 +221,13 @@ impl Change {
         let bytes = |it: Bytes| unsafe { many(it.data, it.length) };
         // SAFETY: the same.
         let threshold = self.field(Field::Threshold, self.threshold).map(|it| unsafe { text(it) });
-        // SAFETY: the same.
-        let properties = unsafe { many(self.properties, self.property_count) }?.iter();
-        let properties = properties.map(|it| Ok((it.number, bytes(it.value)?)));
         let extras = ExtrasPatch {
             attachment: Attachment {
                 parent: self.field(Field::Parent, some_id(self.parent)),
                 offset: self.field(Field::Offset, self.offset.into()),
             },
-            properties: properties.collect::<Result<Properties, _>>()?,
+            // SAFETY: the same.
+            properties: unsafe { properties(self.properties, self.property_count) }?,
             max_property_bytes: None,
             layer: self.field(Field::Layer, Layer(self.layer)),
             threshold: threshold.map(|it| parse_threshold(it?)).transpose()?,
@@ -227,9 +252,12 @@ impl Change {
 
     unsafe fn rules(&self) -> Result<RulesPatch, Problem> {
         // SAFETY: the caller's promise.
-        let owner = (!self.owner.is_null()).then(|| unsafe { text(self.owner) }).transpose()?;
+        let (owner, private) = unsafe {
+            (account(self.owner)?, properties(self.private_properties, self.private_property_count)?)
+        };
         Ok(RulesPatch {
-            owner: self.field(Field::Owner, owner.map(Account::from)),
+            private,
+            owner: self.field(Field::Owner, owner),
             reserved: self.field(Field::Reserved, self.reserved.try_into()?),
             movement: self.field(Field::Movement, self.movement.try_into()?),
             is_for_avatar: self.field(Field::ForAvatar, ()).is_some(),
@@ -275,6 +303,7 @@ impl Change {
                 reserved: set.rules.reserved.unwrap_or_default(),
                 movement: set.rules.movement.unwrap_or_default(),
                 unacknowledged_move: None,
+                private: set.rules.private.iter().filter(|(_, value)| !value.is_empty()).collect(),
             }
             .into(),
             ..Extras::NONE
@@ -307,6 +336,22 @@ impl Change {
             It::Release => Some(ControlChange::Release(tenure)),
         })
     }
+}
+
+/// # Safety
+/// `list` is null or has `count` items, whose pointers are null or valid.
+unsafe fn properties(list: *const Property, count: usize) -> Result<Properties, Problem> {
+    // SAFETY: the caller's promise.
+    let copy = |it: &Property| Ok((it.number, unsafe { many(it.value.data, it.value.length) }?));
+    // SAFETY: the same.
+    unsafe { many(list, count) }?.iter().map(copy).collect()
+}
+
+/// # Safety
+/// `name` is null or valid.
+unsafe fn account(name: *const c_char) -> Result<Option<Account>, Problem> {
+    // SAFETY: the caller's promise.
+    (!name.is_null()).then(|| unsafe { text(name) }.map(Account::from)).transpose()
 }
 
 /// C can put any number in an enum, which Rust may not hold. So they come in as numbers.

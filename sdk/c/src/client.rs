@@ -2,7 +2,7 @@
 
 use std::{ffi::CString, time::Instant};
 
-use meridian_client::{Error, News, Object, ObjectId, Pose, Refusal, ViewSettings};
+use meridian_client::{Error, News, Object, ObjectId, Pose, Properties, Refusal, ViewSettings};
 use meridian_world::{self as world, HashSet};
 
 use crate::{
@@ -14,7 +14,7 @@ use crate::{
     options::{LOGIN_REQUEST, Plan},
     scene::Scene,
     status::{Problem, Status},
-    values::World,
+    values::{World, mask},
 };
 
 /// So many objects are fetched at a time, which is few enough to stay in the nearest cache.
@@ -40,6 +40,7 @@ pub struct Client {
     moves_to_confirm: u32,
     world: Option<Described>,
     scene: Scene,
+    private: Properties,
     events: Events,
     epoch: Instant,
     /// When the last poll was. All poses are drawn as of then, so that they fit each other.
@@ -81,6 +82,7 @@ impl Client {
             moves_to_confirm: 0,
             world: None,
             scene: Scene::new(plan.limits),
+            private: Properties::NONE,
             events: Events::default(),
             epoch: Instant::now(),
             now_s: 0.0,
@@ -191,6 +193,10 @@ impl Client {
         &self.scene
     }
 
+    pub fn private_properties(&self) -> &Properties {
+        &self.private
+    }
+
     pub fn world(&self) -> Option<World> {
         let Described { world, copies, name, threshold } = self.world.as_ref()?;
         Some(World {
@@ -284,6 +290,11 @@ impl Client {
             News::Dropped(count) => self.events.add(EventKind::Dropped).value = count.into(),
             News::Called(call) if self.inbox.take_call(call.id) => self.events.add_call(*call),
             News::Called(_) => {}
+            News::PrivateProperties(now) => {
+                let changed = mask(now.differences(&self.private));
+                self.events.add(EventKind::PrivateProperties).changed_properties = changed;
+                self.private = now;
+            }
             News::Message(payload) => _ = self.events.add_payload(EventKind::Message, payload),
             News::Status(meridian_client::Status::Moved(avatar)) => {
                 let earlier = self.untold_move.take().map_or(0, |(_, count)| count);

@@ -62,6 +62,9 @@ pub enum EventKind {
     Called = 16,
     /// A service has sent this player `payload`.
     Message = 17,
+    /// The avatar's private properties have changed. `changed_properties` has a bit for each that
+    /// differs, and `meridian_own_private_property` gives the values.
+    PrivateProperties = 18,
     /// A service has moved the avatar, which is now `object`. Move on from there: the moves that were
     /// made before this poll are refused with `MERIDIAN_STATUS_MOVED`. It is its poll's first event.
     Moved = 20,

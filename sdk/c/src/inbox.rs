@@ -68,6 +68,7 @@ impl Message {
             Self::Frame { news, .. } => news.len(),
             Self::Aside(News::Called(call)) => call.payload.len() / size_of::<Item>(),
             Self::Aside(News::Message(payload)) => payload.len() / size_of::<Item>(),
+            Self::Aside(News::PrivateProperties(it)) => it.bytes() / size_of::<Item>(),
             _ => 0,
         }
     }
@@ -201,7 +202,7 @@ impl Observer for Gatherer {
 
     fn on_news(&mut self, news: News) {
         match news {
-            News::Status(_) | News::Called(_) | News::Message(_) => {
+            News::Status(_) | News::Called(_) | News::Message(_) | News::PrivateProperties(_) => {
                 self.send_status(Message::Aside(news))
             }
             news => self.frame.push(Item::Other(news)),

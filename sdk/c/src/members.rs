@@ -16,6 +16,7 @@ const ANY: &[Verb] =
     &[Verb::Update, Verb::Create, Verb::Login, Verb::Delete, Verb::DeleteWithChildren, Verb::Emit];
 const STORING: &[Verb] = &[Verb::Update, Verb::Create, Verb::Login];
 const CARRYING: &[Verb] = &[Verb::Update, Verb::Create, Verb::Login, Verb::Emit];
+const CONDITIONAL: &[Verb] = &[Verb::Update, Verb::Delete, Verb::DeleteWithChildren];
 const MAKING: &[Verb] = &[Verb::Create, Verb::Login];
 
 /// What a change says of one member that has a bit in `fields`.
@@ -51,6 +52,15 @@ pub fn check(change: &Change, verb: Verb) -> Result<(), Problem> {
     }
     let (stores, makes) = (STORING.contains(&verb), MAKING.contains(&verb));
     ensure(change.property_count == 0 || stores, c"properties don't go with this verb")?;
+    ensure(
+        change.private_property_count == 0 || matches!(verb, Verb::Update | Verb::Create),
+        c"private_properties are only for a creation or an update",
+    )?;
+    ensure(
+        [change.expected_property_count, change.expected_private_property_count] == [0; 2]
+            || CONDITIONAL.contains(&verb),
+        c"expected values are only for an update or a deletion",
+    )?;
     ensure(change.garment_count == 0 || stores, c"an outfit doesn't go with this verb")?;
     ensure(change.seen_layer_count == 0 || makes, c"seen_layers are only for a login")?;
     ensure(change.access == 0 || verb == Verb::Update, c"access is only for an update")?;
@@ -77,7 +87,7 @@ fn check_control(change: &Change, verb: Verb) -> Result<(), Problem> {
     }
 }
 
-fn members(it: &Change) -> [Member; 16] {
+fn members(it: &Change) -> [Member; 17] {
     let is_origin = |Place { x, y, z }| [x, y, z] == [0; 3];
     let (Rotation { yaw, pitch, roll }, Area { min_x, min_y, max_x, max_y }) =
         (it.rotation, it.area);
@@ -98,6 +108,7 @@ fn members(it: &Change) -> [Member; 16] {
         member!("reserved", Reserved, STORING, it.reserved == Default::default()),
         member!("movement", Movement, STORING, it.movement == Default::default()),
         member!("MERIDIAN_FIELD_FOR_AVATAR", ForAvatar, &[Verb::Update], true),
+        member!("expected_owner", ExpectedOwner, CONDITIONAL, it.expected_owner.is_null()),
     ]
 }
 

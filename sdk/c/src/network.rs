@@ -14,7 +14,7 @@ use futures_util::{
     stream::{self, FuturesUnordered},
 };
 use meridian_client::{
-    Addressee, Change, Client, Config, Edit, Error, ObjectId, Place, RegionId, Rotation, Ruling,
+    Addressee, Change, Client, Config, Edit, Error, Expected, ObjectId, Place, RegionId, Rotation, Ruling,
     Version,
 };
 use tokio::{
@@ -46,8 +46,10 @@ pub enum Command {
 
 pub enum Request {
     Write(Change),
+    WriteIf(Box<(Change, Expected)>),
     MoveLatest(ObjectId, Place, Option<Rotation>),
     Read(ObjectId),
+    ReadAvatar(ObjectId),
     Scan(RegionId),
     Rule(Ruling),
     Call(Vec<u8>),
@@ -210,6 +212,11 @@ fn ask(client: &Client, request: Request) -> LocalBoxFuture<'static, Result<Answ
             place_subscription(client, &mut change.edit);
             client.write(change).map_ok(|it| Answer::Written(Some(it))).boxed_local()
         }
+        Request::WriteIf(it) => {
+            let (mut change, expected) = *it;
+            place_subscription(client, &mut change.edit);
+            client.write_if(change, expected).map_ok(|it| Answer::Written(Some(it))).boxed_local()
+        }
         Request::MoveLatest(id, place, rotation) => {
             client.move_latest(id, place, rotation).map_ok(Answer::Written).boxed_local()
         }
@@ -221,6 +228,7 @@ fn ask(client: &Client, request: Request) -> LocalBoxFuture<'static, Result<Answ
             client.send(to, &payload).map_ok(|()| Answer::Talked(Vec::new())).boxed_local()
         }
         Request::Read(id) => client.read(id).map_ok(Answer::Read).boxed_local(),
+        Request::ReadAvatar(id) => client.read_avatar(id).map_ok(Answer::Read).boxed_local(),
         Request::Scan(region) => client.scan(region).map_ok(Answer::Scanned).boxed_local(),
     }
 }

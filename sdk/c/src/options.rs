@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// It rises whenever a struct or a function changes. Put it in `MeridianOptions`.
-pub const ABI_VERSION: u32 = 2;
+pub const ABI_VERSION: u32 = 3;
 /// The number under which a login in `MeridianOptions` is answered.
 pub const LOGIN_REQUEST: u64 = 1;
 

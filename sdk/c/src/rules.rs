@@ -7,7 +7,7 @@ use meridian_world::{self as world, Account, Outfit};
 use crate::{
     pointers::{many, text},
     status::Problem,
-    values::{Bytes, Place, Rotation},
+    values::{Bytes, Place, Rotation, mask},
 };
 
 /// One thing that an avatar wears. In a change, one that has nothing but its slot takes off what is there.
@@ -28,6 +28,10 @@ pub enum ReservedField {
     Data = 1,
     Size = 2,
     Outfit = 4,
+    /// This and the rest are locks, which no avatar may have.
+    Deletion = 8,
+    Place = 16,
+    Layer = 32,
 }
 
 /// What only services may set.
@@ -65,6 +69,8 @@ pub struct Rules {
     pub owner: Bytes,
     pub reserved: Reserved,
     pub movement: Movement,
+    /// Bit n is set if it has private property n. `meridian_private_property` gives the value.
+    pub private_properties: u64,
 }
 
 /// # Safety
@@ -102,11 +108,11 @@ impl TryFrom<Reserved> for world::Reserved {
     type Error = Problem;
 
     fn try_from(Reserved { fields, properties }: Reserved) -> Result<Self, Problem> {
-        let known =
-            [ReservedField::Data, ReservedField::Size, ReservedField::Outfit].map(|it| it as u32);
-        let [data, size, outfit] =
+        use ReservedField as It;
+        let known = [It::Data, It::Size, It::Outfit, It::Deletion, It::Place, It::Layer].map(|it| it as u32);
+        let [data, size, outfit, deletion, place, layer] =
             split(fields, known).ok_or(Problem::invalid(c"reserved.fields has an unknown bit"))?;
-        Ok(Self { data, size, outfit, properties })
+        Ok(Self { data, size, outfit, properties, deletion, place, layer })
     }
 }
 
@@ -129,11 +135,14 @@ impl TryFrom<Movement> for world::Movement {
 }
 
 impl From<&world::ObjectRules> for Rules {
-    fn from(world::ObjectRules { owner, reserved, movement, .. }: &world::ObjectRules) -> Self {
+    fn from(world::ObjectRules { owner, reserved, movement, private, .. }: &world::ObjectRules) -> Self {
         let bit = |is_set: bool, bit: u32| if is_set { bit } else { 0 };
         let fields = bit(reserved.data, ReservedField::Data as u32)
             | bit(reserved.size, ReservedField::Size as u32)
-            | bit(reserved.outfit, ReservedField::Outfit as u32);
+            | bit(reserved.outfit, ReservedField::Outfit as u32)
+            | bit(reserved.deletion, ReservedField::Deletion as u32)
+            | bit(reserved.place, ReservedField::Place as u32)
+            | bit(reserved.layer, ReservedField::Layer as u32);
         let flags = bit(movement.top_speed_mm_per_s.is_some(), MovementFlag::HasTopSpeed as u32)
             | bit(movement.forbids_teleports, MovementFlag::ForbidsTeleports as u32);
         Self {
@@ -143,6 +152,7 @@ impl From<&world::ObjectRules> for Rules {
                 flags,
                 top_speed_mm_per_s: movement.top_speed_mm_per_s.unwrap_or(0),
             },
+            private_properties: mask(private.iter().map(|(number, _)| number)),
         }
     }
 }

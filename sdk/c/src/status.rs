@@ -42,6 +42,8 @@ pub enum Status {
     TooFast = 34,
     Moved = 35,
     OnParcel = 36,
+    WrongValue = 37,
+    BadCondition = 38,
     /// For a reason that is newer than this library.
     Closed = 100,
     ClosedMalformed = 101,
@@ -111,7 +113,7 @@ impl From<Refusal> for Status {
             WrongVersion, Superseded, Unavailable, Forbidden, OverLimit, Forgotten, UnknownParent,
             WrongParent, Cycle, GroupTooLarge, BadLayer, TooManyLayers, BadThreshold, WrongKind,
             NotInControl, BadProperty, PropertiesTooLong, BadArea, BadOutfit, BadRule, NotOwner,
-            Reserved, TooFast, Moved, OnParcel)
+            Reserved, TooFast, Moved, OnParcel, WrongValue, BadCondition)
     }
 }
 

@@ -45,6 +45,9 @@ static MeridianStatus ask(MeridianClient *client, const char *kind, size_t size,
   if (IS("data") || IS("event")) change.fields |= MERIDIAN_FIELD_DATA, change.data = bytes;
   else if (IS("owner") || IS("first-owner")) change.fields |= MERIDIAN_FIELD_OWNER, change.owner = text;
   else if (IS("property")) change.properties = &property, change.property_count = 1;
+  else if (IS("private")) change.private_properties = &property, change.private_property_count = 1;
+  else if (IS("expected")) change.expected_private_properties = &property, change.expected_private_property_count = 1;
+  else if (IS("expected-owner")) change.fields = MERIDIAN_FIELD_EXPECTED_OWNER, change.expected_owner = text;
   else if (IS("garment")) change.outfit = &garment, change.garment_count = 1;
   else if (IS("layers")) change.seen_layers = layers, change.seen_layer_count = size;
   else CHECK(!"the kind of request is known");

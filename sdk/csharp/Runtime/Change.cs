@@ -50,6 +50,19 @@ namespace Meridian
         public Movement? Movement;
         /// <summary>The id is an avatar's, which may be logged out.</summary>
         public bool IsForAvatar;
+        /// <summary>The values to set that no other player is sent. The rest are kept.</summary>
+        public ReadOnlyMemory<Property> PrivateProperties;
+        /// <summary>Make the update or the deletion only if the object has these values.</summary>
+        public Expected Expected;
+    }
+
+    /// <summary>What an object must have as a service's change commits, however it has moved meanwhile.</summary>
+    public struct Expected
+    {
+        /// <summary>An empty value stands for none.</summary>
+        public ReadOnlyMemory<Property> Properties, PrivateProperties;
+        /// <summary>An account, or empty for none. Null stands for any.</summary>
+        public string Owner;
     }
 
     /// <summary>A property to set. An empty value clears it.</summary>

@@ -55,6 +55,8 @@ namespace Meridian
         public event Action<Call> Called;
         /// <summary>A service has sent this player a message.</summary>
         public event Action<byte[]> MessageReceived;
+        /// <summary>The avatar's private properties have changed. The number has a bit for each that differs.</summary>
+        public event Action<ulong> PrivatePropertiesChanged;
         /// <summary>So many emitted events were left out, the farthest first, to keep to the budget.</summary>
         public event Action<uint> Dropped;
         /// <summary>The viewer's own threshold, or empty for the world's, and the private layers that it sees.</summary>
@@ -114,6 +116,14 @@ namespace Meridian
             }
         }
 
+        /// <summary>One of the avatar's private properties, which is empty if it has none with this number. It is lent until the next poll.</summary>
+        public ReadOnlySpan<byte> PrivateProperty(byte number)
+        {
+            NativeBytes value;
+            handle.Check(Native.meridian_own_private_property(handle.Pointer, number, &value));
+            return Marshaller.Span(value);
+        }
+
         /// <summary>Makes an object. It needs a size, and either a place or a parent and an offset.</summary>
         public ulong Create(Change change, Action<Answer> then = null) => Submit(Verb.Create, change, then);
 
@@ -154,6 +164,17 @@ namespace Meridian
         {
             ulong request;
             handle.Check(Native.meridian_read(handle.Pointer, id, &request));
+            return Await(request, then);
+        }
+
+        /// <summary>
+        /// For a service or an operator: asks for an avatar, logged in or not. One that is logged out has
+        /// the version 0, and only what is saved for its next login, which may be nothing.
+        /// </summary>
+        public ulong ReadAvatar(ulong id, Action<Answer> then = null)
+        {
+            ulong request;
+            handle.Check(Native.meridian_read_avatar(handle.Pointer, id, &request));
             return Await(request, then);
         }
 
@@ -293,6 +314,7 @@ namespace Meridian
                 case EventKind.Emitted: Emitted?.Invoke(it->@object.id, Marshaller.Span(it->payload)); break;
                 case EventKind.Called: Called?.Invoke(new Call { Id = it->request, Account = Marshaller.Text(it->text), Avatar = it->value, Payload = Marshaller.Span(it->payload).ToArray() }); break;
                 case EventKind.Message: MessageReceived?.Invoke(Marshaller.Span(it->payload).ToArray()); break;
+                case EventKind.PrivateProperties: PrivatePropertiesChanged?.Invoke(it->changed_properties); break;
                 case EventKind.Dropped: Dropped?.Invoke((uint)it->value); break;
                 case EventKind.Settings: SettingsChanged?.Invoke(Marshaller.Text(it->text), Numbers(it)); break;
                 case EventKind.Frame: FrameEnded?.Invoke(it->value); break;

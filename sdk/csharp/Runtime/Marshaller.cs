@@ -83,20 +83,14 @@ namespace Meridian
             native.radius_mm = Note(change.RadiusMm, Field.Radius, ref native);
             native.area = Note(change.Area, Field.Area, ref native);
 
-            Span<Property> properties = MemoryMarshal.AsMemory(change.Properties).Span;
-            native.properties = (NativeProperty*)Allocate(properties.Length * sizeof(NativeProperty));
-            native.property_count = (UIntPtr)properties.Length;
-            for (int i = 0; i < properties.Length; i++)
-            {
-                Property property = properties[i];
-                native.properties[i] = new NativeProperty { number = property.Number, value = Copy(property.Value) };
-            }
+            native.properties = Copy(change.Properties, out native.property_count);
             uint[] layers = change.SeenLayers ?? Array.Empty<uint>();
             native.seen_layers = (uint*)Allocate(layers.Length * sizeof(uint));
             native.seen_layer_count = (UIntPtr)layers.Length;
             for (int i = 0; i < layers.Length; i++) native.seen_layers[i] = layers[i];
             CopyOutfit(change.Outfit ?? Array.Empty<Garment>(), ref native);
             CopyRules(change, ref native);
+            CopyExpected(change.Expected, ref native);
             return native;
         }
 
@@ -105,6 +99,27 @@ namespace Meridian
             var copies = (byte**)Allocate(texts.Length * sizeof(byte*));
             for (int i = 0; i < texts.Length; i++) copies[i] = Copy(texts[i], name);
             return copies;
+        }
+
+        NativeProperty* Copy(ReadOnlyMemory<Property> given, out UIntPtr count)
+        {
+            Span<Property> properties = MemoryMarshal.AsMemory(given).Span;
+            var copies = (NativeProperty*)Allocate(properties.Length * sizeof(NativeProperty));
+            count = (UIntPtr)properties.Length;
+            for (int i = 0; i < properties.Length; i++)
+            {
+                Property property = properties[i];
+                copies[i] = new NativeProperty { number = property.Number, value = Copy(property.Value) };
+            }
+            return copies;
+        }
+
+        void CopyExpected(Expected expected, ref NativeChange native)
+        {
+            native.expected_properties = Copy(expected.Properties, out native.expected_property_count);
+            native.expected_private_properties = Copy(expected.PrivateProperties, out native.expected_private_property_count);
+            if (expected.Owner != null) native.fields |= (uint)Field.ExpectedOwner;
+            if (expected.Owner != "") native.expected_owner = Copy(expected.Owner, "Expected.Owner");
         }
 
         void CopyOutfit(Garment[] outfit, ref NativeChange native)
@@ -126,6 +141,7 @@ namespace Meridian
             if (change.IsForAvatar) native.fields |= (uint)Field.ForAvatar;
             if (change.Owner != null) native.fields |= (uint)Field.Owner;
             if (change.Owner != "") native.owner = Copy(change.Owner, "Owner");
+            native.private_properties = Copy(change.PrivateProperties, out native.private_property_count);
         }
 
         public byte* Copy(string text, string name)

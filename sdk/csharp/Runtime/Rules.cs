@@ -32,6 +32,8 @@ namespace Meridian
         public bool Data, Size, Outfit;
         /// <summary>Bit n stands for property n.</summary>
         public ulong Properties;
+        /// <summary>The locks, which no avatar may have: no player deletes it, moves it, or changes its layer.</summary>
+        public bool Deletion, Place, Layer;
 
         internal Reserved(NativeReserved native)
         {
@@ -39,11 +41,15 @@ namespace Meridian
             Size = (native.fields & (uint)ReservedField.Size) != 0;
             Outfit = (native.fields & (uint)ReservedField.Outfit) != 0;
             Properties = native.properties;
+            Deletion = (native.fields & (uint)ReservedField.Deletion) != 0;
+            Place = (native.fields & (uint)ReservedField.Place) != 0;
+            Layer = (native.fields & (uint)ReservedField.Layer) != 0;
         }
 
         internal NativeReserved ToNative()
         {
             ReservedField fields = (Data ? ReservedField.Data : 0) | (Size ? ReservedField.Size : 0) | (Outfit ? ReservedField.Outfit : 0);
+            fields |= (Deletion ? ReservedField.Deletion : 0) | (Place ? ReservedField.Place : 0) | (Layer ? ReservedField.Layer : 0);
             return new NativeReserved { fields = (uint)fields, properties = Properties };
         }
     }
@@ -75,6 +81,8 @@ namespace Meridian
         public string Owner;
         public Reserved Reserved;
         public Movement Movement;
+        /// <summary>Bit n is set if it has private property n.</summary>
+        public ulong PrivatePropertyMask;
 
         internal Rules(NativeRules native)
         {
@@ -82,6 +90,7 @@ namespace Meridian
             Owner = owner.IsEmpty ? null : Encoding.UTF8.GetString(owner.ToArray());
             Reserved = new Reserved(native.reserved);
             Movement = new Movement(native.movement);
+            PrivatePropertyMask = native.private_properties;
         }
     }
 }

@@ -89,6 +89,15 @@ namespace Meridian
             return Marshaller.Span(value);
         }
 
+        /// <summary>The same for a private property, from a read or a scan.</summary>
+        public ReadOnlySpan<byte> PrivateProperty(byte number)
+        {
+            NativeObject lent = Lent();
+            NativeBytes value;
+            lender.Check(Native.meridian_private_property(&lent, number, &value));
+            return Marshaller.Span(value);
+        }
+
         bool Has(ObjectFlag flag) => (native.flags & (uint)flag) != 0;
 
         NativeObject Lent()

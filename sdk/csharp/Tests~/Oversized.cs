@@ -55,6 +55,9 @@ static class Oversized
         {
             case "event": return client.Emit(new Change { Id = Cup, Data = bytes }, then);
             case "property": return client.Update(new Change { Id = Cup, Properties = new[] { new Property(0, bytes) } }, then);
+            case "private": return client.Update(new Change { Id = Cup, PrivateProperties = new[] { new Property(0, bytes) } }, then);
+            case "expected": return client.Update(new Change { Id = Cup, Expected = { PrivateProperties = new[] { new Property(0, bytes) } } }, then);
+            case "expected-owner": return client.Update(new Change { Id = Cup, Expected = { Owner = text } }, then);
             case "garment": return client.Update(new Change { Id = Cup, Outfit = new[] { new Garment { SizeMm = 1, Data = bytes } } }, then);
             case "owner": return client.Update(new Change { Id = Cup, Owner = text }, then);
             case "banned": return client.Ban(text, DateTimeOffset.MinValue, "", then);

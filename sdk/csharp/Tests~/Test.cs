@@ -14,6 +14,7 @@ static class Test
     static void Main(string[] args)
     {
         if (args[0] == "features") Features.Run();
+        else if (args[0] == "economy") Economy.Run();
         else if (args[0] == "garbage") Garbage.Run();
         else if (args[0] == "oversized") Oversized.Run(args[1]);
         else if (args[0] == "logout") Oversized.LogOutWithNoAvatar();

@@ -8,6 +8,7 @@ import * as check from "./arguments.js";
 import { optional } from "./arguments.js";
 import { type Refusal, RefusedError } from "./errors.js";
 import { MAX_GARMENTS, MAX_OUTFIT_BYTES, type NewGarment } from "./outfits.js";
+import type { Expected } from "./properties.js";
 import { CAMERA_LAYER, type ControlChange, isThreshold, MAX_LAYERS } from "./rights.js";
 import { MAX_ACCOUNT_BYTES, type Movement, type Reserved } from "./rules.js";
 import * as utf8 from "./utf8.js";
@@ -18,7 +19,7 @@ import { MAX_DATA_BYTES, MAX_PROPERTIES, MAX_PROPERTY_BYTES } from "./world.js";
 export const PATCH_FIELDS = [
   ...["place", "sizeMm", "rotation", "data", "properties", "layer", "threshold"],
   ...["parent", "offset", "expectedVersion"],
-  ...["outfit", "owner", "reserved", "movement", "isFeatured", "isForAvatar"],
+  ...["outfit", "owner", "reserved", "movement", "isFeatured", "isForAvatar", "privateProperties"],
 ];
 const NEW_FIELDS = ["id", ...PATCH_FIELDS, "isClaimable", "layers"];
 /** What else an object has once it has been read. Such an object may be created again. */
@@ -67,6 +68,10 @@ export function normalised(change: Change): Change {
     rotation: optional(change.rotation, rotation),
     data: optional(change.data, (it) => fields.data(it)),
     properties: optional(change.properties, (it) => fields.properties(it)),
+    privateProperties: optional(change.privateProperties, (it) =>
+      fields.properties(it, "privateProperties"),
+    ),
+    expected: optional(change.expected, (it) => fields.expected(it)),
     expectedVersion: optional(change.expectedVersion, (it) =>
       fields.whole("expectedVersion", it, "WRONG_VERSION"),
     ),
@@ -159,18 +164,34 @@ export class Fields {
     return isShort ? given : this.refuse("DATA_TOO_LONG", "data");
   }
 
-  properties(given: unknown): Record<number, Uint8Array | null> {
+  properties(given: unknown, list = "properties"): Record<number, Uint8Array | null> {
     const properties: Record<number, Uint8Array | null> = {};
     let total = 0;
-    for (const [key, value] of check.entries("properties", given)) {
-      const [name, number] = [`properties[${String(key)}]`, Number(String(key))];
+    for (const [key, value] of check.entries(list, given)) {
+      const [name, number] = [`${list}[${String(key)}]`, Number(String(key))];
       const isNumbered = /^\d+$/.test(String(key)) && number < MAX_PROPERTIES;
       if (!isNumbered) this.refuse("BAD_PROPERTY", name);
       properties[number] = value === null ? null : check.bytes(name, value);
       total += properties[number]?.length ?? 0;
     }
-    if (total > MAX_PROPERTY_BYTES) this.refuse("PROPERTIES_TOO_LONG", "properties");
+    if (total > MAX_PROPERTY_BYTES) this.refuse("PROPERTIES_TOO_LONG", list);
     return properties;
+  }
+
+  expected(given: Expected): Expected {
+    check.record("expected", given, ["properties", "privateProperties", "owner"]);
+    const { properties, privateProperties, owner } = given;
+    // An owner that was read is `undefined` if there is none, and the condition must not be dropped for that.
+    const namesNoOwner = owner === null || (owner === undefined && "owner" in given);
+    const values = (name: string) => (list: unknown) => {
+      const entries = check.entries(name, list);
+      return this.properties(new Map(entries.map(([key, value]) => [key, value ?? null])), name);
+    };
+    return {
+      properties: optional(properties, values("expected.properties")),
+      privateProperties: optional(privateProperties, values("expected.privateProperties")),
+      owner: namesNoOwner ? null : optional(owner, (it) => account("expected.owner", it)),
+    };
   }
 
   outfit(given: unknown): Record<number, NewGarment | null> {
@@ -202,6 +223,9 @@ export class Fields {
       "size",
       "outfit",
       "properties",
+      "deletion",
+      "place",
+      "layer",
     ]);
     for (const [name, flag] of Object.entries(flags)) check.boolean(`reserved.${name}`, flag);
     const number = (it: number) =>

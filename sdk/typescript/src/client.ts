@@ -13,6 +13,7 @@ import { RefusedError, StoppedError } from "./errors.js";
 import type { ClientEvents } from "./events.js";
 import { Moves } from "./moves.js";
 import { budget, checkedOptions, type Options } from "./options.js";
+import type { Properties } from "./properties.js";
 import * as requests from "./requests.js";
 import { CAMERA_LAYER, type ControlChange, type ViewSettings } from "./rights.js";
 import { MAX_PARCEL_ACCOUNTS, MAX_REASON_BYTES } from "./rules.js";
@@ -21,11 +22,13 @@ import { type Addressee, addressee, type CallHandler } from "./talk.js";
 import { worldPose } from "./transform.js";
 import * as utf8 from "./utf8.js";
 import type {
+  Avatar,
   Change,
   Condition,
   InTerm,
   NewChild,
   NewObject,
+  OnValues,
   Patch,
   Place,
   Pose,
@@ -104,6 +107,11 @@ export class Client {
     return this.#session.set.settings;
   }
 
+  /** Those of the viewer's own avatar, as a server last told them. */
+  get privateProperties(): Properties {
+    return this.#session.ownPrivate.properties;
+  }
+
   /** Where in the world an object in the set is. Ask between frames, or when one has been applied. */
   worldPoseOf(id: number): Pose | undefined {
     return worldPose(id, (id) => this.objects.get(id), this.world);
@@ -125,9 +133,14 @@ export class Client {
   }
 
   /** Sets some fields of an object or an avatar. A new place may be a step or a world away. */
-  async update(id: number, patch: Patch, condition: Condition & InTerm = {}): Promise<number> {
+  async update(
+    id: number,
+    patch: Patch,
+    condition: Condition & OnValues & InTerm = {},
+  ): Promise<number> {
     const fields = fieldsOf("the patch", patch, PATCH_FIELDS);
-    const { term, ...expected } = fieldsOf("the condition", condition, ["expectedVersion", "term"]);
+    const known = ["expectedVersion", "expected", "term"];
+    const { term, ...expected } = fieldsOf("the condition", condition, known);
     const control = check.optional(term, (it) => this.#inTerm("use", it));
     return this.#write({ ...fields, ...expected, control, verb: "update", id });
   }
@@ -203,9 +216,9 @@ export class Client {
   /** Deletes an object. What hangs from it stays where it is, or goes too `withChildren`. */
   async delete(
     id: number,
-    options: Condition & { readonly withChildren?: boolean } = {},
+    options: Condition & OnValues & { readonly withChildren?: boolean } = {},
   ): Promise<number> {
-    const known = ["expectedVersion", "withChildren"];
+    const known = ["expectedVersion", "expected", "withChildren"];
     const { withChildren = false, ...expected } = fieldsOf("the options", options, known);
     const verb = check.boolean("withChildren", withChildren) ? "deleteWithChildren" : "delete";
     return this.#write({ ...expected, verb, id });
@@ -215,6 +228,21 @@ export class Client {
   async read(id: number): Promise<WorldObject> {
     if (!isWhole(check.number("id", id))) throw new RefusedError("BAD_ID", `object ${id}`);
     return (await this.#query(`object ${id}`, (n) => requests.read(n, id))) as WorldObject;
+  }
+
+  /**
+   * For a service or an operator: reads an avatar, logged in or not. One that is logged out has the
+   * version 0, and only what is saved for its next login, which may be nothing.
+   */
+  async readAvatar(id: number): Promise<Avatar> {
+    const [session, subject] = [this.#session, `avatar ${new Fields(id).id("id", id)}`];
+    const asked = session.ask(session.queries, subject, (n) => requests.read(n, id), true);
+    const found = (await asked.catch((error: RefusedError) => {
+      // It is a player who asks.
+      throw error.refusal === "UNKNOWN_ID" ? new RefusedError("FORBIDDEN", subject) : error;
+    })) as WorldObject;
+    if (!found.isAvatar) throw new RefusedError("WRONG_KIND", subject, "that is no avatar's id");
+    return { privateProperties: new Map(), ...found, id };
   }
 
   /** Reads all that one region stores. Regions are counted row by row from 0. */

@@ -55,6 +55,11 @@ const REFUSALS = {
   TOO_FAST: [34, "the move is over the top speed that the game has set, and may not be a teleport"],
   MOVED: [35, "a service has moved the avatar, and this move was made before the client knew"],
   ON_PARCEL: [36, "the change would put an object on a parcel that is reserved for other accounts"],
+  WRONG_VALUE: [37, "the object doesn't have the expected values; read it and try again"],
+  BAD_CONDITION: [
+    38,
+    "a version says nothing of private properties; name the values that you expect instead",
+  ],
 } as const;
 
 const CLOSE_REASONS = {

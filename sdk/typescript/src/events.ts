@@ -1,5 +1,6 @@
 import * as check from "./arguments.js";
 import type { CloseReason, MeridianError } from "./errors.js";
+import type { Properties } from "./properties.js";
 import type { SetEvents } from "./set.js";
 import type { WorldObject } from "./world.js";
 
@@ -9,6 +10,8 @@ export interface ClientEvents extends SetEvents {
   frame(avatarVersion: number): void;
   /** A service has sent this player a message. */
   message(payload: Uint8Array): void;
+  /** The avatar's private properties are now these. */
+  privateProperties(properties: Properties): void;
   /** A server took the session: at first, after a redirect, or after a loss. */
   connected(url: string): void;
   /** The server is gone or silent. The set is kept, and grows old until the next `connected`. */
@@ -42,6 +45,7 @@ const NAMES: Record<Name, true> = {
   frame: true,
   moved: true,
   message: true,
+  privateProperties: true,
   connected: true,
   lost: true,
   turnedAway: true,

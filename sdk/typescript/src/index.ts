@@ -19,15 +19,18 @@ export type { ClientEvents } from "./events.js";
 export { Interpolator, type InterpolatorOptions } from "./interpolator.js";
 export type { Options } from "./options.js";
 export type { Garment, NewGarment, OutfitPatch } from "./outfits.js";
+export type { Expected, Properties, PropertyPatch } from "./properties.js";
 export { CAMERA_LAYER, type Control, SOMEONE_ELSE, type ViewSettings } from "./rights.js";
 export type { Ban, Movement, Parcel, Reserved, Rules } from "./rules.js";
 export type { Addressee, Call, CallHandler } from "./talk.js";
 export type {
+  Avatar,
   Camera,
   Condition,
   InTerm,
   NewChild,
   NewObject,
+  OnValues,
   Patch,
   Place,
   Pose,

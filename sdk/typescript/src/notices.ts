@@ -9,9 +9,11 @@ import {
   refusalOf,
 } from "./errors.js";
 import { type Garment, readGarmentMessage, readOffset, readRotation } from "./outfits.js";
+import { type PrivateProperties, readPrivateProperties, readProperty } from "./properties.js";
 import { type Reader } from "./reader.js";
 import { type Control, readControlMessage, type ViewSettings } from "./rights.js";
 import { readRuleInto, readRules } from "./rules.js";
+import { nothingSaved, readSaved } from "./saved.js";
 import { type Heard, readTalk } from "./talk.js";
 import type { Scan, World, WorldObject } from "./world.js";
 
@@ -38,6 +40,7 @@ export interface Notice {
   ping?: number;
   report?: boolean;
   credit?: number;
+  privateProperties?: PrivateProperties;
   talk?: Heard;
   greeting?: Greeting;
   moved?: boolean;
@@ -51,6 +54,8 @@ export interface Answer<T> {
   outcome: T | Refusal;
   /** What the server has to add to a refusal. */
   explanation?: string;
+  /** For a service's read of an id that has no object: the avatar that is logged out, with all that is saved for it. */
+  saved?: T;
 }
 
 export interface ScanPage extends Answer<Scan> {
@@ -112,6 +117,7 @@ export function readNotice(message: Reader): Notice {
     17: (field) => (notice.moved = field.varint() !== 0),
     18: (field) => (notice.part = { isLast: field.varint() === LAST_PART }),
     33: (field) => explanations.set(...readExplanation(field)),
+    34: (field) => (notice.privateProperties = readPrivateProperties(field)),
     46: (field) => (notice.credit = field.varint()),
     45: (field) => (notice.report = field.varint() !== 0),
     70: (field) => (notice.talk = readTalk(field)),
@@ -187,11 +193,19 @@ function readClose(message: Reader): Close {
 
 function readReading(message: Reader): Answer<WorldObject> {
   const answer: Answer<WorldObject> = { number: 0, outcome: "UNKNOWN_ID" };
+  let saved: Partial<WorldObject> | undefined;
   message.fields({
     1: (field) => (answer.number = field.varint()),
     2: (field) => (answer.outcome = refusalOf(field.varint())),
     3: (field) => (answer.outcome = readObject(field)),
+    // Only a client that would be told what is saved is told the revocations.
+    4: (field) => {
+      field.nested();
+      saved ??= {};
+    },
+    5: (field) => (saved = { ...saved, ...readSaved(field) }),
   });
+  if (saved && answer.outcome === "UNKNOWN_ID") answer.saved = { ...nothingSaved(), ...saved };
   return answer;
 }
 
@@ -263,14 +277,7 @@ function readObject(message: Reader): WorldObject {
     14: (field) => addSettings({ threshold: field.string() }),
     15: (field) => addSettings({ layers: field.varints() }),
     16: (field) => (rights.area = readArea(field)),
-    11: (field) => {
-      let [number, value] = [0, NO_BYTES];
-      field.fields({
-        1: (field) => (number = field.varint()),
-        2: (field) => (value = field.bytes()),
-      });
-      properties.set(number, value);
-    },
+    11: (field) => properties.set(...readProperty(field)),
     7: (field) => Object.assign(object, { parent: field.varint() }),
     12: (field) => (object.place = readOffset(field)),
     20: (field) => Object.assign(object, { isFeatured: field.varint() !== 0 }),

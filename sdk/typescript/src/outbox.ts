@@ -11,6 +11,8 @@ interface Waiting<T> {
   replaced: number[];
   encoded: Encoded;
   subject: string;
+  /** Whether what is saved for an avatar will do in place of an object. */
+  takesSaved: boolean;
   /** The last one that had been read when it was first sent. */
   timestamp?: Uint8Array;
   /** Whether it has been on an earlier connection. */
@@ -55,11 +57,20 @@ export class Outbox<T> {
   }
 
   /** Keeps what `encode` makes from the next number. `subject` names it in a refusal. */
-  push(subject: string, encode: (number: number) => Encoded): Promise<T> {
+  push(subject: string, encode: (number: number) => Encoded, takesSaved = false): Promise<T> {
     const number = ++this.#numbers.last;
     return new Promise((resolve, reject) => {
       const encoded = encode(number);
-      const waiting = { number, replaced: [], encoded, subject, isResent: false, resolve, reject };
+      const waiting = {
+        number,
+        replaced: [],
+        encoded,
+        subject,
+        takesSaved,
+        isResent: false,
+        resolve,
+        reject,
+      };
       this.#unsent.set(number, waiting);
     });
   }
@@ -114,12 +125,14 @@ export class Outbox<T> {
     return this.#inFlight.has(number);
   }
 
-  answer({ number, outcome, explanation }: Answer<T>): void {
+  answer({ number, outcome, explanation, saved }: Answer<T>): void {
     const waiting = this.#inFlight.get(number) ?? this.#replaced.get(number);
     if (!waiting) throw new MalformedError("an answer names a request that is not waiting for one");
     this.#inFlight.delete(number);
     if (this.#replaced.delete(number)) this.#replacedInFlight--;
-    if (isRefusal(outcome)) waiting.reject(new RefusedError(outcome, waiting.subject, explanation));
+    if (saved && waiting.takesSaved) waiting.resolve(saved);
+    else if (isRefusal(outcome))
+      waiting.reject(new RefusedError(outcome, waiting.subject, explanation));
     else waiting.resolve(outcome);
   }
 

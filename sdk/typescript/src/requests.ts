@@ -2,6 +2,7 @@
 
 import type { Area } from "./areas.js";
 import type { NewGarment } from "./outfits.js";
+import type { Expected, ExpectedValues } from "./properties.js";
 import type { Ban, Reserved } from "./rules.js";
 import type { Addressee } from "./talk.js";
 import * as utf8 from "./utf8.js";
@@ -83,9 +84,7 @@ export function change(sequence: number, it: Change): Encoded {
     ...optional(8, expectedVersion),
     ...optional(9, parent === null ? 0 : parent),
     ...(offset ? triple(10, zigzag(offset.x), zigzag(offset.y), zigzag(offset.z)) : []),
-    ...Object.entries(it.properties ?? {}).flatMap(([which, value]) =>
-      message(11, [...number(1, Number(which)), ...bytes(2, value ?? [])]),
-    ),
+    ...properties(11, it.properties),
     ...rights(it),
     ...optional(25, it.radiusMm),
     ...(it.area ? area(26, it.area) : []),
@@ -94,7 +93,20 @@ export function change(sequence: number, it: Change): Encoded {
     ...rules(it),
     ...number(33, Number(it.acknowledgesMoves ?? false)),
     ...optional(34, it.acknowledgedMove),
+    ...(it.expected ? message(35, message(6, expected(it.expected))) : []),
   ]);
+}
+
+function properties(field: number, values: ExpectedValues = {}): Encoded {
+  const each = Object.entries(values).map(([which, value]) =>
+    message(field, number(1, Number(which)).concat(bytes(2, value ?? []))),
+  );
+  return ([] as Encoded).concat(...each);
+}
+
+function expected(it: Expected): Encoded {
+  const owner = it.owner === undefined ? [] : message(3, utf8.encode(it.owner ?? ""));
+  return properties(1, it.properties).concat(properties(2, it.privateProperties), owner);
 }
 
 function area(field: number, { minX, minY, maxX, maxY }: Area): Encoded {
@@ -115,7 +127,13 @@ function garment(slot: number, worn: NewGarment | null): Encoded {
   ]);
 }
 
-function rules({ owner, reserved, movement, isForAvatar = false }: Change): Encoded {
+function rules({
+  owner,
+  reserved,
+  movement,
+  isForAvatar = false,
+  privateProperties,
+}: Change): Encoded {
   const ofMovement = movement && [
     ...optional(1, movement.topSpeedMmPerS),
     ...number(2, Number(movement.forbidsTeleports ?? false)),
@@ -125,14 +143,17 @@ function rules({ owner, reserved, movement, isForAvatar = false }: Change): Enco
     ...(reserved ? message(2, reservedFields(reserved)) : []),
     ...(ofMovement ? message(3, ofMovement) : []),
     ...number(4, Number(isForAvatar)),
+    ...properties(5, privateProperties),
   ]);
 }
 
-function reservedFields({ data, size, outfit, properties = [] }: Reserved): Encoded {
+function reservedFields(reserved: Reserved): Encoded {
+  const { data, size, outfit, properties: numbers = [], deletion, place, layer } = reserved;
   const byte = (at: number) =>
-    properties.reduce((bits, it) => bits | (it >> 3 === at ? 1 << (it & 7) : 0), 0);
+    numbers.reduce((bits, it) => bits | (it >> 3 === at ? 1 << (it & 7) : 0), 0);
   const flags = [data, size, outfit].flatMap((isSet, at) => number(at + 1, isSet ? 1 : 0));
-  return [...flags, (4 << 3) | FIXED_64, ...[0, 1, 2, 3, 4, 5, 6, 7].map(byte)];
+  const locks = [deletion, place, layer].flatMap((isSet, at) => number(at + 5, isSet ? 1 : 0));
+  return [...flags, (4 << 3) | FIXED_64, ...[0, 1, 2, 3, 4, 5, 6, 7].map(byte), ...locks];
 }
 
 /** What a change says of layers, control and a viewer's settings. */

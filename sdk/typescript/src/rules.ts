@@ -1,6 +1,7 @@
 // A game's own rules: their types, and how they are read.
 
 import { type Area, readArea } from "./areas.js";
+import { type Properties, readProperty } from "./properties.js";
 import type { Reader } from "./reader.js";
 import type { Scan } from "./world.js";
 
@@ -11,6 +12,10 @@ export interface Reserved {
   readonly outfit?: boolean;
   /** Their numbers. */
   readonly properties?: readonly number[];
+  /** The locks, which no avatar may have: no player deletes it, moves it, or changes its layer. */
+  readonly deletion?: boolean;
+  readonly place?: boolean;
+  readonly layer?: boolean;
 }
 
 /** How players may move an avatar or a vehicle. */
@@ -48,14 +53,16 @@ export interface Ban {
 export const [MAX_ACCOUNT_BYTES, MAX_REASON_BYTES, MAX_PARCEL_ACCOUNTS] = [256, 1024, 128];
 
 /** An object's rules, as a read or a scan carries them. */
-export function readRules(message: Reader): Rules {
+export function readRules(message: Reader): Rules & { privateProperties?: Properties } {
+  const privateProperties = new Map<number, Uint8Array>();
   const rules: { owner?: string; reserved?: Reserved; movement?: Movement } = {};
   message.fields({
     1: (field) => (rules.owner = field.string()),
     2: (field) => (rules.reserved = readReserved(field)),
     3: (field) => (rules.movement = readMovement(field)),
+    5: (field) => privateProperties.set(...readProperty(field)),
   });
-  return rules;
+  return privateProperties.size > 0 ? { ...rules, privateProperties } : rules;
 }
 
 /** Adds one of a scan's rules to its parcels or its bans. */
@@ -66,7 +73,7 @@ export function readRuleInto({ parcels, bans }: Scan, message: Reader): void {
   });
 }
 
-function readReserved(message: Reader): Reserved {
+export function readReserved(message: Reader): Reserved {
   const reserved = { data: false, size: false, outfit: false, properties: [] as number[] };
   const numbers = (byte: number, at: number) =>
     [0, 1, 2, 3, 4, 5, 6, 7].filter((bit) => byte & (1 << bit)).map((bit) => 8 * at + bit);
@@ -75,11 +82,14 @@ function readReserved(message: Reader): Reserved {
     2: (field) => (reserved.size = field.varint() !== 0),
     3: (field) => (reserved.outfit = field.varint() !== 0),
     4: (field) => (reserved.properties = [...field.bytes(8)].flatMap(numbers)),
+    5: (field) => Object.assign(reserved, { deletion: field.varint() !== 0 }),
+    6: (field) => Object.assign(reserved, { place: field.varint() !== 0 }),
+    7: (field) => Object.assign(reserved, { layer: field.varint() !== 0 }),
   });
   return reserved;
 }
 
-function readMovement(message: Reader): Movement {
+export function readMovement(message: Reader): Movement {
   const movement: { topSpeedMmPerS?: number; forbidsTeleports: boolean } = {
     forbidsTeleports: false,
   };

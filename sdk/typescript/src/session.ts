@@ -13,6 +13,7 @@ import { type Close, NO_BYTES, type Notice, readNotice, type Redirect } from "./
 import type { Options } from "./options.js";
 import { Outbox } from "./outbox.js";
 import { Pieces } from "./pieces.js";
+import { OwnPrivate } from "./properties.js";
 import { Pulse } from "./pulse.js";
 import { Reader } from "./reader.js";
 import * as requests from "./requests.js";
@@ -55,6 +56,7 @@ export class Session {
     dropped: (count) => this.listeners.tell("dropped", count),
     settings: (settings) => this.listeners.tell("settings", settings),
   });
+  readonly ownPrivate = new OwnPrivate();
   readonly changes = new Outbox<number>();
   readonly queries = new Outbox<WorldObject | Scan>();
   /** A parcel or a ban may wait as long as a region has stopped, so none takes a read's place. */
@@ -130,13 +132,18 @@ export class Session {
   }
 
   /** Queues a request. Those of one turn of the event loop are sent together. */
-  ask<T>(outbox: Outbox<T>, subject: string, encode: (n: number) => requests.Encoded): Promise<T> {
+  ask<T>(
+    outbox: Outbox<T>,
+    subject: string,
+    encode: (n: number) => requests.Encoded,
+    takesSaved = false,
+  ): Promise<T> {
     if (this.#end) throw this.#end;
     if (outbox.size >= MAX_UNANSWERED) {
       throw new FullError("too many requests are waiting for their answers; let some finish first");
     }
     this.#flushSoon();
-    return outbox.push(subject, encode);
+    return outbox.push(subject, encode, takesSaved);
   }
 
   /** Queues a change. While the server is overloaded, a move may stand for the last one. */
@@ -330,6 +337,9 @@ export class Session {
     if (isServed) this.#tellConnected(connection.url);
     if (notice.stoppedRegions) this.listeners.tell("regionsStopped", notice.stoppedRegions);
     this.#takeFlags(notice);
+    if (notice.privateProperties && this.ownPrivate.take(notice.privateProperties)) {
+      this.listeners.tell("privateProperties", this.ownPrivate.properties);
+    }
     this.#takeTalk(connection, notice);
     if (notice.part) {
       const whole = pieces.addPart(frame.rest(), notice.part.isLast);

@@ -1,5 +1,6 @@
 import type { Area } from "./areas.js";
 import type { Garment, OutfitPatch } from "./outfits.js";
+import type { Expected, Properties, PropertyPatch } from "./properties.js";
 import type { Access, Control, ControlChange, ViewSettings } from "./rights.js";
 import type { Ban, Parcel, Rules } from "./rules.js";
 
@@ -37,7 +38,9 @@ export interface WorldObject extends Pose, Rules {
   /** Whether a client has logged in as it. */
   readonly isAvatar: boolean;
   /** Its values by number, from 0 to 63. None is empty. */
-  readonly properties: ReadonlyMap<number, Uint8Array>;
+  readonly properties: Properties;
+  /** Its private values, if it has any, in a read or a scan by a service or in a read by its own player. */
+  readonly privateProperties?: Properties;
   /** What it wears, by slot, if it is an avatar that wears anything. */
   readonly outfit?: ReadonlyMap<number, Garment>;
   /** The version at which a service moved this avatar, until its client has acknowledged that. */
@@ -57,6 +60,11 @@ export interface WorldObject extends Pose, Rules {
   readonly area?: Area;
 }
 
+/** An avatar. If it is logged out, its `version` is 0, and it has only what is saved for its next login. */
+export interface Avatar extends WorldObject {
+  readonly privateProperties: Properties;
+}
+
 /** What is fixed when a world is created. */
 export interface World {
   readonly name: string;
@@ -73,8 +81,9 @@ export interface World {
 export interface Patch extends Partial<Pose>, Rules {
   readonly data?: Uint8Array;
   /** The properties to set, by number. `null` or an empty value clears one. The rest are kept. */
-  readonly properties?:
-    { readonly [number: number]: Uint8Array | null } | ReadonlyMap<number, Uint8Array | null>;
+  readonly properties?: PropertyPatch;
+  /** For a service: the same for the values that no other player is sent. */
+  readonly privateProperties?: PropertyPatch;
   /** For an avatar: the garments to put on or take off. A login names all that it wears. */
   readonly outfit?: OutfitPatch;
   /** For a service that sets an avatar's rules: the id is an avatar's, and it may be logged out. */
@@ -120,6 +129,11 @@ export interface Condition {
   readonly expectedVersion?: number;
 }
 
+/** Makes a service's update or deletion depend on the object's values. */
+export interface OnValues {
+  readonly expected?: Expected;
+}
+
 /** Who gets an event, among those who see its object. */
 export interface Reach {
   /** Only those no farther than this. */
@@ -127,7 +141,7 @@ export interface Reach {
 }
 
 /** One request to alter one object. */
-export interface Change extends Patch, Condition, Reach {
+export interface Change extends Patch, Condition, OnValues, Reach {
   readonly verb: "update" | "create" | "login" | "delete" | "deleteWithChildren" | "emit";
   readonly id: number;
   readonly layers?: readonly number[];

@@ -1,4 +1,4 @@
-// Runs the examples of docs/building/recipes.md and rules.md, against what would be published.
+// Runs the examples of docs/building/recipes.md, rules.md and economy.md, against what would be published.
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
@@ -29,8 +29,14 @@ const RULES = {
   "rules/ban": "BANNED\n",
 };
 
+const ECONOMY = {
+  "economy/gold": "The game reads 100\nAda has 100\nBob reads undefined\n",
+  "economy/purchase": "WRONG_VALUE\nAda has 70 left\n",
+  "economy/lock": "RESERVED\nRESERVED\n",
+};
+
 function assertShown(name: string) {
-  const guide = `docs/building/${name.startsWith("rules/") ? "rules" : "recipes"}.md`;
+  const guide = `docs/building/${name.includes("/") ? name.split("/")[0] : "recipes"}.md`;
   const isShown = readText(guide).includes(readText(`sdk/typescript/examples/${name}.mjs`));
   assert.ok(isShown, `copy examples/${name}.mjs into ${guide}`);
 }
@@ -38,7 +44,8 @@ function assertShown(name: string) {
 test("each recipe is in the guide, and runs", { timeout: 120_000 }, async (t) => {
   const { servers } = await startCluster(t, 3);
   assertShown("rules/cast");
-  for (const [name, expected] of Object.entries({ ...RECIPES, ...RULES })) {
+  assertShown("economy/purse");
+  for (const [name, expected] of Object.entries({ ...RECIPES, ...RULES, ...ECONOMY })) {
     assertShown(name);
     const args = [`examples/${name}.mjs`, servers[0]!];
     const { stdout } = await promisify(execFile)("node", args, { cwd: SDK, signal: t.signal });

@@ -157,6 +157,7 @@ test("a visitor does all that the town offers", PATIENCE, async (t) => {
         await says(other, "why", words);
       }
       await until(() => all().some((it) => text(it.outfit?.get(0)?.data) === "hat"));
+      await says(other, "purse", /^20 gold/);
       const cup = { id: 6_000_001, sizeMm: 300, data: new TextEncoder().encode("cup") };
       await world.create({ ...cup, place: (await me()).place, isClaimable: true });
       await pressE("pick up the cup");
@@ -188,10 +189,12 @@ test("a visitor does all that the town offers", PATIENCE, async (t) => {
       hadHat: true,
       answer: "The brown plot is yours already.",
     });
+    await says(other, "purse", /^20 gold/);
   });
 
   await t.test("a second renter is told who has the plot", async () => {
     assert.match((await rent(page)).answer, /has the plot/);
+    await says(page, "purse", /^70 gold/);
   });
 
   await t.test("a double E claims a cup once", async () => {
@@ -251,6 +254,19 @@ test("a visitor does all that the town offers", PATIENCE, async (t) => {
     assert.doesNotMatch((await other.textContent("#servers"))!, /is dead/);
   });
   assert.deepEqual(errors, []);
+});
+
+test("no control can be used before the page listens to it", PATIENCE, async (t) => {
+  const { site } = await startDemo(t);
+  const { page } = await openPage(t, { deviceScaleFactor: 0.25 });
+  await page.addInitScript("WebSocket.prototype.send = () => {}");
+  await page.goto(site);
+  const usable = await page.evaluate(() =>
+    [...document.querySelectorAll("a, button, input, #map")]
+      .filter((it) => !it.closest("[inert], [hidden], :disabled"))
+      .map((it) => it.outerHTML),
+  );
+  assert.deepEqual(usable, []);
 });
 
 /** A visitor stands by a cup, so far from the start that a login there doesn't see it. */

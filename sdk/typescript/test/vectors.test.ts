@@ -5,8 +5,10 @@ import { test } from "node:test";
 
 import { MalformedError } from "../src/errors.js";
 import { readNotice } from "../src/notices.js";
+import { OwnPrivate } from "../src/properties.js";
 import { Reader } from "../src/reader.js";
 import * as requests from "../src/requests.js";
+import { nothingSaved } from "../src/saved.js";
 import { ObjectSet } from "../src/set.js";
 import type { Change, WorldObject } from "../src/world.js";
 import { readText } from "./files.js";
@@ -273,8 +275,45 @@ test("parts, pages and revocations in a reading are decoded as the vectors say",
   };
   assert.deepEqual(read("page").scans, [{ number: 1, outcome, moreFollow: true }]);
   assert.deepEqual(read("reading_with_revocations").readings, [
-    { number: 1, outcome: "UNKNOWN_ID" },
+    { number: 1, outcome: "UNKNOWN_ID", saved: nothingSaved() },
   ]);
+});
+
+test("private properties, conditions and locks are as the vectors say", () => {
+  const values = (value: number) => ({ 0: null, 63: bytes(value) });
+  const change = requests.change(1, {
+    verb: "update",
+    id: 7,
+    reserved: { deletion: true, layer: true, properties: [1] },
+    privateProperties: values(1),
+    expected: { properties: values(2), privateProperties: values(3), owner: null },
+  });
+  const submit = requests.submit(0, { changes: [change], timestamp: undefined, isResent: false });
+  assert.equal(hex(submit), vector("submit_economy"));
+
+  const { readings, privateProperties } = readNotice(unhex(vector("notice_economy")));
+  const purse = (value: number) => new Map([[63, bytes(value)]]);
+  assert.deepEqual(privateProperties, { properties: purse(1), version: 2, revision: 3 });
+  const saved = readings[0]!.saved!;
+  assert.deepEqual(
+    [saved.place, saved.properties, saved.privateProperties],
+    [POSE.place, purse(2), purse(1)],
+  );
+});
+
+test("private properties are news only if they are newer, and differ", () => {
+  const own = new OwnPrivate();
+  const told = [
+    [5, 2, 10],
+    [5, 1, 20],
+    [4, 9, 30],
+    [6, 2, 10],
+    [6, 3, 40],
+  ] as const;
+  const news = told.map(([version, revision, gold]) =>
+    own.take({ version, revision, properties: new Map([[0, bytes(gold)]]) }),
+  );
+  assert.deepEqual(news, [true, false, false, false, true]);
 });
 
 test("fields from a later version of the protocol are skipped", () => {

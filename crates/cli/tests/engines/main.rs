@@ -71,6 +71,18 @@ fn csharp_covers_the_protocol() {
 }
 
 #[test]
+fn c_keeps_an_economy() {
+    let mut stage = Stage::secure(1);
+    stage.pass(&mut stage.c("tests/economy.c"));
+}
+
+#[test]
+fn csharp_keeps_an_economy() {
+    let mut stage = Stage::secure(1);
+    stage.pass(stage.csharp("Tests~").arg("economy"));
+}
+
+#[test]
 fn c_refuses_an_oversized_request_by_name_and_goes_on() {
     let mut stage = Stage::open(1);
     stage.pass(stage.c("tests/oversized.c").arg(sdk("oversized.txt")));

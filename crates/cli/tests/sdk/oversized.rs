@@ -1,7 +1,7 @@
 //! The cases of `sdk/oversized.txt`, which the tests of every SDK read, and those that only Rust can write.
 
 use meridian_client::{
-    Account, Area, Change, Client, Data, Edit, Error, Extras, Garment, Layer, ObjectId, Refusal,
+    Account, Area, Change, Client, Data, Edit, Error, Expected, Extras, Garment, Layer, ObjectId, Patch, Refusal,
     RegionId, RulesPatch,
 };
 
@@ -23,6 +23,15 @@ async fn ask(client: &Client, kind: &str, size: usize) -> Result<(), Error> {
         "data" => client.create(ObjectId(3), person(HERE), bytes).await.map(drop),
         "event" => client.emit(CUP, bytes, None).await.map(drop),
         "property" => client.set_properties(CUP, &[(0, bytes)]).await.map(drop),
+        "private" => client.update(CUP, Patch::of_private([(0, bytes)])).await.map(drop),
+        "expected" => {
+            let private = [(0, bytes)].into_iter().collect();
+            client.update_if(CUP, Expected { private, ..Expected::default() }, Patch::default()).await.map(drop)
+        }
+        "expected-owner" => {
+            let expected = Expected { owner: Some(name), ..Expected::default() };
+            client.update_if(CUP, expected, Patch::default()).await.map(drop)
+        }
         "garment" => {
             let garment = Garment { size_mm: 1, data: bytes.into(), ..Garment::default() };
             client.put_on(CUP, [(0, garment)].into_iter().collect()).await.map(drop)

@@ -16,7 +16,7 @@ use tokio::{
 
 use super::{
     Listener, Observer,
-    driver::{self, Shared, State, Waiting},
+    driver::{self, Reading, Shared, State, Waiting},
 };
 use crate::{
     Config, Error, Scan,
@@ -153,7 +153,7 @@ impl Client {
         answer(Arc::clone(&self.shared), asked)
     }
 
-    /// The same for an import's change. The proviso must [suit](Proviso::suits) it.
+    /// The same for a service's change that has a condition. The proviso must [suit](Proviso::suits) it.
     pub fn write_with(
         &self,
         change: Change,
@@ -342,9 +342,13 @@ impl Client {
 
     /// Reads one object, no older than any change that was acknowledged before this call.
     pub fn read(&self, id: ObjectId) -> impl Future<Output = Result<Object, Error>> + use<> {
+        let answer = self.reading(id);
+        async move { Ok(answer.await?.result?) }
+    }
+
+    pub(super) fn reading(&self, id: ObjectId) -> impl Future<Output = Result<Reading, Error>> + use<> {
         let asked = self.ask(|state| state.session.read(id), |state| &mut state.reads);
-        let answer = answer(Arc::clone(&self.shared), asked);
-        async move { Ok(answer.await?.0?) }
+        answer(Arc::clone(&self.shared), asked)
     }
 
     /// For a service or an operator: the layers that are revoked for an avatar, logged in or not.
@@ -352,10 +356,10 @@ impl Client {
         &self,
         avatar: ObjectId,
     ) -> impl Future<Output = Result<Layers, Error>> + use<> {
-        let asked = self.ask(|state| state.session.read(avatar), |state| &mut state.reads);
-        let answer = answer(Arc::clone(&self.shared), asked);
+        let answer = self.reading(avatar);
         async move {
-            match answer.await? {
+            let Reading { result, revoked, .. } = answer.await?;
+            match (result, revoked) {
                 (_, Some(revoked)) => Ok(revoked),
                 // It is a player who asks.
                 (Ok(_) | Err(Refusal::UnknownId), None) => Err(Refusal::Forbidden.into()),
@@ -401,10 +405,10 @@ impl Client {
     }
 
     /// Starts a queue of news. It begins with an enter for each object already in the set.
-    /// Then come the viewer's settings, if it has any, and any messages and calls that found no listener.
+    /// Then come the viewer's settings and private properties, if it has any, and any messages and calls that found no listener.
     pub fn listen(&self) -> Listener {
         let State { session, audience, .. } = &mut *self.shared.lock();
-        let listener = audience.join(session.set(), Arc::clone(&self.shared.changed));
+        let listener = audience.join(session.set(), session.private_properties(), Arc::clone(&self.shared.changed));
         if let Some(error) = session.end() {
             audience.end(error);
         }
@@ -530,7 +534,7 @@ fn check_size(edit: &Edit) -> Result<(), Refusal> {
     }
     owner_in(edit).map_or(Ok(()), check_name)?;
     edit.outfit().map_or(Ok(()), Outfit::validate)?;
-    edit.properties().map_or(Ok(()), Properties::validate)
+    edit.properties().into_iter().chain(edit.private()).try_for_each(Properties::validate)
 }
 
 type Asked<T> = Result<oneshot::Receiver<Result<T, Refusal>>, Error>;

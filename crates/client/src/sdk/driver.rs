@@ -7,7 +7,7 @@ use std::{
 };
 
 use futures_util::FutureExt;
-use meridian_world::{HashMap, Layers, Moment, Object, ObjectId, Place, Refusal, Version};
+use meridian_world::{HashMap, Layers, Moment, Object, ObjectId, Place, Refusal, SavedRule, Version};
 use tokio::{
     sync::{Notify, oneshot, watch},
     task::JoinHandle,
@@ -40,13 +40,20 @@ pub(super) struct State {
     pub writes: Waiting<Version>,
     pub moves: Moves,
     pub displacement: Displacement,
-    pub reads: Waiting<(Result<Object, Refusal>, Option<Layers>)>,
+    pub reads: Waiting<Reading>,
     pub scans: Waiting<Box<Scan>>,
     pub talks: Waiting<Vec<u8>, Failure>,
     welcome: Option<oneshot::Sender<Result<(), Refusal>>>,
     sockets: HashMap<ConnectionId, (JoinHandle<()>, Arc<Pipe>)>,
     /// The tasks of sockets that have just been closed.
     closing: Vec<JoinHandle<()>>,
+}
+
+/// As in [`Event::Read`].
+pub(super) struct Reading {
+    pub result: Result<Object, Refusal>,
+    pub revoked: Option<Layers>,
+    pub saved: Vec<SavedRule>,
 }
 
 /// Callers by their request's number. One that is dropped learns why from the session.
@@ -212,13 +219,16 @@ impl State {
                     self.moves.answer((id, sequence), outcome, &mut self.session);
                     resolve(&mut self.writes, sequence, outcome);
                 }
-                Event::Read { request, result, revoked } => {
-                    resolve(&mut self.reads, request, Ok((result, revoked)))
+                Event::Read { request, result, revoked, saved } => {
+                    resolve(&mut self.reads, request, Ok(Reading { result, revoked, saved }))
                 }
                 Event::Scanned { request, result } => resolve(&mut self.scans, request, result),
                 Event::Talked { request, result } => resolve(&mut self.talks, request, result),
                 Event::Called(call) => self.audience.tell_or_keep(News::Called(call)),
                 Event::Message(payload) => self.audience.tell_or_keep(News::Message(payload)),
+                Event::PrivateProperties(now) => {
+                    self.audience.tell(|| News::PrivateProperties(now.clone()))
+                }
                 Event::Status(status) => {
                     let is_welcome = matches!(status, Status::Connected { .. });
                     if let Some(caller) = self.welcome.take_if(|_| is_welcome) {

@@ -6,6 +6,7 @@ mod client;
 mod clock;
 mod displacement;
 mod driver;
+mod economy;
 mod moves;
 mod news;
 mod pipe;

@@ -10,7 +10,7 @@ use std::{
 };
 
 use meridian_protocol::frame;
-use meridian_world::{Blob, Moment, Object, ObjectId, Pose, Version, ViewSettings, World};
+use meridian_world::{Blob, Moment, Object, ObjectId, Pose, Properties, Version, ViewSettings, World};
 use tokio::sync::{Notify, mpsc};
 
 use super::{
@@ -45,6 +45,8 @@ pub enum News {
     Called(Box<Call>),
     /// A service has sent this player a message.
     Message(Vec<u8>),
+    /// The avatar's private properties are now these.
+    PrivateProperties(Properties),
     /// Something changed about the service.
     Status(Status),
 }
@@ -170,13 +172,16 @@ impl Audience {
     }
 
     /// Adds a listener, who first hears an enter for each object that is already in the set.
-    pub fn join(&mut self, set: &frame::Set, changed: Arc<Notify>) -> Listener {
+    pub fn join(&mut self, set: &frame::Set, private: &Properties, changed: Arc<Notify>) -> Listener {
         let (sender, news) = mpsc::channel(set.len() + self.kept.len() + MAX_UNREAD);
         for object in set.iter() {
             _ = sender.try_send(Some(News::Enter(object.clone())));
         }
         if *set.settings() != ViewSettings::NONE {
             _ = sender.try_send(Some(News::Settings(set.settings().clone())));
+        }
+        if !private.is_empty() {
+            _ = sender.try_send(Some(News::PrivateProperties(private.clone())));
         }
         for news in mem::take(&mut self.kept) {
             _ = sender.try_send(Some(news));
@@ -287,7 +292,7 @@ mod tests {
     #[tokio::test]
     async fn a_listener_that_falls_behind_is_told_so_and_never_sees_a_gap() {
         let mut audience = Audience::default();
-        let mut listener = audience.join(&frame::Set::default(), Arc::default());
+        let mut listener = audience.join(&frame::Set::default(), &Properties::NONE, Arc::default());
         let leave = |id| News::Leave(ObjectId(id as u64));
         (0..=MAX_UNREAD).for_each(|id| audience.tell(|| leave(id)));
         for id in 0..MAX_UNREAD {
@@ -302,7 +307,7 @@ mod tests {
         for looks in [false, true] {
             let mut audience = Audience::default();
             let [_slow, mut other] =
-                [(); 2].map(|()| audience.join(&frame::Set::default(), Arc::default()));
+                [(); 2].map(|()| audience.join(&frame::Set::default(), &Properties::NONE, Arc::default()));
             audience.end_frame();
             audience.tell(|| News::Dropped(1));
             assert_eq!(audience.untaken_frames(Moment(0)).0, 1);
@@ -320,14 +325,14 @@ mod tests {
         let mut set = frame::Set::default();
         // An empty frame whose extension names no threshold, and the layer 7.
         set.apply(&[1, 0, 0, 0, 0, 0, 3, 2, 0, 7], |_| {}).unwrap();
-        let mut listener = Audience::default().join(&set, Arc::default());
+        let mut listener = Audience::default().join(&set, &Properties::NONE, Arc::default());
         assert_eq!(listener.next().await, Ok(News::Settings(set.settings().clone())));
     }
 
     #[test]
     fn a_game_that_leaves_its_listener_unread_goes_by_the_set() {
         let mut audience = Audience::default();
-        let _unread = audience.join(&frame::Set::default(), Arc::default());
+        let _unread = audience.join(&frame::Set::default(), &Properties::NONE, Arc::default());
         audience.end_frame();
         audience.note_look();
         for (second, expected) in [(0, false), (1, true)] {
@@ -340,7 +345,7 @@ mod tests {
     async fn a_listener_that_comes_too_late_for_some_messages_is_told_so() {
         let mut audience = Audience::default();
         (0..=MAX_KEPT).for_each(|_| audience.tell_or_keep(News::Message(Vec::new())));
-        let mut listener = audience.join(&frame::Set::default(), Arc::default());
+        let mut listener = audience.join(&frame::Set::default(), &Properties::NONE, Arc::default());
         for _ in 0..MAX_KEPT {
             assert_eq!(listener.next().await, Ok(News::Message(Vec::new())));
         }
@@ -350,7 +355,7 @@ mod tests {
     #[tokio::test]
     async fn frames_count_as_untaken_only_while_their_listener_is_being_read() {
         let mut audience = Audience::default();
-        let mut listener = audience.join(&frame::Set::default(), Arc::default());
+        let mut listener = audience.join(&frame::Set::default(), &Properties::NONE, Arc::default());
         for id in 1..=3 {
             audience.tell(|| News::Leave(ObjectId(id)));
             audience.end_frame();

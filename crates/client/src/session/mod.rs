@@ -11,7 +11,7 @@ use meridian_protocol::{
     wire::{self, request::Kind},
 };
 use meridian_world::{
-    Change, CutRequest, Moment, ObjectId, Proviso, Refusal, RegionId, Ruling, SavedRule, Stamp,
+    Change, CutRequest, Moment, ObjectId, Properties, Proviso, Refusal, RegionId, Ruling, SavedRule, Stamp,
     World,
 };
 use prost::Message;
@@ -19,7 +19,7 @@ use smallvec::SmallVec;
 
 use crate::{
     Action, Config, ConnectionId, Error, Event, Holder, Status, dialer::Dialer, outbox::Outbox,
-    pieces::Pieces, pulse::Pulse, queue::Queue, reports::Reports, roster::Roster, spare::Spare,
+    pieces::Pieces, private::OwnPrivate, pulse::Pulse, queue::Queue, reports::Reports, roster::Roster, spare::Spare,
     talk::Talk, transfer::Transfer,
 };
 
@@ -37,6 +37,7 @@ use crate::{
 pub struct Session<S = Set> {
     config: Config,
     set: S,
+    private: OwnPrivate,
     floor: SmallVec<[u8; 64]>,
     ticket: Vec<u8>,
     world: Option<World>,
@@ -83,6 +84,7 @@ impl<S: Holder> Session<S> {
             dialer: Dialer::new(roster, config.patience),
             config,
             set: S::default(),
+            private: OwnPrivate::default(),
             floor: SmallVec::new(),
             ticket: Vec::new(),
             world: None,
@@ -108,6 +110,11 @@ impl<S: Holder> Session<S> {
     /// What the viewer sees.
     pub fn set(&self) -> &S {
         &self.set
+    }
+
+    /// Those of the viewer's own avatar, as a server last told them.
+    pub fn private_properties(&self) -> &Properties {
+        self.private.properties()
     }
 
     /// The world, once a server has described it.
@@ -137,6 +144,10 @@ impl<S: Holder> Session<S> {
 
     /// Queues a change, and returns its sequence number. They count from 1.
     pub fn submit(&mut self, change: Change) -> Result<u64, Error> {
+        self.queue(change, None)
+    }
+
+    fn queue(&mut self, change: Change, proviso: Option<Proviso>) -> Result<u64, Error> {
         self.check_room()?;
         // On the wire, the parent 0 means none.
         if change.edit.parent() == Some(ObjectId(0)) {
@@ -149,12 +160,17 @@ impl<S: Holder> Session<S> {
         {
             *near = place;
         }
-        Ok(self.outbox.push_change(change))
+        Ok(self.outbox.push_change(change, proviso))
     }
 
-    /// The same for an import's change.
+    /// The same for a service's change that has a condition.
     pub fn submit_with(&mut self, change: Change, proviso: Proviso) -> Result<u64, Error> {
-        self.submit(change).inspect(|&sequence| self.outbox.add_proviso(sequence, proviso))
+        proviso.validate()?;
+        // A server would end the session for that.
+        if !proviso.is_an_imports() && !proviso.suits(&change.edit) {
+            return Err(Refusal::BadCondition.into());
+        }
+        self.queue(change, Some(proviso))
     }
 
     /// Queues a read of one object, and returns its request number.

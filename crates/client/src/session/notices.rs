@@ -284,6 +284,9 @@ impl<S: Holder> Session<S> {
                 self.events.push_back(scanned.into());
             }
         }
+        if notice.private_properties.as_ref().is_some_and(|it| self.private.take(it)) {
+            self.events.push_back(Event::PrivateProperties(self.private.properties().clone()));
+        }
         if let Some(talk) = notice.talk.take() {
             self.take_talk(now, *talk)?;
         }

@@ -5,7 +5,7 @@ use meridian_protocol::{
     Features,
     wire::{Notice, request::Kind},
 };
-use meridian_world::{Change, Edit, Patch, Place, Rotation};
+use meridian_world::{Change, Edit, Expected, Patch, Place, Proviso, Rotation};
 
 use crate::stage::*;
 
@@ -115,6 +115,17 @@ fn no_move_is_merged_across_a_teleport_or_another_change_to_its_object() {
     submit(&mut stage, [other(step_to(2)), step_to(far + 1), step_to(u32::MAX)]);
     stage.say("a", credit(0));
     assert_eq!(heard(&mut stage, "a"), ["3 for [2]; 5; 6; 7; 8 for [4]; 9"]);
+}
+
+#[test]
+fn a_move_with_a_condition_on_values_neither_replaces_another_nor_is_replaced() {
+    let mut stage = without_credit();
+    let expected = Expected { owner: Some(None), ..Expected::default() };
+    submit(&mut stage, [step_to(1)]);
+    stage.session.submit_with(step_to(2), Proviso::Expected(expected)).unwrap();
+    submit(&mut stage, [step_to(3)]);
+    stage.say("a", credit(0));
+    assert_eq!(heard(&mut stage, "a"), ["2; 3; 4"]);
 }
 
 #[test]

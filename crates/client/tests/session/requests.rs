@@ -142,7 +142,7 @@ fn unanswered_reads_and_scans_are_asked_again_of_the_next_server() {
     stage.session.read(ObjectId(2)).unwrap();
     stage.session.scan(RegionId(3)).unwrap();
     let refusal = wire::Refusal::UnknownId.into();
-    let readings = vec![wire::Reading { request, refusal, object: None, revoked: None }];
+    let readings = vec![wire::Reading { request, refusal, object: None, revoked: None, saved: Vec::new() }];
     stage.say("a", Notice { readings, ..Notice::default() });
     assert_eq!(
         stage.events(),
@@ -200,4 +200,17 @@ fn a_session_whose_renewal_was_never_read_goes_on_with_its_new_token() {
     assert_eq!(stage.greet("b").token, "new");
     stage.say("b", close(CloseReason::TokenExpired, 0));
     assert!(stage.session.end().is_some());
+}
+
+#[test]
+fn private_properties_are_told_only_if_they_are_newer_and_differ() {
+    let mut stage = Stage::connected();
+    stage.events();
+    for (version, revision, gold) in [(5, 2, 10), (5, 1, 20), (4, 9, 30), (6, 2, 10), (6, 3, 40)] {
+        let properties = vec![wire::Property { number: 0, value: vec![gold] }];
+        let told = wire::PrivateProperties { id: AVATAR.0, properties, version, revision };
+        stage.say("a", Notice { private_properties: Some(told.into()), ..Notice::default() });
+    }
+    let purse = |gold| Event::PrivateProperties([(0, [gold])].into_iter().collect());
+    assert_eq!(stage.events(), [10, 40].map(purse));
 }

@@ -1,0 +1,106 @@
+//! Private properties, conditions on values, and players who are logged out.
+
+use std::time::Duration;
+
+use meridian_client::{
+    Change, Client, Config, Edit, Emission, Expected, News, ObjectId, Patch, Place, Properties,
+    Refusal, Version,
+};
+
+use crate::town::*;
+
+pub const ADA: ObjectId = ObjectId(1);
+pub const BOB: ObjectId = ObjectId(2);
+pub const SWORD: ObjectId = ObjectId(10);
+const GOLD: u8 = 63;
+
+fn purse(gold: u8) -> Properties {
+    [(GOLD, [gold])].into_iter().collect()
+}
+
+pub fn having(gold: u8) -> Expected {
+    Expected { private: purse(gold), ..Expected::default() }
+}
+
+pub fn giving(gold: u8) -> Patch {
+    let mut patch = Patch::of_private([(GOLD, [gold])]);
+    patch.extras.get_or_insert_default().rules.is_for_avatar = true;
+    patch
+}
+
+pub async fn gold_of(service: &Client, avatar: ObjectId) -> Option<u8> {
+    let avatar = service.read_avatar(avatar).await.unwrap();
+    avatar.data.extras().rules.private.get(GOLD).first().copied()
+}
+
+pub fn player(town: &Town, name: &str, ObjectId(id): ObjectId) -> Config {
+    Config { token: format!(r#"{{"sub":"{name}","role":"player","avatar":{id}}}"#), ..town.config() }
+}
+
+#[tokio::test]
+async fn a_hundred_purchases_succeed_while_their_player_walks_over_a_border() {
+    let town = Town::start(3);
+    let service = town.connect().await;
+    service.update(ADA, giving(200)).await.unwrap();
+    let start = Place::new(255_000, 100_000, 0);
+    let (ada, mut news) = town.log_in_with(player(&town, "ada", ADA), ADA, start).await;
+    let (bob, mut bobs_news) = town.log_in_with(player(&town, "bob", BOB), BOB, start).await;
+    let walk = async {
+        for step in (0..20).cycle() {
+            drop(ada.move_latest(ADA, Place { x: start.x + step * 100, ..start }, None));
+            tokio::time::sleep(Duration::from_millis(33)).await;
+        }
+    };
+    let shop = async {
+        for gold in (101..=200).rev() {
+            service.update_if(ADA, having(gold), giving(gold - 1)).await.unwrap();
+        }
+    };
+    tokio::select! { () = walk => {}, () = soon(shop) => {} }
+
+    until(&mut news, |it| *it == News::PrivateProperties(purse(100))).await;
+    assert_eq!(ada.private_properties(), purse(100));
+    until(&mut ada.listen(), |it| *it == News::PrivateProperties(purse(100))).await;
+    let Version(last) = ada.move_to(ADA, start).await.unwrap();
+    for heard in until_version(&mut bobs_news, ADA, last).await {
+        match heard {
+            News::Enter(it) | News::Update(it) => assert!(it.data.extras().rules.private.is_empty()),
+            other => assert!(!matches!(other, News::PrivateProperties(_))),
+        }
+    }
+    assert!(bob.read(ADA).await.unwrap().data.extras().rules.private.is_empty());
+}
+
+#[tokio::test]
+async fn a_service_reads_and_pays_a_player_who_is_logged_out() {
+    let town = Town::start(1);
+    let service = town.connect().await;
+    assert_eq!(gold_of(&service, ADA).await, None);
+    let (ada, _) = town.log_in_with(player(&town, "ada", ADA), ADA, HERE).await;
+    service.update(ADA, giving(5)).await.unwrap();
+    ada.log_out().await.unwrap();
+
+    assert_eq!(service.update_if(ADA, having(4), giving(9)).await, Err(Refusal::WrongValue.into()));
+    service.update_if(ADA, having(5), giving(6)).await.unwrap();
+    assert_eq!(gold_of(&service, ADA).await, Some(6));
+    assert_eq!(service.read_avatar(ADA).await.unwrap().version, Version(0));
+}
+
+#[tokio::test]
+async fn a_request_that_makes_no_sense_is_refused_by_name_and_the_session_goes_on() {
+    let town = Town::start(1);
+    let service = town.connect().await;
+    service.create(SWORD, person(HERE), b"").await.unwrap();
+    let away = soon(Client::connect(player(&town, "bob", BOB))).await.unwrap();
+    let emission = Emission { payload: [][..].into(), radius_mm: None, tenure: None };
+    let event = Change { id: SWORD, edit: Edit::Emit(emission.into()), expected: None };
+    for (outcome, refusal) in [
+        (service.write_if(event, having(1)).await.err(), Refusal::BadCondition),
+        (service.read_avatar(SWORD).await.err(), Refusal::WrongKind),
+        (service.read_avatar(ObjectId(0)).await.err(), Refusal::BadId),
+        (away.read_avatar(BOB).await.err(), Refusal::Forbidden),
+    ] {
+        assert_eq!(outcome, Some(refusal.into()));
+    }
+    assert_eq!(service.read(SWORD).await.unwrap().version, Version(1));
+}

@@ -1,0 +1,73 @@
+//! A client's calls for private properties, conditions on values, and players who may be logged out.
+
+use meridian_world::{
+    Change, Data, Edit, Expected, Object, ObjectId, Patch, Pose, Properties, Proviso, Refusal,
+    SavedRule, Version,
+};
+
+use super::driver::Reading;
+use crate::{Client, Error};
+
+impl Client {
+    /// Those of the viewer's own avatar, as a server last told them.
+    pub fn private_properties(&self) -> Properties {
+        self.shared.lock().session.private_properties().clone()
+    }
+
+    /// For a service: sets some of an object's fields, if it has the `expected` values as that commits.
+    pub fn update_if(
+        &self,
+        id: ObjectId,
+        expected: Expected,
+        patch: Patch,
+    ) -> impl Future<Output = Result<Version, Error>> + use<> {
+        self.write_if(Change { id, edit: Edit::Update(patch), expected: None }, expected)
+    }
+
+    /// The same for any update or deletion.
+    pub fn write_if(
+        &self,
+        change: Change,
+        expected: Expected,
+    ) -> impl Future<Output = Result<Version, Error>> + use<> {
+        self.write_with(change, Proviso::Expected(expected))
+    }
+
+    /// For a service or an operator: reads an avatar, logged in or not.
+    ///
+    /// One that is logged out has the version 0, and only what is saved for its next login, which may be nothing.
+    pub fn read_avatar(&self, id: ObjectId) -> impl Future<Output = Result<Object, Error>> + use<> {
+        let answer = id.is_legal().then(|| self.reading(id));
+        async move {
+            let Reading { result, revoked, saved } = answer.ok_or(Refusal::BadId)?.await?;
+            match result {
+                Ok(object) if !object.data.extras().is_avatar => Err(Refusal::WrongKind.into()),
+                // It is a player who asks.
+                Err(Refusal::UnknownId) if revoked.is_none() => Err(Refusal::Forbidden.into()),
+                Err(Refusal::UnknownId) => Ok(logged_out(id, saved)),
+                result => Ok(result?),
+            }
+        }
+    }
+}
+
+fn logged_out(id: ObjectId, saved: Vec<SavedRule>) -> Object {
+    let (mut pose, mut data) = (Pose { size_mm: 0, ..Pose::default() }, Data::default());
+    data.edit_extras(|extras| extras.is_avatar = true);
+    for rule in saved {
+        match rule {
+            SavedRule::Avatar(_, it) => {
+                pose.place = it.place.unwrap_or_default();
+                it.impose_on(&mut pose.size_mm, &mut data);
+                data.edit_extras(|extras| {
+                    extras.rules.edit(|rules| (rules.reserved, rules.movement) = (it.reserved, it.movement))
+                });
+            }
+            SavedRule::Private(_, it) => {
+                data.edit_extras(|extras| extras.rules.edit(|rules| rules.private = it))
+            }
+            _ => {}
+        }
+    }
+    Object { id, version: Version(0), pose, data }
+}
