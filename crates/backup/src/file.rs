@@ -283,7 +283,7 @@ mod tests {
     #[test]
     fn a_mistake_is_named_with_its_line() {
         for (good, bad, line, words) in [
-            (r#""format":1"#, r#""format":4"#, 1, "format 4 is unknown"),
+            (r#""format":1"#, r#""format":5"#, 1, "format 5 is unknown"),
             (r#""objects":2"#, r#""objects":3"#, 4, "ends after 2 objects"),
             (r#""size_mm":100"#, r#""size":100"#, 2, "unknown field `size`"),
             (r#""size_mm":100"#, r#""size_mm":0"#, 2, "sizes run from"),
@@ -298,7 +298,7 @@ mod tests {
             (r#""id":9"#, r#""id":9007199254740993.0"#, 3, "may have been rounded"),
             (r#""objects":2"#, r#""revocations":1"#, 4, "ends after 0 lines of revocations"),
             (r#""objects":2"#, r#""objects":1"#, 1, "counts 1 objects, but the file has 2"),
-            (r#"{"format":1,"objects":2}"#, "", 1, r#"begin it with {"format":3}"#),
+            (r#"{"format":1,"objects":2}"#, "", 1, r#"begin it with {"format":4}"#),
             ("true}", "true}\n{\"format\":1}", 4, "line 1 is a header too"),
             (r#"{"id":7,"#, "{\n\"id\":7,", 2, "on one line"),
             (r#"{"format""#, r#"[{"format""#, 1, "on one line"),

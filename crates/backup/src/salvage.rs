@@ -96,6 +96,26 @@ mod tests {
     use super::*;
 
     #[test]
+    fn of_two_copies_at_one_version_the_later_private_properties_count() {
+        let land = Land { columns: 1, rows: 1, region_side_mm: 100_000 };
+        let ada = ObjectId(2);
+        let copy = |revision: u64| {
+            let properties = [(0, [revision as u8])].into_iter().collect();
+            Remains {
+                absent: vec![(ada, Version(1), Holdings::default())],
+                private: vec![(ada, Version(1), Private { revision, properties })],
+                ..Remains::default()
+            }
+        };
+        for revisions in [[1, 2], [2, 1]] {
+            let mut salvage = Salvage::default();
+            revisions.into_iter().for_each(|it| salvage.add(copy(it), &land));
+            let newest = SavedRule::Private(ada, [(0, [2])].into_iter().collect());
+            assert!(salvage.finish().rules.iter().eq([&newest]));
+        }
+    }
+
+    #[test]
     fn what_a_newer_copy_has_deleted_granted_or_lifted_stays_so_in_whichever_order() {
         let land = Land { columns: 1, rows: 1, region_side_mm: 100_000 };
         let ban = |until_s| Ruling::Ban(Ban { account: "eve".into(), until_s, reason: "".into() });

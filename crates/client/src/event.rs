@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use meridian_protocol::wire;
-use meridian_world::{CutAnswer, Layers, Object, ObjectId, Outcome, Properties, Refusal, RegionId, SavedRule};
+use meridian_world::{
+    CutAnswer, Layers, Object, ObjectId, Outcome, Properties, Refusal, RegionId, SavedRule,
+};
 
 use crate::{Call, CloseReason, Error, Failure};
 
@@ -134,7 +136,12 @@ impl From<wire::Reading> for Event {
             None => reading.object.map(Into::into).ok_or(Refusal::UnknownId),
         };
         let revoked = reading.revoked.map(|it| <(ObjectId, Layers)>::from(it).1);
-        Self::Read { request: reading.request, result, revoked, saved: wire::Rule::known(reading.saved) }
+        Self::Read {
+            request: reading.request,
+            result,
+            revoked,
+            saved: wire::Rule::known(reading.saved),
+        }
     }
 }
 

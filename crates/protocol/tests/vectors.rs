@@ -9,9 +9,10 @@ use meridian_protocol::{
     wire::{self, Notice, request::Kind},
 };
 use meridian_world::{
-    Access, Change, Control, ControlChange, Data, Edit, Emission, Extras, ExtrasPatch, Layer,
-    Layers, Object, ObjectId, Offset, Patch, Place, Pose, Refusal, Rotation, Tenure, Version,
-    ViewSettings, World, Expected, Private, Properties, Proviso, Reserved, RulesPatch, SavedAvatar, SavedRule,
+    Access, Change, Control, ControlChange, Data, Edit, Emission, Expected, Extras, ExtrasPatch,
+    Layer, Layers, Object, ObjectId, Offset, Patch, Place, Pose, Private, Properties, Proviso,
+    Refusal, Reserved, Rotation, RulesPatch, SavedAvatar, SavedRule, Tenure, Version, ViewSettings,
+    World,
 };
 use prost::Message;
 
@@ -190,7 +191,8 @@ fn properties_and_events_are_encoded_as_the_vectors_say() {
 fn private_properties_conditions_and_locks_are_encoded_as_the_vectors_say() {
     let values = |value: &[u8]| Properties::from_iter([(0, &[][..]), (63, value)]);
     let reserved = Reserved { deletion: true, layer: true, properties: 2, ..Reserved::NONE };
-    let rules = RulesPatch { reserved: Some(reserved), private: values(&[1]), ..Default::default() };
+    let rules =
+        RulesPatch { reserved: Some(reserved), private: values(&[1]), ..Default::default() };
     let edit = Edit::Update(ExtrasPatch { rules, ..ExtrasPatch::default() }.into());
     let expected = Expected { properties: values(&[2]), private: values(&[3]), owner: Some(None) };
     let change = wire::Change {
@@ -201,7 +203,8 @@ fn private_properties_conditions_and_locks_are_encoded_as_the_vectors_say() {
     check("submit_economy", &wire::Request { kind: Some(submit) }.encode_to_vec());
 
     let private = Private { revision: 3, properties: [(63, [1])].into_iter().collect() };
-    let avatar = SavedAvatar { place: Some(POSE.place), properties: values(&[2]), ..Default::default() };
+    let avatar =
+        SavedAvatar { place: Some(POSE.place), properties: values(&[2]), ..Default::default() };
     let saved = [
         SavedRule::Avatar(ObjectId(7), avatar),
         SavedRule::Private(ObjectId(7), private.properties.clone()),
@@ -214,7 +217,11 @@ fn private_properties_conditions_and_locks_are_encoded_as_the_vectors_say() {
         saved: saved.iter().map(Into::into).collect(),
     };
     let own = wire::PrivateProperties::new(ObjectId(7), Version(2), &private);
-    let notice = Notice { readings: vec![reading], private_properties: Some(own.into()), ..Notice::default() };
+    let notice = Notice {
+        readings: vec![reading],
+        private_properties: Some(own.into()),
+        ..Notice::default()
+    };
     let mut message = Vec::new();
     join_notice(&notice, &mut message);
     check("notice_economy", &message);

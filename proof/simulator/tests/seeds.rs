@@ -208,7 +208,8 @@ fn nothing_hidden_shows_in_the_first_tests_of_secrecy() {
 
 #[test]
 fn nothing_private_shows_in_the_first_tests_of_secrecy() {
-    let giveaways: Vec<_> = (100..130).into_par_iter().filter_map(|seed| giveaway(seed, true, None)).collect();
+    let giveaways: Vec<_> =
+        (100..130).into_par_iter().filter_map(|seed| giveaway(seed, true, None)).collect();
     assert!(giveaways.is_empty(), "{giveaways:#?}");
 }
 

@@ -145,7 +145,11 @@ pub unsafe extern "C" fn meridian_read(client: *mut Client, id: u64, request: *m
 /// For a service or an operator: asks for an avatar, logged in or not. One that is logged out has the
 /// version 0, and only what is saved for its next login, which may be nothing.
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn meridian_read_avatar(client: *mut Client, id: u64, request: *mut u64) -> Status {
+pub unsafe extern "C" fn meridian_read_avatar(
+    client: *mut Client,
+    id: u64,
+    request: *mut u64,
+) -> Status {
     unsafe { ask(client, request, |_| Ok(Request::ReadAvatar(ObjectId(id)))) }
 }
 

@@ -3,9 +3,9 @@
 use std::ffi::c_char;
 
 use meridian_world::{
-    self as world, Access, Account, Attachment, Control, ControlChange, Data, Edit, Emission, Expected,
-    Extras, ExtrasPatch, Layer, ObjectId, ObjectRules, Patch, Properties, RulesPatch, Tenure,
-    Threshold, Version, ViewSettings,
+    self as world, Access, Account, Attachment, Control, ControlChange, Data, Edit, Emission,
+    Expected, Extras, ExtrasPatch, Layer, ObjectId, ObjectRules, Patch, Properties, RulesPatch,
+    Tenure, Threshold, Version, ViewSettings,
 };
 
 use crate::{
@@ -195,7 +195,10 @@ impl Change {
         let expected = unsafe {
             Expected {
                 properties: properties(self.expected_properties, self.expected_property_count)?,
-                private: properties(self.expected_private_properties, self.expected_private_property_count)?,
+                private: properties(
+                    self.expected_private_properties,
+                    self.expected_private_property_count,
+                )?,
                 owner: self.field(Field::ExpectedOwner, account(self.expected_owner)?),
             }
         };
@@ -253,7 +256,10 @@ impl Change {
     unsafe fn rules(&self) -> Result<RulesPatch, Problem> {
         // SAFETY: the caller's promise.
         let (owner, private) = unsafe {
-            (account(self.owner)?, properties(self.private_properties, self.private_property_count)?)
+            (
+                account(self.owner)?,
+                properties(self.private_properties, self.private_property_count)?,
+            )
         };
         Ok(RulesPatch {
             private,

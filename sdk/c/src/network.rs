@@ -14,8 +14,8 @@ use futures_util::{
     stream::{self, FuturesUnordered},
 };
 use meridian_client::{
-    Addressee, Change, Client, Config, Edit, Error, Expected, ObjectId, Place, RegionId, Rotation, Ruling,
-    Version,
+    Addressee, Change, Client, Config, Edit, Error, Expected, ObjectId, Place, RegionId, Rotation,
+    Ruling, Version,
 };
 use tokio::{
     runtime,

@@ -109,7 +109,8 @@ impl TryFrom<Reserved> for world::Reserved {
 
     fn try_from(Reserved { fields, properties }: Reserved) -> Result<Self, Problem> {
         use ReservedField as It;
-        let known = [It::Data, It::Size, It::Outfit, It::Deletion, It::Place, It::Layer].map(|it| it as u32);
+        let known = [It::Data, It::Size, It::Outfit, It::Deletion, It::Place, It::Layer]
+            .map(|it| it as u32);
         let [data, size, outfit, deletion, place, layer] =
             split(fields, known).ok_or(Problem::invalid(c"reserved.fields has an unknown bit"))?;
         Ok(Self { data, size, outfit, properties, deletion, place, layer })
@@ -135,7 +136,9 @@ impl TryFrom<Movement> for world::Movement {
 }
 
 impl From<&world::ObjectRules> for Rules {
-    fn from(world::ObjectRules { owner, reserved, movement, private, .. }: &world::ObjectRules) -> Self {
+    fn from(
+        world::ObjectRules { owner, reserved, movement, private, .. }: &world::ObjectRules,
+    ) -> Self {
         let bit = |is_set: bool, bit: u32| if is_set { bit } else { 0 };
         let fields = bit(reserved.data, ReservedField::Data as u32)
             | bit(reserved.size, ReservedField::Size as u32)

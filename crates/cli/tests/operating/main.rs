@@ -13,6 +13,7 @@ mod logs;
 mod monitoring;
 mod one_area;
 mod one_instant;
+mod private_properties;
 mod recovery;
 mod replacement;
 mod slow_imports;

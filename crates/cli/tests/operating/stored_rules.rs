@@ -56,7 +56,7 @@ fn undated_export(stage: &Stage) -> Backup {
     backup
 }
 
-fn salvage(stage: &mut Stage, server: usize) -> Backup {
+pub fn salvage(stage: &mut Stage, server: usize) -> Backup {
     let land = stage.cluster.map().unwrap().world.land;
     stage.cluster.kill(server);
     let data = stage.cluster.data_dir(server).display().to_string();

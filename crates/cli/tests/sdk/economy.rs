@@ -34,7 +34,10 @@ pub async fn gold_of(service: &Client, avatar: ObjectId) -> Option<u8> {
 }
 
 pub fn player(town: &Town, name: &str, ObjectId(id): ObjectId) -> Config {
-    Config { token: format!(r#"{{"sub":"{name}","role":"player","avatar":{id}}}"#), ..town.config() }
+    Config {
+        token: format!(r#"{{"sub":"{name}","role":"player","avatar":{id}}}"#),
+        ..town.config()
+    }
 }
 
 #[tokio::test]
@@ -64,7 +67,9 @@ async fn a_hundred_purchases_succeed_while_their_player_walks_over_a_border() {
     let Version(last) = ada.move_to(ADA, start).await.unwrap();
     for heard in until_version(&mut bobs_news, ADA, last).await {
         match heard {
-            News::Enter(it) | News::Update(it) => assert!(it.data.extras().rules.private.is_empty()),
+            News::Enter(it) | News::Update(it) => {
+                assert!(it.data.extras().rules.private.is_empty())
+            }
             other => assert!(!matches!(other, News::PrivateProperties(_))),
         }
     }

@@ -1,8 +1,8 @@
 //! The cases of `sdk/oversized.txt`, which the tests of every SDK read, and those that only Rust can write.
 
 use meridian_client::{
-    Account, Area, Change, Client, Data, Edit, Error, Expected, Extras, Garment, Layer, ObjectId, Patch, Refusal,
-    RegionId, RulesPatch,
+    Account, Area, Change, Client, Data, Edit, Error, Expected, Extras, Garment, Layer, ObjectId,
+    Patch, Refusal, RegionId, RulesPatch,
 };
 
 use crate::town::*;
@@ -26,7 +26,10 @@ async fn ask(client: &Client, kind: &str, size: usize) -> Result<(), Error> {
         "private" => client.update(CUP, Patch::of_private([(0, bytes)])).await.map(drop),
         "expected" => {
             let private = [(0, bytes)].into_iter().collect();
-            client.update_if(CUP, Expected { private, ..Expected::default() }, Patch::default()).await.map(drop)
+            client
+                .update_if(CUP, Expected { private, ..Expected::default() }, Patch::default())
+                .await
+                .map(drop)
         }
         "expected-owner" => {
             let expected = Expected { owner: Some(name), ..Expected::default() };

@@ -346,7 +346,10 @@ impl Client {
         async move { Ok(answer.await?.result?) }
     }
 
-    pub(super) fn reading(&self, id: ObjectId) -> impl Future<Output = Result<Reading, Error>> + use<> {
+    pub(super) fn reading(
+        &self,
+        id: ObjectId,
+    ) -> impl Future<Output = Result<Reading, Error>> + use<> {
         let asked = self.ask(|state| state.session.read(id), |state| &mut state.reads);
         answer(Arc::clone(&self.shared), asked)
     }
@@ -408,7 +411,11 @@ impl Client {
     /// Then come the viewer's settings and private properties, if it has any, and any messages and calls that found no listener.
     pub fn listen(&self) -> Listener {
         let State { session, audience, .. } = &mut *self.shared.lock();
-        let listener = audience.join(session.set(), session.private_properties(), Arc::clone(&self.shared.changed));
+        let listener = audience.join(
+            session.set(),
+            session.private_properties(),
+            Arc::clone(&self.shared.changed),
+        );
         if let Some(error) = session.end() {
             audience.end(error);
         }

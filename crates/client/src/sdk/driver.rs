@@ -7,7 +7,9 @@ use std::{
 };
 
 use futures_util::FutureExt;
-use meridian_world::{HashMap, Layers, Moment, Object, ObjectId, Place, Refusal, SavedRule, Version};
+use meridian_world::{
+    HashMap, Layers, Moment, Object, ObjectId, Place, Refusal, SavedRule, Version,
+};
 use tokio::{
     sync::{Notify, oneshot, watch},
     task::JoinHandle,

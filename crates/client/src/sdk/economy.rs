@@ -60,7 +60,9 @@ fn logged_out(id: ObjectId, saved: Vec<SavedRule>) -> Object {
                 pose.place = it.place.unwrap_or_default();
                 it.impose_on(&mut pose.size_mm, &mut data);
                 data.edit_extras(|extras| {
-                    extras.rules.edit(|rules| (rules.reserved, rules.movement) = (it.reserved, it.movement))
+                    extras
+                        .rules
+                        .edit(|rules| (rules.reserved, rules.movement) = (it.reserved, it.movement))
                 });
             }
             SavedRule::Private(_, it) => {

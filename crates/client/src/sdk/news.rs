@@ -10,7 +10,9 @@ use std::{
 };
 
 use meridian_protocol::frame;
-use meridian_world::{Blob, Moment, Object, ObjectId, Pose, Properties, Version, ViewSettings, World};
+use meridian_world::{
+    Blob, Moment, Object, ObjectId, Pose, Properties, Version, ViewSettings, World,
+};
 use tokio::sync::{Notify, mpsc};
 
 use super::{
@@ -172,7 +174,12 @@ impl Audience {
     }
 
     /// Adds a listener, who first hears an enter for each object that is already in the set.
-    pub fn join(&mut self, set: &frame::Set, private: &Properties, changed: Arc<Notify>) -> Listener {
+    pub fn join(
+        &mut self,
+        set: &frame::Set,
+        private: &Properties,
+        changed: Arc<Notify>,
+    ) -> Listener {
         let (sender, news) = mpsc::channel(set.len() + self.kept.len() + MAX_UNREAD);
         for object in set.iter() {
             _ = sender.try_send(Some(News::Enter(object.clone())));
@@ -306,8 +313,8 @@ mod tests {
     async fn a_slow_listener_holds_up_neither_another_nor_a_game_that_looks_at_the_set() {
         for looks in [false, true] {
             let mut audience = Audience::default();
-            let [_slow, mut other] =
-                [(); 2].map(|()| audience.join(&frame::Set::default(), &Properties::NONE, Arc::default()));
+            let [_slow, mut other] = [(); 2]
+                .map(|()| audience.join(&frame::Set::default(), &Properties::NONE, Arc::default()));
             audience.end_frame();
             audience.tell(|| News::Dropped(1));
             assert_eq!(audience.untaken_frames(Moment(0)).0, 1);

@@ -11,16 +11,16 @@ use meridian_protocol::{
     wire::{self, request::Kind},
 };
 use meridian_world::{
-    Change, CutRequest, Moment, ObjectId, Properties, Proviso, Refusal, RegionId, Ruling, SavedRule, Stamp,
-    World,
+    Change, CutRequest, Moment, ObjectId, Properties, Proviso, Refusal, RegionId, Ruling,
+    SavedRule, Stamp, World,
 };
 use prost::Message;
 use smallvec::SmallVec;
 
 use crate::{
     Action, Config, ConnectionId, Error, Event, Holder, Status, dialer::Dialer, outbox::Outbox,
-    pieces::Pieces, private::OwnPrivate, pulse::Pulse, queue::Queue, reports::Reports, roster::Roster, spare::Spare,
-    talk::Talk, transfer::Transfer,
+    pieces::Pieces, private::OwnPrivate, pulse::Pulse, queue::Queue, reports::Reports,
+    roster::Roster, spare::Spare, talk::Talk, transfer::Transfer,
 };
 
 /// A client's logic, with no sockets, clock or threads.

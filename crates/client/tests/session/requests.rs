@@ -142,7 +142,8 @@ fn unanswered_reads_and_scans_are_asked_again_of_the_next_server() {
     stage.session.read(ObjectId(2)).unwrap();
     stage.session.scan(RegionId(3)).unwrap();
     let refusal = wire::Refusal::UnknownId.into();
-    let readings = vec![wire::Reading { request, refusal, object: None, revoked: None, saved: Vec::new() }];
+    let readings =
+        vec![wire::Reading { request, refusal, object: None, revoked: None, saved: Vec::new() }];
     stage.say("a", Notice { readings, ..Notice::default() });
     assert_eq!(
         stage.events(),

@@ -85,8 +85,9 @@ fn check_conversion(snapshot: &[u8]) {
         (Vec::from_iter(&old.forest.0), Vec::from_iter(new.forest().iter()));
     old_records.sort_by_key(|(id, _)| **id);
     records.sort_by_key(|(id, _)| *id);
-    let without_added =
-        |(text, away): (String, _)| (ADDED.iter().fold(text, |text, it| text.replace(it, "")), away);
+    let without_added = |(text, away): (String, _)| {
+        (ADDED.iter().fold(text, |text, it| text.replace(it, "")), away)
+    };
     assert_eq!(without_added(text_of(&records, &["cargo"])), text_of(&old_records, &DROPPED));
 
     let rest = without_added(text_of(&new, &["forest", "old", "bug", "cargo"]));

@@ -256,7 +256,9 @@ impl Request<'_> {
                 && it.place.is_some()
                 && it.version().is_some_and(|it| it <= version)
         };
+        // A forced recovery may have lost that.
         self.change.needs_no_login()
+            && !self.track.is_rolled_back
             && (self.track.births.iter().any(|it| it.2 <= version && is_login(it.0))
                 || self.changes.iter().any(saves_one))
     }

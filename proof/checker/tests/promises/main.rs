@@ -15,3 +15,4 @@ mod rules;
 mod safety;
 mod story;
 mod timing;
+mod values;

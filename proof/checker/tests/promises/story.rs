@@ -7,8 +7,9 @@ use std::{
 
 use meridian_checker::{Contact, History, Player, Promise, Recorder, Report, Run};
 use meridian_world::{
-    Attachment, Change, Data, Edit, ExtrasPatch, Layer, Moment, Object, ObjectId, Outcome, Patch,
-    Place, Pose, RegionId, Ruling, Version, ViewSettings, Viewpoint, World,
+    Attachment, Change, Data, Edit, Expected, ExtrasPatch, Layer, Moment, Object, ObjectId,
+    Outcome, Patch, Place, Pose, Properties, RegionId, Ruling, Version, ViewSettings, Viewpoint,
+    World,
 };
 
 /// The witness. It logs in at 1 s, at x = 100 m. Things 1 m wide are seen from under 50 m.
@@ -40,6 +41,7 @@ pub struct Entry {
     pub session: u64,
     pub at_ms: u64,
     pub change: Change,
+    pub expected: Option<Expected>,
     pub answer: Option<(u64, Outcome)>,
 }
 
@@ -74,6 +76,8 @@ pub struct Story {
     pub disconnections: Vec<(u64, u64)>,
     /// These are in force from the start.
     pub rulings: Vec<Ruling>,
+    /// Each is a session, a time, an id, and the private properties that a read found at its first version.
+    pub tellings: Vec<(u64, u64, u64, Properties)>,
     pub budget: u32,
     /// When the witness turned less detail on or off.
     pub less_detail: Vec<(u64, bool)>,
@@ -107,6 +111,7 @@ impl Story {
             superseded: Vec::new(),
             disconnections: Vec::new(),
             rulings: Vec::new(),
+            tellings: Vec::new(),
             budget: 0,
             less_detail: Vec::new(),
             commits: Vec::new(),
@@ -143,7 +148,7 @@ impl Story {
     ) -> &mut Entry {
         let change = Change { id: ObjectId(id), edit, expected: None };
         let answer = outcome.map(|outcome| (at_ms + 30, outcome));
-        self.entries.push_mut(Entry { session: id, at_ms, change, answer })
+        self.entries.push_mut(Entry { session: id, at_ms, change, expected: None, answer })
     }
 
     /// An effect that no change has.
@@ -296,12 +301,18 @@ impl Story {
             log.ruled(0, request, ms(130));
         }
         let mut sequences = BTreeMap::new();
-        for Entry { session, at_ms, change, answer } in &self.entries {
+        for Entry { session, at_ms, change, expected, answer } in &self.entries {
             let sequence = *sequences.entry(session).and_modify(|last| *last += 1).or_insert(1);
-            log.submit(*session, sequence, ms(*at_ms), change);
+            match expected {
+                Some(it) => log.submit_if((*session, sequence), ms(*at_ms), change, it),
+                None => log.submit(*session, sequence, ms(*at_ms), change),
+            }
             if let Some((at_ms, outcome)) = answer {
                 log.answer(*session, sequence, ms(*at_ms), *outcome);
             }
+        }
+        for (session, at_ms, id, private) in &self.tellings {
+            log.knows(*session, ms(*at_ms)..ms(at_ms + 30), (ObjectId(*id), Version(1)), private);
         }
         self.turned_away
             .iter()

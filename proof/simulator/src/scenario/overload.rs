@@ -82,6 +82,7 @@ impl Scenario {
         let is_spread = seed < FIRST_SEED_WITH_FREE_SERVICES || seed.is_multiple_of(2);
         Self {
             has_outfits: false,
+            has_economy: false,
             weather: Weather::Showers,
             bug: None,
             links: Links::Local,

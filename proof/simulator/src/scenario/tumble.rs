@@ -67,6 +67,7 @@ impl Scenario {
             min_log_bytes: 1 << 14,
             time_of_a_view: None,
             has_outfits: false,
+            has_economy: false,
             feed: meridian_feed::Config::default(),
             most_latency_us: dice.scale(100..=2000),
             link_bytes_per_s: None,

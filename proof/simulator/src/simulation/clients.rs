@@ -17,8 +17,8 @@ use meridian_protocol::{
 };
 use meridian_workloads::Terms;
 use meridian_world::{
-    Change, ControlChange, Edit, Expected, HashMap, Moment, Object, ObjectId, Outcome, Properties, Proviso, Refusal, RegionId, SavedRule,
-    Version,
+    Change, ControlChange, Edit, Expected, HashMap, Moment, Object, ObjectId, Outcome, Properties,
+    Proviso, Refusal, RegionId, SavedRule, Version,
 };
 use prost::Message;
 
@@ -128,10 +128,19 @@ impl<'a> Clients<'a> {
 
     /// Those of its own avatar, as a client has them.
     pub fn private_of(&self, client: usize) -> &Properties {
-        self.all[client].session.as_ref().map_or(const { &Properties::NONE }, Session::private_properties)
+        self.all[client]
+            .session
+            .as_ref()
+            .map_or(const { &Properties::NONE }, Session::private_properties)
     }
 
-    pub fn note_private(&mut self, client: usize, wait: Range<Moment>, of: (ObjectId, Version), private: &Properties) {
+    pub fn note_private(
+        &mut self,
+        client: usize,
+        wait: Range<Moment>,
+        of: (ObjectId, Version),
+        private: &Properties,
+    ) {
         self.log.knows(client as u64, wait, of, private);
     }
 
@@ -174,7 +183,13 @@ impl<'a> Clients<'a> {
         self.submit_if(index, now, change, None);
     }
 
-    fn submit_if(&mut self, index: usize, now: Moment, change: &Change, expected: Option<&Expected>) {
+    fn submit_if(
+        &mut self,
+        index: usize,
+        now: Moment,
+        change: &Change,
+        expected: Option<&Expected>,
+    ) {
         let client = &mut self.all[index];
         let avatar = client.role.and_then(|role| role.avatar);
         client.has_logged_out |=
@@ -464,11 +479,18 @@ impl Simulation<'_> {
             News::Answered { sequence, id, outcome } => {
                 self.take_answer(index, sequence, id, outcome)
             }
-            News::Read { request, result, saved, .. } => self.take_reading(index, request, result, &saved),
+            News::Read { request, result, saved, .. } => {
+                self.take_reading(index, request, result, &saved)
+            }
             News::PrivateProperties(private) => {
                 let role = self.clients.all[index].role;
                 let (avatar, _) = role.and_then(|it| it.avatar).expect("only a viewer is told");
-                self.clients.note_private(index, Moment(0)..self.agenda.now, (avatar, Version(0)), &private);
+                self.clients.note_private(
+                    index,
+                    Moment(0)..self.agenda.now,
+                    (avatar, Version(0)),
+                    &private,
+                );
                 self.count("private properties: notices", 1);
             }
             News::Scanned { request, result } if self.clients.all[index].role.is_some() => {
@@ -551,7 +573,13 @@ impl Simulation<'_> {
         }
     }
 
-    fn take_reading(&mut self, index: usize, request: u64, result: Result<Object, Refusal>, saved: &[SavedRule]) {
+    fn take_reading(
+        &mut self,
+        index: usize,
+        request: u64,
+        result: Result<Object, Refusal>,
+        saved: &[SavedRule],
+    ) {
         let asked = self.clients.all[index].reads.remove(&request);
         let Some((id, asked_at, oldest)) = asked else { return };
         if result == Err(Refusal::Unavailable) {
@@ -561,8 +589,15 @@ impl Simulation<'_> {
         let (wait, role) = (asked_at..self.agenda.now, self.clients.all[index].role);
         match &result {
             _ if !self.scenario.has_economy => {}
-            Ok(it) => self.clients.note_private(index, wait, (id, it.version), &it.data.extras().rules.private),
-            Err(Refusal::UnknownId) if hostile::AVATARS.contains(&id) && role.is_none_or(|it| it.grant.is_none()) => {
+            Ok(it) => self.clients.note_private(
+                index,
+                wait,
+                (id, it.version),
+                &it.data.extras().rules.private,
+            ),
+            Err(Refusal::UnknownId)
+                if hostile::AVATARS.contains(&id) && role.is_none_or(|it| it.grant.is_none()) =>
+            {
                 self.clients.note_private(index, wait, (id, Version(0)), &saved_in(saved, id));
                 self.count("private properties: reads of a player who is logged out", 1);
             }

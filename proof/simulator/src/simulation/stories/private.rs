@@ -17,12 +17,19 @@ fn market(doors: [usize; 2], pays: bool) -> (Scenario, ObjectId) {
     bank.create(after_opening(0), stall, spot(RegionId(0), 0), 1000);
     for gold in (1..=PAYMENTS).filter(|_| pays) {
         let value = vec![gold as u8; gold as usize];
-        bank.submit(after_opening(2000 + 100 * gold), ada, Edit::Update(Patch::of_private([(0, value)])));
+        bank.submit(
+            after_opening(2000 + 100 * gold),
+            ada,
+            Edit::Update(Patch::of_private([(0, value)])),
+        );
     }
     scenario.roles.push(bank);
     for ((name, avatar), door) in [("ada", ada), ("bob", bob)].into_iter().zip(doors) {
         scenario.roles.push(Role {
-            grant: Some(Grant { avatar: Some(avatar), ..Grant::new(name, meridian_access::Role::Player) }),
+            grant: Some(Grant {
+                avatar: Some(avatar),
+                ..Grant::new(name, meridian_access::Role::Player)
+            }),
             entrance: Some(door),
             ignores_transfers: true,
             ..Role::viewer(after_opening(0), avatar, spot(RegionId(0), 1000))
