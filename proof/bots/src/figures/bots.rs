@@ -24,17 +24,18 @@ pub struct BotFigures {
 }
 
 impl BotFigures {
-    pub(super) fn new(observed: &Observed) -> Self {
-        let totals = &observed.totals;
+    /// Of the workers that `count`.
+    pub(super) fn new(observed: &Observed, count: impl Fn(&Totals) -> bool) -> Self {
+        let totals = Vec::from_iter(observed.totals.iter().filter(|it| count(it)));
+        let timed_s = observed.timed_s();
         let backlogs = || totals.iter().map(|worker| worker.backlog);
         let longest_wait = backlogs().map(|it| it.longest_wait).max().unwrap_or_default();
         let time_behind = backlogs().map(|it| it.time_behind).max().unwrap_or_default();
         Self {
-            bot_cores: totals.iter().map(|it| it.cpu.as_secs_f64()).sum::<f64>()
-                / observed.timed_s(),
-            bot_lateness_ms: lateness(totals),
+            bot_cores: totals.iter().map(|it| it.cpu.as_secs_f64()).sum::<f64>() / timed_s,
+            bot_lateness_ms: lateness(&totals),
             bot_unread_ms_max: longest_wait.as_secs_f64() * 1000.0,
-            bot_share_behind: time_behind.as_secs_f64() / observed.timed_s(),
+            bot_share_behind: time_behind.as_secs_f64() / timed_s,
             lost_workers: totals.iter().filter_map(|worker| worker.loss.clone()).collect(),
         }
     }
@@ -69,7 +70,7 @@ impl BotFigures {
     }
 }
 
-fn lateness(totals: &[Totals]) -> Percentiles {
+fn lateness(totals: &[&Totals]) -> Percentiles {
     let mut all = Histogram::<u64>::new(2).expect("two digits is a legal precision");
     for &(lateness_us, count) in totals.iter().flat_map(|worker| &worker.lateness_us) {
         // The histogram grows to take any value.
