@@ -18,7 +18,7 @@
 #include <stdint.h>
 
 // It rises whenever a struct or a function changes. Put it in `MeridianOptions`.
-#define MERIDIAN_ABI_VERSION 2
+#define MERIDIAN_ABI_VERSION 3
 
 // The number under which a login in `MeridianOptions` is answered.
 #define MERIDIAN_LOGIN_REQUEST 1
@@ -66,6 +66,8 @@ enum MeridianStatus
   MERIDIAN_STATUS_TOO_FAST = 34,
   MERIDIAN_STATUS_MOVED = 35,
   MERIDIAN_STATUS_ON_PARCEL = 36,
+  MERIDIAN_STATUS_WRONG_VALUE = 37,
+  MERIDIAN_STATUS_BAD_CONDITION = 38,
   // For a reason that is newer than this library.
   MERIDIAN_STATUS_CLOSED = 100,
   MERIDIAN_STATUS_CLOSED_MALFORMED = 101,
@@ -169,6 +171,9 @@ enum MeridianEventKind
   MERIDIAN_EVENT_KIND_CALLED = 16,
   // A service has sent this player `payload`.
   MERIDIAN_EVENT_KIND_MESSAGE = 17,
+  // The avatar's private properties have changed. `changed_properties` has a bit for each that
+  // differs, and `meridian_own_private_property` gives the values.
+  MERIDIAN_EVENT_KIND_PRIVATE_PROPERTIES = 18,
   // A service has moved the avatar, which is now `object`. Move on from there: the moves that were
   // made before this poll are refused with `MERIDIAN_STATUS_MOVED`. It is its poll's first event.
   MERIDIAN_EVENT_KIND_MOVED = 20,
@@ -232,6 +237,7 @@ enum MeridianField
   MERIDIAN_FIELD_MOVEMENT = 16384,
   // It has no member. A service says so that the id is an avatar's, which may be logged out.
   MERIDIAN_FIELD_FOR_AVATAR = 32768,
+  MERIDIAN_FIELD_EXPECTED_OWNER = 65536,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -326,6 +332,10 @@ enum MeridianReservedField
   MERIDIAN_RESERVED_FIELD_DATA = 1,
   MERIDIAN_RESERVED_FIELD_SIZE = 2,
   MERIDIAN_RESERVED_FIELD_OUTFIT = 4,
+  // This and the rest are locks, which no avatar may have.
+  MERIDIAN_RESERVED_FIELD_DELETION = 8,
+  MERIDIAN_RESERVED_FIELD_PLACE = 16,
+  MERIDIAN_RESERVED_FIELD_LAYER = 32,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -465,6 +475,16 @@ typedef struct MeridianChange {
   const char *owner;
   struct MeridianReserved reserved;
   struct MeridianMovement movement;
+  // The values to set that no other player is sent.
+  const struct MeridianProperty *private_properties;
+  size_t private_property_count;
+  // Make the update or the deletion only if the object has these values. An empty one stands for none.
+  const struct MeridianProperty *expected_properties;
+  size_t expected_property_count;
+  const struct MeridianProperty *expected_private_properties;
+  size_t expected_private_property_count;
+  // The same for its owner. Null means none.
+  const char *expected_owner;
 } MeridianChange;
 
 // Where to connect, and as whom. A member that is 0 or null gets its default.
@@ -591,6 +611,8 @@ typedef struct MeridianRules {
   struct MeridianBytes owner;
   struct MeridianReserved reserved;
   struct MeridianMovement movement;
+  // Bit n is set if it has private property n. `meridian_private_property` gives the value.
+  uint64_t private_properties;
 } MeridianRules;
 
 #ifdef __cplusplus
@@ -637,6 +659,12 @@ MeridianStatus meridian_move_latest(struct MeridianClient *client,
 
 // Asks for one object, no older than any change that was acknowledged before this call.
 MeridianStatus meridian_read(struct MeridianClient *client, uint64_t id, uint64_t *request);
+
+// For a service or an operator: asks for an avatar, logged in or not. One that is logged out has the
+// version 0, and only what is saved for its next login, which may be nothing.
+MeridianStatus meridian_read_avatar(struct MeridianClient *client,
+                                    uint64_t id,
+                                    uint64_t *request);
 
 // Asks for all that one region stores. Regions are counted row by row from 0.
 MeridianStatus meridian_scan(struct MeridianClient *client, uint32_t region, uint64_t *request);
@@ -708,6 +736,16 @@ MeridianStatus meridian_draw_poses(struct MeridianClient *client,
 MeridianStatus meridian_property(const struct MeridianObject *object,
                                  uint8_t number,
                                  struct MeridianBytes *value);
+
+// The same for a private property of an object from a read or a scan.
+MeridianStatus meridian_private_property(const struct MeridianObject *object,
+                                         uint8_t number,
+                                         struct MeridianBytes *value);
+
+// The same for the viewer's own avatar, as of the last poll.
+MeridianStatus meridian_own_private_property(struct MeridianClient *client,
+                                             uint8_t number,
+                                             struct MeridianBytes *value);
 
 // The area of a subscription's camera, from a read or a scan.
 MeridianStatus meridian_object_area(const struct MeridianObject *object, struct MeridianArea *area);

@@ -22,7 +22,7 @@ namespace Meridian
         /// <summary>
         ///  It rises whenever a struct or a function changes. Put it in `MeridianOptions`.
         /// </summary>
-        internal const uint ABI_VERSION = 2;
+        internal const uint ABI_VERSION = 3;
         /// <summary>
         ///  The number under which a login in `MeridianOptions` is answered.
         /// </summary>
@@ -94,6 +94,13 @@ namespace Meridian
         /// </summary>
         [DllImport(__DllName, EntryPoint = "meridian_read", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
         internal static extern Status meridian_read(void* client, ulong id, ulong* request);
+
+        /// <summary>
+        ///  For a service or an operator: asks for an avatar, logged in or not. One that is logged out has the
+        ///  version 0, and only what is saved for its next login, which may be nothing.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "meridian_read_avatar", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status meridian_read_avatar(void* client, ulong id, ulong* request);
 
         /// <summary>
         ///  Asks for all that one region stores. Regions are counted row by row from 0.
@@ -186,6 +193,18 @@ namespace Meridian
         /// </summary>
         [DllImport(__DllName, EntryPoint = "meridian_property", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
         internal static extern Status meridian_property(NativeObject* @object, byte number, NativeBytes* value);
+
+        /// <summary>
+        ///  The same for a private property of an object from a read or a scan.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "meridian_private_property", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status meridian_private_property(NativeObject* @object, byte number, NativeBytes* value);
+
+        /// <summary>
+        ///  The same for the viewer's own avatar, as of the last poll.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "meridian_own_private_property", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status meridian_own_private_property(void* client, byte number, NativeBytes* value);
 
         /// <summary>
         ///  The area of a subscription's camera, from a read or a scan.
@@ -333,6 +352,22 @@ namespace Meridian
         public byte* owner;
         public NativeReserved reserved;
         public NativeMovement movement;
+        /// <summary>
+        ///  The values to set that no other player is sent.
+        /// </summary>
+        public NativeProperty* private_properties;
+        public System.UIntPtr private_property_count;
+        /// <summary>
+        ///  Make the update or the deletion only if the object has these values. An empty one stands for none.
+        /// </summary>
+        public NativeProperty* expected_properties;
+        public System.UIntPtr expected_property_count;
+        public NativeProperty* expected_private_properties;
+        public System.UIntPtr expected_private_property_count;
+        /// <summary>
+        ///  The same for its owner. Null means none.
+        /// </summary>
+        public byte* expected_owner;
     }
 
     /// <summary>
@@ -520,6 +555,10 @@ namespace Meridian
         public NativeBytes owner;
         public NativeReserved reserved;
         public NativeMovement movement;
+        /// <summary>
+        ///  Bit n is set if it has private property n. `meridian_private_property` gives the value.
+        /// </summary>
+        public ulong private_properties;
     }
 
     /// <summary>
@@ -693,6 +732,7 @@ namespace Meridian
         ///  It has no member. A service says so that the id is an avatar's, which may be logged out.
         /// </summary>
         ForAvatar = 32768,
+        ExpectedOwner = 65536,
     }
 
     /// <summary>
@@ -825,6 +865,11 @@ namespace Meridian
         /// </summary>
         Message = 17,
         /// <summary>
+        ///  The avatar's private properties have changed. `changed_properties` has a bit for each that
+        ///  differs, and `meridian_own_private_property` gives the values.
+        /// </summary>
+        PrivateProperties = 18,
+        /// <summary>
         ///  A service has moved the avatar, which is now `object`. Move on from there: the moves that were
         ///  made before this poll are refused with `MERIDIAN_STATUS_MOVED`. It is its poll's first event.
         /// </summary>
@@ -839,6 +884,12 @@ namespace Meridian
         Data = 1,
         Size = 2,
         Outfit = 4,
+        /// <summary>
+        ///  This and the rest are locks, which no avatar may have.
+        /// </summary>
+        Deletion = 8,
+        Place = 16,
+        Layer = 32,
     }
 
     /// <summary>
@@ -894,6 +945,8 @@ namespace Meridian
         TooFast = 34,
         Moved = 35,
         OnParcel = 36,
+        WrongValue = 37,
+        BadCondition = 38,
         /// <summary>
         ///  For a reason that is newer than this library.
         /// </summary>

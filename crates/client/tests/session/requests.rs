@@ -146,7 +146,7 @@ fn unanswered_reads_and_scans_are_asked_again_of_the_next_server() {
     stage.say("a", Notice { readings, ..Notice::default() });
     assert_eq!(
         stage.events(),
-        [Event::Read { request, result: Err(Refusal::UnknownId), revoked: None }]
+        [Event::Read { request, result: Err(Refusal::UnknownId), revoked: None, saved: Vec::new() }]
     );
 
     stage.hang_up("a");
