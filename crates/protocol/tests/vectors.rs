@@ -180,8 +180,13 @@ fn properties_and_events_are_encoded_as_the_vectors_say() {
         extras.is_avatar = true;
         extras.properties = [(0, &[1][..]), (63, &[2, 3])].into_iter().collect();
     });
-    let reading =
-        wire::Reading { request: 1, refusal: 0, object: Some((&avatar).into()), revoked: None, saved: Vec::new() };
+    let reading = wire::Reading {
+        request: 1,
+        refusal: 0,
+        object: Some((&avatar).into()),
+        revoked: None,
+        saved: Vec::new(),
+    };
     let mut message = Vec::new();
     join_notice(&Notice { readings: vec![reading], ..Notice::default() }, &mut message);
     check("reading_with_properties", &message);
@@ -234,8 +239,13 @@ fn areas_are_encoded_as_the_vectors_say() {
 
     let data = Data::from(&[5][..]).with_extras(Extras { area: Some(area), ..Extras::NONE });
     let camera = Object { id: ObjectId(7), version: Version(2), pose: POSE, data };
-    let reading =
-        wire::Reading { request: 1, refusal: 0, object: Some((&camera).into()), revoked: None, saved: Vec::new() };
+    let reading = wire::Reading {
+        request: 1,
+        refusal: 0,
+        object: Some((&camera).into()),
+        revoked: None,
+        saved: Vec::new(),
+    };
     let mut message = Vec::new();
     join_notice(&Notice { readings: vec![reading], ..Notice::default() }, &mut message);
     check("reading_with_area", &message);
@@ -263,8 +273,20 @@ fn notices_are_encoded_as_the_vectors_say() {
         redirect: Some(wire::Redirect { urls: urls.clone(), transfer: vec![9, 8], leaving: false }),
         close: Some(wire::Close { reason, message: "full".to_owned(), retry_after_ms: 900 }),
         readings: vec![
-            wire::Reading { request: 1, refusal: 0, object: Some(object.clone()), revoked: None, saved: Vec::new() },
-            wire::Reading { request: 2, refusal: forbidden, object: None, revoked: None, saved: Vec::new() },
+            wire::Reading {
+                request: 1,
+                refusal: 0,
+                object: Some(object.clone()),
+                revoked: None,
+                saved: Vec::new(),
+            },
+            wire::Reading {
+                request: 2,
+                refusal: forbidden,
+                object: None,
+                revoked: None,
+                saved: Vec::new(),
+            },
         ],
         scans: vec![wire::Scanned {
             request: 3,
@@ -343,7 +365,8 @@ fn parts_pages_and_revocations_in_a_reading_match_their_vectors() {
     let page = wire::Scanned { request: 1, away: vec![8], more_follow: true, ..Default::default() };
     let revoked = Some(wire::Revoked { avatar: 9, layers: vec![7] });
     let unknown = wire::Refusal::UnknownId.into();
-    let reading = wire::Reading { request: 1, refusal: unknown, object: None, revoked, saved: Vec::new() };
+    let reading =
+        wire::Reading { request: 1, refusal: unknown, object: None, revoked, saved: Vec::new() };
     for (name, notice) in [
         ("part", Notice { part: wire::Part::MoreFollow.into(), ..Notice::default() }),
         ("last_part", Notice { part: wire::Part::Last.into(), ..Notice::default() }),

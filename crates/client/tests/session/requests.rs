@@ -147,7 +147,12 @@ fn unanswered_reads_and_scans_are_asked_again_of_the_next_server() {
     stage.say("a", Notice { readings, ..Notice::default() });
     assert_eq!(
         stage.events(),
-        [Event::Read { request, result: Err(Refusal::UnknownId), revoked: None, saved: Vec::new() }]
+        [Event::Read {
+            request,
+            result: Err(Refusal::UnknownId),
+            revoked: None,
+            saved: Vec::new()
+        }]
     );
 
     stage.hang_up("a");
