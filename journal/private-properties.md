@@ -62,3 +62,15 @@ A lock on the object's own fields is `Reserved::is_named_by`. `locks.rs` has the
 | by a deletion with children | The object is put down |
 
 No avatar has a lock. A logout is a deletion, and a login names a place and a layer. A speed of 0 holds an avatar in place.
+
+## How it is tested
+
+`--economy` adds two services to a `--rules` or `--hostile` seed, with dice of their own. They race each other with private changes and conditions, and lock whatever hangs. In the test of secrecy the keeper changes private properties
+30 times a second in one of the two runs. A story counts the bytes of a bystander's frames with 40 payments and with none.
+
+| planted bug | caught by |
+| --- | --- |
+| A read tells another's private properties | 5 of 30 tests of secrecy, and the checker |
+| A private change takes a version | The test of secrecy, at its first turn |
+| A logged-out player meets any condition | The checker |
+| A locked object is carried | The checker |

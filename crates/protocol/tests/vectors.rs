@@ -201,7 +201,7 @@ fn private_properties_conditions_and_locks_are_encoded_as_the_vectors_say() {
     let edit = Edit::Update(ExtrasPatch { rules, ..ExtrasPatch::default() }.into());
     let expected = Expected { properties: values(&[2]), private: values(&[3]), owner: Some(None) };
     let change = wire::Change {
-        proviso: Some(wire::Proviso::from(&Proviso::Expected(expected)).into()),
+        proviso: Some(wire::Proviso::from(&Proviso::Expected(expected))),
         ..wire::Change::new(1, &Change { id: ObjectId(7), edit, expected: None })
     };
     let submit = Kind::Submit(wire::Submit { changes: vec![change], ..Default::default() });
@@ -224,7 +224,7 @@ fn private_properties_conditions_and_locks_are_encoded_as_the_vectors_say() {
     let own = wire::PrivateProperties::new(ObjectId(7), Version(2), &private);
     let notice = Notice {
         readings: vec![reading],
-        private_properties: Some(own.into()),
+        private_properties: Some(own),
         ..Notice::default()
     };
     let mut message = Vec::new();

@@ -1,7 +1,8 @@
 //! What a change would do, worked out in full before anything is altered.
 
 use meridian_world::{
-    Control, Data, Edit, Land, Layer, ObjectId, Pose, Properties, Refusal, SavedAvatar, Version,
+    Control, Data, Edit, Land, Layer, ObjectId, Patch, Pose, Properties, Refusal, SavedAvatar,
+    Stamp, Version,
 };
 
 use crate::{
@@ -83,16 +84,7 @@ impl Plan {
                 return Ok(Self::Delete);
             }
             (Edit::Update(patch), None) if SavedAvatar::takes(patch) => {
-                let inheritance = Inheritance::after(record, patch, record.saved.next_date(stamp))?;
-                // An import puts back what its file has, whatever that is.
-                let movement = patch.extras.as_ref().and_then(|it| it.rules.movement);
-                if !attempt.is_an_imports()
-                    && movement.is_some_and(|it| it.is_halted())
-                    && inheritance.place().is_none()
-                {
-                    // The next login could name any place.
-                    return Err(Refusal::UnknownId);
-                }
+                let inheritance = inheritance_after(attempt, patch, record, stamp)?;
                 let saved = saved.as_ref().unwrap_or(&record.saved);
                 return Ok(Self::Save(saved.with_inheritance(inheritance)));
             }
@@ -112,15 +104,8 @@ impl Plan {
                 (patch.applied_to(body.pose), data)
             }
             (Edit::Create(pose, data) | Edit::Login(pose, data), _) => {
-                let mut data = data.clone();
-                data.edit_extras(|extras| {
-                    extras.is_avatar = matches!(edit, Edit::Login(..));
-                    extras.settings.layers = record.saved.spare(&extras.settings.layers);
-                    extras.rules.edit(|rules| rules.private = Properties::NONE);
-                });
-                let born = saved_after_birth(attempt, forest, land);
-                saved = Some(edit.private().map_or(Ok(born.clone()), |it| born.with_private(it))?);
-                (*pose, Some(data))
+                saved = Some(saved_after_birth(attempt, forest, land)?);
+                (*pose, Some(first_data(edit, data, record)))
             }
         };
         let version = version_after(record, attempt);
@@ -140,16 +125,51 @@ impl Plan {
     }
 }
 
+/// What is saved for the next login of an avatar that is logged out, once a service has updated it.
+fn inheritance_after(
+    attempt: Attempt,
+    patch: &Patch,
+    record: &Record,
+    now: Stamp,
+) -> Result<Inheritance, Refusal> {
+    let inheritance = Inheritance::after(record, patch, record.saved.next_date(now))?;
+    // An import puts back what its file has, whatever that is.
+    let movement = patch.extras.as_ref().and_then(|it| it.rules.movement);
+    if !attempt.is_an_imports()
+        && movement.is_some_and(|it| it.is_halted())
+        && inheritance.place().is_none()
+    {
+        // The next login could name any place.
+        return Err(Refusal::UnknownId);
+    }
+    Ok(inheritance)
+}
+
+/// The `data` of a creation or a login, as its object is to have it.
+fn first_data(edit: &Edit, data: &Data, record: &Record) -> Data {
+    let mut data = data.clone();
+    data.edit_extras(|extras| {
+        extras.is_avatar = matches!(edit, Edit::Login(..));
+        extras.settings.layers = record.saved.spare(&extras.settings.layers);
+        extras.rules.edit(|rules| rules.private = Properties::NONE);
+    });
+    data
+}
+
 /// What stays saved once an object has been created, or an avatar has logged in.
-fn saved_after_birth(attempt: Attempt, forest: &Forest, land: &Land) -> Saved {
+fn saved_after_birth(attempt: Attempt, forest: &Forest, land: &Land) -> Result<Saved, Refusal> {
     let record = &forest[attempt.id()];
     let is_login = matches!(attempt.edit(), Edit::Login(..));
-    match attempt.player().filter(|_| is_login) {
+    let saved = match attempt.player().filter(|_| is_login) {
         Some(player) => record.saved.after_login_of(player.account.clone()),
         None if !is_login => record.saved.revocations_alone(),
         None => record
             .saved
             .with_inheritance(Inheritance::at_login(attempt, forest, land).for_its_player()),
+    };
+    match attempt.edit().private() {
+        Some(private) => saved.with_private(private),
+        None => Ok(saved),
     }
 }
 

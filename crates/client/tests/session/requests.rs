@@ -215,7 +215,7 @@ fn private_properties_are_told_only_if_they_are_newer_and_differ() {
     for (version, revision, gold) in [(5, 2, 10), (5, 1, 20), (4, 9, 30), (6, 2, 10), (6, 3, 40)] {
         let properties = vec![wire::Property { number: 0, value: vec![gold] }];
         let told = wire::PrivateProperties { id: AVATAR.0, properties, version, revision };
-        stage.say("a", Notice { private_properties: Some(told.into()), ..Notice::default() });
+        stage.say("a", Notice { private_properties: Some(told), ..Notice::default() });
     }
     let purse = |gold| Event::PrivateProperties([(0, [gold])].into_iter().collect());
     assert_eq!(stage.events(), [10, 40].map(purse));

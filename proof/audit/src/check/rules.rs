@@ -36,7 +36,7 @@ impl<'a> Rulebook<'a> {
             let old = history.last().map(|it| it.1.clone()).unwrap_or_default();
             let (owner, reserved) = (edit.owner.or(old.owner), edit.reserved.or(old.reserved));
             let movement = edit.movement.or(old.movement);
-            history.push((version, Rules { owner, reserved, movement, is_for_avatar: false }));
+            history.push((version, Rules { owner, reserved, movement, ..Rules::default() }));
         }
         for ruling in transcripts.iter().flat_map(|it| it.rulings.values()) {
             match &ruling.question {

@@ -89,7 +89,7 @@ fn new_rules(rng: &mut StdRng) -> Change {
         0 => rules.owner = Some(account_of(rng.random_range(TRADERS))),
         1 => {
             let (data, size, properties) = (rng.random(), rng.random(), rng.random());
-            rules.reserved = Some(Reserved { data, size, outfit: false, properties });
+            rules.reserved = Some(Reserved { data, size, properties, ..Reserved::default() });
         }
         _ => {
             let top_speed_mm_per_s = rng.random_bool(0.3).then_some(0);

@@ -97,7 +97,7 @@ impl Story {
             request: 1,
             refusal: 0,
             object: Some(object(LAMP, self.read)),
-            revoked: None,
+            ..Reading::default()
         };
         let lamps = self.stored.iter().map(|&at| object(LAMP, at));
         let owned = lamps.chain([object(AVATAR, (1, 0))]).collect();
