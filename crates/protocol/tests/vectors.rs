@@ -222,11 +222,8 @@ fn private_properties_conditions_and_locks_are_encoded_as_the_vectors_say() {
         saved: saved.iter().map(Into::into).collect(),
     };
     let own = wire::PrivateProperties::new(ObjectId(7), Version(2), &private);
-    let notice = Notice {
-        readings: vec![reading],
-        private_properties: Some(own),
-        ..Notice::default()
-    };
+    let notice =
+        Notice { readings: vec![reading], private_properties: Some(own), ..Notice::default() };
     let mut message = Vec::new();
     join_notice(&notice, &mut message);
     check("notice_economy", &message);
