@@ -1264,3 +1264,10 @@ Since that reading, the gateway's test asserts that no change is sent back twice
 | `a_front_that_is_just_full_keeps_most_of_its_views…` | It demanded that 850 of 1,300 views stay, and under 450 moves. Now the two servers must end within a tenth of even, with one helper, and no view may move twice. **It allows about 100 more moves, and its viewers come over 100 s.** In 10 s they are a rush, and get four helpers. | A hot spot is now shared evenly. What the test guards against is the same: that a front which gets busier as views leave gives them all away. |
 | `a_member_that_is_behind_is_sent_no_views` | It compared counts, and now demands that each view was there before. | A member that is behind may now give views to an emptier one. |
 | `a_viewer_that_is_shed_and_slow_to_go…` | Its servers also get few seats. | Time no longer makes a server shed. |
+
+## A halt after a forced recovery
+
+The checker believed `UNKNOWN_ID` for a speed of 0 with no place only if the avatar had never logged in. In `2000075 --rules --economy` a recovery with no copy had lost the avatar with its last place, so the refusal was true.
+It is now also believed for an id that a recovery has lost or restored. Nothing else is excused.
+
+`backup/src/file.rs` names format 5 as the unknown one, since 4 is now written.
