@@ -10,7 +10,7 @@
 
 use std::cell::OnceCell;
 
-use meridian_index::{Eye, Index, Mask};
+use meridian_index::{Eye, Index};
 use meridian_region::Emitted;
 use meridian_world::{Area, Bounds, HashMap, ObjectId, Threshold, Viewpoint};
 
@@ -19,6 +19,7 @@ use crate::{
     admission::{Admission, Feeds, Moves},
     event_log::Logged,
     groups::Groups,
+    key_set::KeySet,
     objects::Objects,
 };
 
@@ -46,10 +47,20 @@ pub(crate) struct Earshot<'a> {
     pub looked: Step,
     /// An object that enters with this frame brings only the events that came after this step.
     pub latecomer_until: Step,
-    /// What enters, and all that has or had a handle, by key. Few frames need either.
-    pub lists: [OnceCell<Mask>; 2],
-    /// The brought lives that end in this frame, likewise.
+    pub lists: Lists,
+    /// The brought lives that end in this frame. Few frames need them.
     pub ended_lives: OnceCell<HashMap<ObjectId, Life>>,
+}
+
+/// What a frame's moves say of each key.
+#[derive(Default)]
+pub(crate) struct Lists {
+    enters: KeySet,
+    leaves: KeySet,
+    rebinds: KeySet,
+    respawned: KeySet,
+    /// All that has a handle, or had one before the frame.
+    handles: KeySet,
 }
 
 impl Earshot<'_> {
@@ -87,11 +98,7 @@ impl Earshot<'_> {
             true => logged.is_in_step && from.sees(&pose, layer),
             false if !logged.is_in_step && self.may_predate(key, logged) => false,
             false if from.reaches(&pose) => from.allows(layer),
-            false => {
-                logged.event.group.is_some()
-                    && self.has_handle(key)
-                    && !self.moves.leaves.contains(&key)
-            }
+            false => logged.event.group.is_some() && self.has_handle(key) && !self.leaves(key),
         };
         // Nobody has come with an object that was created after the event, under its emitter's id.
         let is_emitter = self.objects.created(key) <= logged.event.origin.version;
@@ -165,7 +172,7 @@ impl Earshot<'_> {
             if is_mirrored && self.objects.respawned(key) <= self.looked {
                 return !(is_old && self.enters(key, event)) && is_held();
             }
-            let stays = || self.has_handle(key) && !self.moves.leaves.contains(&key);
+            let stays = || self.has_handle(key) && !self.leaves(key);
             match is_mirrored && stays() {
                 true => !(is_old && self.enters(key, event)),
                 false => self.life_under_handle(key).is_some_and(is_shown),
@@ -177,7 +184,8 @@ impl Earshot<'_> {
 
     /// The life that the client had under this handle before the frame.
     fn life_under_handle(&self, key: Key) -> Option<Life> {
-        let is_rebound = || self.moves.rebinds.iter().any(|&(_, it, _)| it == key);
+        let is_rebound =
+            || self.lists.rebinds.has(key, || self.moves.rebinds.iter().map(|it| it.1));
         (self.has_handle(key) && !self.is_new_to_set(key) && !is_rebound())
             .then(|| self.objects.life_at(key, self.looked))
     }
@@ -199,18 +207,20 @@ impl Earshot<'_> {
     fn enters(&self, key: Key, event: &Emitted) -> bool {
         self.is_new_to_set(key)
             || self.objects.created(key) <= event.origin.version
-                && self.moves.respawned.contains(&key)
+                && self.lists.respawned.has(key, || self.moves.respawned.iter().copied())
     }
 
     fn is_new_to_set(&self, key: Key) -> bool {
-        let all = || mask_of(self.moves.enters.iter().copied());
-        self.lists[0].get_or_init(all).contains(key as usize)
+        self.lists.enters.has(key, || self.moves.enters.iter().copied())
+    }
+
+    fn leaves(&self, key: Key) -> bool {
+        self.lists.leaves.has(key, || self.moves.leaves.iter().copied())
     }
 
     fn has_handle(&self, key: Key) -> bool {
-        let seen = self.eye.seen().iter().map(|slot| self.eye.key(slot));
-        let all = || mask_of(seen.chain(self.moves.leaves.iter().copied()));
-        self.lists[1].get_or_init(all).contains(key as usize)
+        let seen = || self.eye.seen().iter().map(|slot| self.eye.key(slot));
+        self.lists.handles.has(key, || seen().chain(self.moves.leaves.iter().copied()))
     }
 }
 
@@ -219,10 +229,4 @@ fn range_mm(event: &Emitted, threshold: Threshold) -> u64 {
     let Bounds { size_mm, radius_mm, .. } = event.group.unwrap_or(event.pose.into());
     let sight_mm = threshold.sight(size_mm).radius_mm().saturating_add(2 * radius_mm);
     u64::from(event.radius_mm.map_or(sight_mm, |it| it.min(sight_mm))) + ROUNDING_MM
-}
-
-pub(crate) fn mask_of(keys: impl Iterator<Item = Key>) -> Mask {
-    let mut mask = Mask::default();
-    keys.for_each(|key| mask.insert(key as usize));
-    mask
 }

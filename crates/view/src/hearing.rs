@@ -8,7 +8,7 @@ use meridian_world::{EventOrder, ObjectId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Step,
+    Step, Viewer,
     event_log::{EventLog, Logged},
 };
 
@@ -48,7 +48,7 @@ impl Heard {
 pub(crate) struct Hearing {
     /// The number of the first event that has yet to be considered.
     next: u64,
-    /// Those before it that wait for their objects.
+    /// Those before it that wait for their objects, in order.
     waiting: Vec<u64>,
     /// What events may take, as of a step. One event may overdraw it, so that none is too long.
     credit_bytes: (f32, Step),
@@ -56,6 +56,8 @@ pub(crate) struct Hearing {
     pub listened: Stamp,
     /// The client has been shown nothing above this, but for what this mirror has had.
     pub shown: Stamp,
+    /// How often its [preludes](crate::last_states) have looked at an object or an event.
+    pub visits: usize,
     earlier: Box<Earlier>,
 }
 
@@ -127,7 +129,15 @@ impl Hearing {
     pub fn new(heard: Heard, passed_by: Step) -> Self {
         let (listened, shown) = (heard.listened, heard.shown);
         let earlier = Earlier { heard, passed_by }.into();
-        Self { next: 0, waiting: Vec::new(), credit_bytes: (f32::MAX, 0), listened, shown, earlier }
+        Self {
+            next: 0,
+            waiting: Vec::new(),
+            credit_bytes: (f32::MAX, 0),
+            listened,
+            shown,
+            visits: 0,
+            earlier,
+        }
     }
 
     /// The client's earlier views have shown it nothing above this.
@@ -215,12 +225,20 @@ impl Hearing {
         let until = self.earlier.heard.until.max(log.forgotten());
         let considered =
             log.counts_since(0).chain(log.since(0)).take_while(|(number, _)| *number < self.next);
-        let considered = considered.filter(|(number, _)| !self.waiting.contains(number));
+        let considered =
+            considered.filter(|(number, _)| self.waiting.binary_search(number).is_err());
         let here = considered.map(|(_, logged)| (logged.id, logged.event.order));
         let all = here.chain(self.earlier.heard.newest.iter().copied());
         let mut newest = Vec::from_iter(all.filter(|(_, order)| order.stamp > until));
         newest.sort_unstable_by_key(|&(id, order)| (id, std::cmp::Reverse(order)));
         newest.dedup_by_key(|(id, _)| *id);
         Heard { until, newest, listened: self.listened, shown: self.shown.max(self.listened) }
+    }
+}
+
+impl Viewer {
+    /// The work that it has taken to show a subscriber the states that its events came from, in looks at an object or an event.
+    pub fn work_for_events(&self) -> usize {
+        self.hearing.visits
     }
 }

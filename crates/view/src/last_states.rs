@@ -11,41 +11,57 @@
 //! version. The event is then not sent.
 
 mod former_children;
+mod members;
+mod unsent;
 
-use std::ops::Range;
+use std::{cell::Cell, ops::Range};
 
 use meridian_protocol::frame::{Handle, append_events};
 use meridian_world::{HashMap, HashSet, Object, ObjectId, Version, Viewpoint, world_pose};
 
-use self::former_children::{News, Reservations, Showing};
+use self::{
+    former_children::{News, Reservations, Showing},
+    members::Members,
+    unsent::{ANY_VERSION, Unsent},
+};
 use crate::{
     Key, Life, View, Viewer,
     admission::Moves,
     digest::SentParents,
     event_log::Logged,
     extra_frame::{ExtraFrame, Member, Name},
-    parting_log::PartingsByChild,
+    hearing::Audible,
+    key_set::mask_of,
 };
 
 /// So many times, an event that would carry a former child on lets the others go first.
 const DEFERRALS: usize = 4;
+
+/// Counts looks at an object or an event.
+#[derive(Default)]
+struct Visits(Cell<usize>);
+
+impl Visits {
+    fn add(&self, count: usize) {
+        self.0.update(|it| it + count);
+    }
+}
 
 /// The frames that go ahead of one subscriber's main frame.
 pub(crate) struct Prelude<'a> {
     view: &'a View,
     viewer: &'a Viewer,
     from: &'a Viewpoint,
-    /// The client's set as the prelude has left it so far.
-    members: HashMap<ObjectId, Member>,
-    /// The set after the main frame.
-    staying: HashSet<ObjectId>,
+    members: Members<'a>,
+    unsent: Unsent<'a>,
+    /// The parents of the brought children that no frame has named.
+    pinned: HashSet<ObjectId>,
     /// The newest version that the prelude has of each object.
     sent: HashMap<ObjectId, Version>,
     /// The version at which it has let each parent go.
     left: HashMap<ObjectId, Version>,
     /// The events whose own states it can't show, since those would carry a former child on, or something must go on hanging from an earlier life.
     unshown: Vec<&'a Logged>,
-    partings: PartingsByChild,
     reservations: Reservations,
     parts: Vec<Part<'a>>,
     /// A handle that is no key and has not been given out.
@@ -63,63 +79,53 @@ struct Part<'a> {
 }
 
 impl<'a> Prelude<'a> {
-    /// For a viewer whose main frame has these `moves`. Its eye has the set after that frame.
-    pub fn new(
+    /// For a viewer whose main frame has these `moves` and `events`. Its eye has the set after that frame.
+    pub fn of(
         view: &'a View,
-        viewer: &'a Viewer,
-        from: &'a Viewpoint,
-        moves: &Moves,
+        viewer: (&'a Viewer, &'a Viewpoint),
+        frame @ (_, events): (&Moves, &Audible),
         parents: &SentParents,
     ) -> Self {
-        let id_of = |key: Key| view.objects.entry(key).object.id;
-        let staying = viewer.eye.seen().iter().map(|slot| viewer.eye.key(slot));
-        let staying = Vec::from_iter(staying);
-        let mut members = HashMap::default();
-        for &key in staying.iter().chain(&moves.leaves) {
-            members.insert(
-                id_of(key),
-                Member {
-                    name: Name::Handle(key),
-                    parent: parents.parent(key),
-                    life: view.objects.life_at(key, viewer.looked),
-                },
-            );
+        let mut first = Self::empty(view, viewer, frame, parents);
+        first.show(events.iter(&view.events), std::iter::empty());
+        if first.dropped() == 0 {
+            return first;
         }
-        moves.enters.iter().for_each(|&key| _ = members.remove(&id_of(key)));
-        let brought_parents = HashMap::from_iter(moves.named_children.iter().copied());
-        let ended_lives = HashMap::from_iter(moves.ended_lives.iter().copied());
-        let rebound = moves.rebinds.iter().map(|&(position, key, _)| (id_of(key), position));
-        let dropped = moves.dropped_ids.iter().copied().zip(moves.drops.iter().copied());
-        for (id, position) in rebound.chain(dropped) {
-            let mirrored = || view.objects.last_key(id).map(|key| view.objects.life(key));
-            let life = ended_lives
-                .get(&id)
-                .copied()
-                .or_else(mirrored)
-                .expect("it is dropped or has a key");
-            let parent = brought_parents.get(&id).copied();
-            members.insert(id, Member { name: Name::Position(position), parent, life });
-        }
-        let staying = staying.into_iter().map(id_of).collect();
-        let (sent, left, reservations, parts) = Default::default();
-        let spare = view.objects.key_count() as Handle;
+        let mut second = Self::empty(view, viewer, frame, parents);
+        second.members.visits.add(first.visits());
+        second.show(events.iter(&view.events), view.partings.landings_since(viewer.0.looked));
+        second
+    }
+
+    fn empty(
+        view: &'a View,
+        (viewer, from): (&'a Viewer, &'a Viewpoint),
+        (moves, events): (&Moves, &Audible),
+        parents: &SentParents,
+    ) -> Self {
+        let (sent, left, unshown, reservations, parts) = Default::default();
         Self {
             view,
             viewer,
             from,
-            members,
-            staying,
+            members: Members::new(view, viewer, moves, parents),
+            unsent: Unsent::new(events.iter(&view.events), from),
+            pinned: viewer.admission.unnamed_parents().map(|(_, parent)| parent).collect(),
             sent,
             left,
-            unshown: Vec::new(),
-            partings: view.partings.by_child(),
+            unshown,
             reservations,
             parts,
-            spare,
+            spare: view.objects.key_count() as Handle,
         }
     }
 
-    /// How many of those are not sent, since no later state of the emitter has been shown either.
+    /// How often it has looked at an object or an event.
+    pub fn visits(&self) -> usize {
+        self.members.visits.0.get() + self.unsent.visits.0.get()
+    }
+
+    /// How many events are not sent, since neither their own states nor later ones could be shown.
     pub fn dropped(&self) -> usize {
         self.unshown.iter().filter(|it| !self.has_state_of(it) && !self.has_sent(it)).count()
     }
@@ -131,32 +137,35 @@ impl<'a> Prelude<'a> {
 
     /// Whether an event has gone with its emitter's leave. Nothing may bring the emitter back for it.
     fn has_sent(&self, logged: &Logged) -> bool {
-        self.parts.iter().flat_map(|part| &part.events).any(|&it| std::ptr::eq(it, logged))
+        !self.unsent.has(logged)
     }
 
     /// Whether the client will have the state that an event came from, or a later one, by the main frame's end.
     fn has_state_of(&self, logged: &Logged) -> bool {
-        let life = self.staying_key(logged.id).map(|key| self.view.objects.life(key));
+        let life = self.members.staying_key(logged.id).map(|key| self.view.objects.life(key));
         life.is_some_and(|it| it.has_emitted(&logged.event)) || self.holds_state_of(logged)
     }
 
     /// Whether it has that already.
     fn holds_state_of(&self, Logged { id, event, .. }: &Logged) -> bool {
-        self.members.get(id).is_some_and(|it| it.life.has_emitted(event))
+        self.members.get(*id).is_some_and(|it| it.life.has_emitted(event))
             && self.version_held(*id).unwrap_or_default() >= event.origin.version
     }
 
-    fn staying_key(&self, id: ObjectId) -> Option<Key> {
-        self.view.objects.last_key(id).filter(|_| self.staying.contains(&id))
+    /// The unsent events of a member whose states the client has already.
+    fn events_with_held_states(&self, id: ObjectId) -> impl Iterator<Item = &'a Logged> {
+        let life = self.members.get(id).map_or(Version(u64::MAX), |it| it.life.0);
+        let events = self.unsent.of(id, life..=self.version_held(id).unwrap_or_default());
+        events.filter(|it| self.holds_state_of(it))
     }
 
     /// Shows the states that the client lacks for these `events`, and before each the `landings` that came before it.
-    pub fn show(
+    fn show(
         &mut self,
-        events: impl Iterator<Item = &'a Logged> + Clone,
+        events: impl Iterator<Item = &'a Logged>,
         landings: impl Iterator<Item = &'a Logged>,
     ) {
-        let lacking = Vec::from_iter(events.clone().filter(|it| !self.has_state_of(it)));
+        let lacking = Vec::from_iter(events.filter(|it| !self.has_state_of(it)));
         let last = lacking.iter().map(|it| it.event.order.stamp).max();
         let all = landings.filter(|it| Some(it.event.order.stamp) <= last).chain(lacking);
         let mut lines =
@@ -172,28 +181,22 @@ impl<'a> Prelude<'a> {
                 let waits = round < DEFERRALS
                     && (line.iter().any(|it| deferred.contains(&it.id))
                         || self.from.reaches(&logged.event.pose)
-                            && self
-                                .news_of_former_children((logged, line), events.clone())
-                                .is_incomplete);
+                            && self.news_of_former_children((logged, line)).is_incomplete);
                 if waits {
                     deferred.extend(line.iter().map(|it| it.id));
                 } else {
                     self.release(line);
-                    self.show_one((logged, line), events.clone());
+                    self.show_one((logged, line));
                 }
                 waits
             });
         }
     }
 
-    fn show_one(
-        &mut self,
-        (logged, line): Showing<'a>,
-        events: impl Iterator<Item = &'a Logged> + Clone,
-    ) {
+    fn show_one(&mut self, (logged, line): Showing<'a>) {
         let is_needless = match logged.is_silent {
             true => {
-                self.members.get(&logged.id).is_none_or(|it| it.parent.is_none())
+                self.members.get(logged.id).is_none_or(|it| it.parent.is_none())
                     || self.version_held(logged.id) >= Some(logged.event.origin.version)
             }
             false => self.has_state_of(logged) || self.has_sent(logged),
@@ -201,81 +204,64 @@ impl<'a> Prelude<'a> {
         if is_needless {
             return;
         } else if !self.may_show(logged, line) {
-            return self.take_out_if_landed_outside((logged, line), events);
+            return self.take_out_if_landed_outside((logged, line));
         }
         let former_parent = |it: &Object| {
-            self.members.get(&it.id)?.parent.filter(|&old| it.data.parent() != Some(old))
+            self.members.parent_of(it.id).filter(|&old| it.data.parent() != Some(old))
         };
         let mut former_parents = Vec::from_iter(line.iter().filter_map(former_parent));
         let lives = (0..).map(|level| Life::created_at(logged.event.origin.created(level)));
         let states = Vec::from_iter(line.iter().zip(lives));
-        if self.news_of_former_children((logged, line), events.clone()).is_incomplete
-            || !self.end_earlier_lives(&states, events.clone())
+        if self.news_of_former_children((logged, line)).is_incomplete
+            || !self.end_earlier_lives(&states)
         {
             self.unshown.extend((!logged.is_silent).then_some(logged));
             return;
         }
-        let news = self.news_of_former_children((logged, line), events.clone());
-        former_parents.extend(news.ids.iter().filter_map(|id| self.members.get(id)?.parent));
+        let news = self.news_of_former_children((logged, line));
+        former_parents.extend(news.ids.iter().filter_map(|id| self.members.parent_of(*id)));
         self.send_line(&states, &news, &former_parents);
-        self.send_news(&news, events.clone());
-        former_parents.into_iter().for_each(|id| self.let_go(id, events.clone()));
+        self.send_news(&news);
+        former_parents.into_iter().for_each(|id| self.let_go(id));
         if !self.from.reaches(&logged.event.pose) {
             // The emitter is shown only for what hangs from it, which must still do so after the frame.
-            self.hold_in_frame(Vec::from_iter(self.children_of(logged.id)));
+            self.hold_in_frame(Vec::from_iter(self.members.children_of(logged.id)));
         }
     }
 
     /// A child that has landed outside the area leaves, though it may be back by the main frame.
-    fn take_out_if_landed_outside(
-        &mut self,
-        (logged, line): Showing<'a>,
-        events: impl Iterator<Item = &'a Logged> + Clone,
-    ) {
+    fn take_out_if_landed_outside(&mut self, (logged, line): Showing<'a>) {
         let Logged { id, ref event, is_silent, .. } = *logged;
         // A state from before the client's is no cause.
         let is_recent =
             |it: &Object| self.version_held(it.id) == Some(it.version) || self.is_news(it, logged);
         let is_outside = is_silent && !self.from.reaches(&event.pose) && line.iter().all(is_recent);
-        if !is_outside || self.has_children(id) || self.is_pinned(id) {
+        if !is_outside || self.members.has_children(id) || self.is_pinned(id) {
             return;
         }
         self.parts.push(Part::default());
         self.send_camera();
-        let parent = self.remove_with_events(id, events.clone()).and_then(|it| it.parent);
+        let parent = self.remove_with_events(id).and_then(|it| it.parent);
         self.left.insert(id, event.origin.version);
         if let Some(parent) = parent {
-            self.let_go(parent, events);
+            self.let_go(parent);
         }
     }
 
     fn version_held(&self, id: ObjectId) -> Option<Version> {
         let before = || self.viewer.sent_versions.get(id);
-        self.sent.get(&id).copied().or_else(before).filter(|_| self.members.contains_key(&id))
-    }
-
-    fn children_of(&self, id: ObjectId) -> impl Iterator<Item = ObjectId> {
-        self.members.iter().filter(move |(_, it)| it.parent == Some(id)).map(|(&child, _)| child)
-    }
-
-    /// A member and its ancestors.
-    fn upward(&self, id: ObjectId) -> impl Iterator<Item = ObjectId> {
-        std::iter::successors(Some(id), |id| self.members.get(id)?.parent).take(self.members.len())
-    }
-
-    fn has_children(&self, id: ObjectId) -> bool {
-        self.children_of(id).next().is_some()
+        self.sent.get(&id).copied().or_else(before).filter(|_| self.members.has(id))
     }
 
     /// Whether a member would still carry something that is in the set for its own sake, if this `line` were shown.
     /// What hung from it may have become its parent.
     fn keeps_a_reason(&self, id: ObjectId, showing @ (logged, line): Showing) -> bool {
-        let mut staying = self.children_of(id).filter(|&child| {
+        let mut staying = self.members.children_of(id).filter(|&child| {
             line.iter().all(|it| it.id != child)
                 && !self.has_come_off(child, logged.partings_before)
         });
         staying.any(|child| {
-            !self.has_children(child)
+            !self.members.has_children(child)
                 || self.is_in_area(child)
                 || self.keeps_a_reason(child, showing)
         })
@@ -289,7 +275,7 @@ impl<'a> Prelude<'a> {
 
     fn may_show(&self, logged: &Logged, line: &[Object]) -> bool {
         let is_held =
-            self.members.get(&logged.id).is_some_and(|it| it.life.has_emitted(&logged.event));
+            self.members.get(logged.id).is_some_and(|it| it.life.has_emitted(&logged.event));
         (self.from.reaches(&logged.event.pose)
             || is_held && self.keeps_a_reason(logged.id, (logged, line)))
             && line.iter().all(|it| {
@@ -304,7 +290,7 @@ impl<'a> Prelude<'a> {
         let stamp = logged.event.order.stamp;
         // While an event waits, frames go out with what has come after it.
         let is_fresh = logged.is_fresh && logged.came > self.viewer.looked;
-        match (self.version_held(state.id), self.members.get(&state.id).map(|it| it.name)) {
+        match (self.version_held(state.id), self.members.get(state.id).map(|it| it.name)) {
             (Some(held), _) => held < state.version,
             (None, Some(Name::Handle(_))) => false,
             (None, Some(Name::Position(_))) => stamp > hearing.shown_before(),
@@ -326,18 +312,14 @@ impl<'a> Prelude<'a> {
         let last = objects.observe_key(key, index);
         let is_gone =
             !last.is_visible(self.from) && (last.pose.is_some() || objects.is_removed(key));
-        last.version >= state.version && (is_gone || self.staying.contains(&state.id))
+        last.version >= state.version && (is_gone || self.members.stays(state.id))
     }
 
     /// Begins a frame in which these `states` can take the place of earlier lives, if the client has any. Returns
     /// whether that can be done.
-    fn end_earlier_lives(
-        &mut self,
-        states: &[(&'a Object, Life)],
-        events: impl Iterator<Item = &'a Logged> + Clone,
-    ) -> bool {
+    fn end_earlier_lives(&mut self, states: &[(&'a Object, Life)]) -> bool {
         let is_later = |(state, life): &&(&Object, Life)| {
-            self.members.get(&state.id).is_some_and(|it| it.life.is_before(life.0))
+            self.members.get(state.id).is_some_and(|it| it.life.is_before(life.0))
         };
         let mut leaving = Vec::from_iter(states.iter().filter(is_later).map(|(it, _)| it.id));
         let (replaced, mut freed, mut next) = (leaving.len(), Vec::new(), 0);
@@ -347,17 +329,13 @@ impl<'a> Prelude<'a> {
                 return false;
             }
             for child in
-                self.children_of(parent).filter(|&id| states.iter().all(|it| it.0.id != id))
+                self.members.children_of(parent).filter(|&id| states.iter().all(|it| it.0.id != id))
             {
-                let is_unshown =
-                    |it: &Logged| it.id == child && !self.has_state_of(it) && !self.has_sent(it);
-                if events.clone().any(is_unshown) {
+                if self.unsent.of(child, ANY_VERSION).rev().any(|it| !self.has_state_of(it)) {
                     return false;
                 }
-                let lives_on = |&key: &Key| {
-                    !self.members[&child].life.is_before(self.view.objects.created(key))
-                };
-                match self.staying_key(child).filter(lives_on) {
+                let lives_on = |&key: &Key| !self.is_outlived(key);
+                match self.members.staying_key(child).filter(lives_on) {
                     None => leaving.push(child),
                     Some(key) if self.is_only_put_down(key) => freed.push(key),
                     Some(_) => return false,
@@ -367,10 +345,8 @@ impl<'a> Prelude<'a> {
         if replaced == 0 {
             return true;
         }
-        let is_due = |it: &&Logged| {
-            leaving.contains(&it.id) && self.holds_state_of(it) && !self.has_sent(it)
-        };
-        let last_words = Vec::from_iter(events.filter(is_due));
+        let due = leaving.iter().flat_map(|&id| self.events_with_held_states(id)).collect();
+        let last_words = self.unsent.take(due);
         if !last_words.is_empty() {
             self.parts.push(Part { events: last_words, ..Part::default() });
             self.send_camera();
@@ -383,12 +359,18 @@ impl<'a> Prelude<'a> {
 
     /// Whether a member now stands on its own, in the life that the client has.
     fn is_only_put_down(&self, key: Key) -> bool {
-        let Object { id, data, .. } = &self.view.objects.entry(key).object;
-        data.parent().is_none() && !self.members[id].life.is_before(self.view.objects.created(key))
+        self.view.objects.entry(key).object.data.parent().is_none() && !self.is_outlived(key)
+    }
+
+    /// Whether the client has an earlier life of an object than the mirror does.
+    fn is_outlived(&self, key: Key) -> bool {
+        let objects = &self.view.objects;
+        let member = self.members.get(objects.entry(key).object.id);
+        member.is_some_and(|it| it.life.is_before(objects.created(key)))
     }
 
     fn is_pinned(&self, id: ObjectId) -> bool {
-        self.viewer.admission.unnamed_parents().any(|(_, parent)| parent == id)
+        self.pinned.contains(&id)
     }
 
     fn send_line(
@@ -398,7 +380,7 @@ impl<'a> Prelude<'a> {
         former_parents: &[ObjectId],
     ) {
         let lacking = states.iter().filter(|(it, _)| self.version_held(it.id) != Some(it.version));
-        let may_leave = former_parents.iter().flat_map(|&id| self.upward(id));
+        let may_leave = former_parents.iter().flat_map(|&id| self.members.upward(id));
         let changing = lacking.map(|(it, _)| it.id).chain(news.ids.iter().copied());
         let is_altered = changing.chain(may_leave).any(|id| self.is_placed(id));
         if self.parts.is_empty() || is_altered {
@@ -433,7 +415,7 @@ impl<'a> Prelude<'a> {
     }
 
     fn lacks_camera(&self, camera: &Object) -> bool {
-        match (self.version_held(camera.id), self.members.get(&camera.id).map(|it| it.name)) {
+        match (self.version_held(camera.id), self.members.get(camera.id).map(|it| it.name)) {
             (Some(held), _) => held != camera.version,
             (None, Some(Name::Handle(key))) => {
                 self.view.objects.entry(key).history.changed > self.viewer.looked
@@ -448,9 +430,9 @@ impl<'a> Prelude<'a> {
 
     fn send(&mut self, state: &'a Object, life: Life) {
         self.spare += 1;
-        let handle = self.staying_key(state.id).unwrap_or(self.spare);
+        let handle = self.members.staying_key(state.id).unwrap_or(self.spare);
         let Some(Part { frame, .. }) = self.parts.last_mut() else { return };
-        let mut member = self.members.get(&state.id).copied();
+        let mut member = self.members.get(state.id);
         if let Some(old) = member.take_if(|it| it.life.is_before(life.0)) {
             frame.remove(state.id, old, self.view.digest_key);
         }
@@ -462,45 +444,37 @@ impl<'a> Prelude<'a> {
     /// Has a member leave in the last frame.
     fn remove(&mut self, id: ObjectId) -> Option<Member> {
         self.left.extend(self.version_held(id).map(|version| (id, version)));
-        let (member, part) = self.members.remove(&id).zip(self.parts.last_mut())?;
+        let (member, part) = self.members.remove(id).zip(self.parts.last_mut())?;
         part.frame.remove(id, member, self.view.digest_key);
         part.placed.insert(id);
         Some(member)
     }
 
     /// A parent that is in the set only for one child's sake must leave in the frame in which that comes off.
-    /// It enters again if it is needed later. Unless the main frame has it, its `events` go with it.
-    fn let_go(&mut self, id: ObjectId, events: impl Iterator<Item = &'a Logged> + Clone) {
+    /// It enters again if it is needed later. Unless the main frame has it, its events go with it.
+    fn let_go(&mut self, id: ObjectId) {
         // No state may follow a leave unless it is at least as new as the leave's cause.
         let is_shown_inside = |it: &Logged| !self.has_state_of(it) && self.puts_inside(it, id);
         if self.is_in_area(id)
             || self.is_placed(id)
-            || self.has_children(id)
+            || self.members.has_children(id)
             || self.is_pinned(id)
-            || events.clone().any(is_shown_inside)
+            || self.unsent.carrying(id).any(is_shown_inside)
         {
             return;
         }
-        if let Some(parent) = self.remove_with_events(id, events.clone()).and_then(|it| it.parent) {
-            self.let_go(parent, events);
+        if let Some(parent) = self.remove_with_events(id).and_then(|it| it.parent) {
+            self.let_go(parent);
         }
     }
 
-    /// Has a member leave in the last frame, with those of its `events` that the main frame then can't have.
-    fn remove_with_events(
-        &mut self,
-        id: ObjectId,
-        events: impl Iterator<Item = &'a Logged>,
-    ) -> Option<Member> {
-        let life = self.staying_key(id).map(|key| self.view.objects.life(key));
-        let is_due = |it: &&Logged| {
-            it.id == id
-                && self.is_for_main_frame(it)
-                && !life.is_some_and(|life| life.has_emitted(&it.event))
-        };
-        let due = Vec::from_iter(events.filter(is_due));
+    /// Has a member leave in the last frame, with those of its events that the main frame then can't have.
+    fn remove_with_events(&mut self, id: ObjectId) -> Option<Member> {
+        let life = self.members.staying_key(id).map(|key| self.view.objects.life(key));
+        let is_due = |it: &&Logged| !life.is_some_and(|life| life.has_emitted(&it.event));
+        let due = Vec::from_iter(self.events_with_held_states(id).filter(is_due));
         let (member, part) = self.remove(id).zip(self.parts.last_mut())?;
-        part.events.extend(due);
+        part.events.extend(self.unsent.take(due));
         Some(member)
     }
 
@@ -537,26 +511,28 @@ impl<'a> Prelude<'a> {
                 .map(|&key| self.view.digest_key.terms(object(key)))
                 .fold(0, u64::wrapping_add)
         };
-        let is_member = |key: &Key| self.members.contains_key(&object(*key).id);
+        let is_member = |key: &Key| self.members.has(object(*key).id);
         let is_untouched = |key: &Key| is_member(key) && !self.sent.contains_key(&object(*key).id);
         let Viewer { eye, .. } = self.viewer;
-        let enters = eye.seen().iter().map(|slot| eye.key(slot)).filter(|key| !is_member(key));
+        let seen = || eye.seen().iter().map(|slot| eye.key(slot));
+        let may_enter = self.members.may_enter();
+        let enters = seen().filter(|key| may_enter.contains(*key as usize) && !is_member(key));
         let planned = std::mem::replace(&mut moves.enters, enters.collect());
         let digest = digest_of(&planned).wrapping_sub(digest_of(&moves.enters));
         moves.rebinds.retain(|(_, key, _)| is_untouched(key));
         updates.iter_mut().chain([&mut moves.restated]).for_each(|keys| keys.retain(is_untouched));
         (moves.drops, moves.leaves) = Default::default();
-        let is_outlived = |&key: &Key| {
-            let member = self.members.get(&object(key).id);
-            member.is_some_and(|it| it.life.is_before(self.view.objects.created(key)))
-        };
-        moves.respawned = eye.seen().iter().map(|slot| eye.key(slot)).filter(is_outlived).collect();
-        for (id, member) in &self.members {
-            match (member.name, self.staying.contains(id)) {
+        let altered = self.members.altered().filter_map(|(id, _)| self.members.staying_key(id));
+        let suspects = mask_of(altered.chain(moves.respawned.drain(..)));
+        moves
+            .respawned
+            .extend(seen().filter(|&it| suspects.contains(it as usize) && self.is_outlived(it)));
+        for (id, member) in self.members.altered() {
+            match (member.name, self.members.stays(id)) {
                 (Name::Position(position), false) => moves.drops.push(position),
                 (Name::Handle(handle), false) => moves.leaves.push(handle),
                 (Name::Handle(key), true)
-                    if self.sent.get(id).is_some_and(|it| *it != object(key).version) =>
+                    if self.sent.get(&id).is_some_and(|it| *it != object(key).version) =>
                 {
                     moves.restated.push(key)
                 }

@@ -29,6 +29,7 @@ mod groups;
 mod hearing;
 mod held;
 mod inspection;
+mod key_set;
 mod last_states;
 mod life;
 mod lists;

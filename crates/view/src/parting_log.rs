@@ -3,7 +3,10 @@
 //! The mirror has only newest states, but a subscriber may be [shown an older one](crate::last_states) of a parent.
 //! This log says which children that parent still had then, and where the others had gone.
 
-use std::{collections::VecDeque, ops::RangeInclusive};
+use std::{
+    collections::{VecDeque, hash_map::Entry},
+    ops::RangeInclusive,
+};
 
 use meridian_region::{Emitted, Line, Origin};
 use meridian_world::{EventOrder, HashMap, MAX_GROUP_DEPTH, Object, ObjectId, Version};
@@ -18,6 +21,8 @@ pub(crate) struct PartingLog {
     partings: VecDeque<Parting>,
     /// How many have been forgotten.
     first: u64,
+    /// The numbers of each child's, in order.
+    by_child: HashMap<ObjectId, VecDeque<u64>>,
     /// The first state that each such child had in its next place, with those of its ancestors, as a silent event.
     landings: VecDeque<Logged>,
 }
@@ -32,22 +37,24 @@ struct Parting {
     is_late: bool,
 }
 
-/// For each child, the versions before each of its partings, and the least count of partings that includes it.
-pub(crate) struct PartingsByChild(HashMap<ObjectId, Vec<(RangeInclusive<Version>, u64)>>);
-
 impl PartingLog {
     /// How many there have ever been.
     pub fn end(&self) -> u64 {
         self.first + self.partings.len() as u64
     }
 
-    pub fn by_child(&self) -> PartingsByChild {
-        let mut all = HashMap::<_, Vec<_>>::default();
-        for (it, number) in self.partings.iter().zip(self.first..) {
-            let number = if it.is_late { 0 } else { number + 1 };
-            all.entry(it.child).or_default().extend(it.versions.clone().map(|all| (all, number)));
-        }
-        PartingsByChild(all)
+    fn push(&mut self, parting: Parting) {
+        let number = self.end();
+        self.by_child.entry(parting.child).or_default().push_back(number);
+        self.partings.push_back(parting);
+    }
+
+    /// After how many partings a `child` had left the parent that it had at this version, if the log says.
+    pub fn left_after(&self, child: ObjectId, version: Version) -> Option<u64> {
+        self.by_child.get(&child)?.iter().find_map(|&number| {
+            let Parting { versions, is_late, .. } = &self.partings[(number - self.first) as usize];
+            versions.as_ref()?.contains(&version).then_some(if *is_late { 0 } else { number + 1 })
+        })
     }
 
     /// Those that have come since step `then`.
@@ -56,21 +63,16 @@ impl PartingLog {
     }
 
     pub fn forget_old(&mut self, now: Step) {
-        while self.partings.pop_front_if(|it| it.came + LINGER < now).is_some() {
+        while let Some(oldest) = self.partings.pop_front_if(|it| it.came + LINGER < now) {
             self.first += 1;
+            if let Entry::Occupied(mut numbers) = self.by_child.entry(oldest.child) {
+                numbers.get_mut().pop_front();
+                if numbers.get().is_empty() {
+                    numbers.remove();
+                }
+            }
         }
         while self.landings.pop_front_if(|it| it.came + LINGER < now).is_some() {}
-    }
-}
-
-impl PartingsByChild {
-    /// After how many partings a `child` had left the parent that it had at this version, if the log says.
-    pub fn left_after(&self, child: ObjectId, version: Version) -> Option<u64> {
-        self.0
-            .get(&child)?
-            .iter()
-            .find(|(all, _)| all.contains(&version))
-            .map(|&(_, number)| number)
     }
 }
 
@@ -83,7 +85,7 @@ impl View {
             || self.groups.awaited_since(key).is_some();
         let versions = Some(self.objects.attached(key)..=version);
         let parting = Parting { came: self.now + 1, child: id, versions, is_late };
-        self.partings.partings.push_back(parting);
+        self.partings.push(parting);
     }
 
     /// An object has come from another parent, or back. Nothing is logged if the mirror can't place it.

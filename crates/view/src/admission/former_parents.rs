@@ -7,12 +7,11 @@
 
 use std::collections::BTreeSet;
 
-use meridian_index::Eye;
 use meridian_protocol::frame::Carry;
 use meridian_world::{HashSet, Layer, ObjectId};
 
 use super::{Admission, Gate, MustReopen, lack};
-use crate::{Key, Known, Step};
+use crate::{Key, Known, Step, key_set::Handles};
 
 impl Admission {
     /// Undoes [`Self::hold_back_parents`].
@@ -76,7 +75,12 @@ impl Admission {
     }
 
     /// Whether a brought child's own news can be sent, which takes all that hangs from it to its new ancestors.
-    pub(super) fn is_about_to_be_rebound(&self, id: ObjectId, eye: &Eye, gate: &mut Gate) -> bool {
+    pub(super) fn is_about_to_be_rebound(
+        &self,
+        id: ObjectId,
+        eye: &Handles,
+        gate: &mut Gate,
+    ) -> bool {
         let is_settled = self.position_of(id).is_some_and(|at| self.brought[at].is_settled);
         self.key_of(id, gate).filter(|_| is_settled).is_some_and(|key| {
             gate.reasons_for(key).into_iter().any(|it| self.allows(it, eye, gate))
@@ -86,7 +90,7 @@ impl Admission {
     #[cold]
     pub(super) fn hold_back_parents(
         &mut self,
-        eye: &Eye,
+        eye: &Handles,
         looked: Step,
         gate: &mut Gate,
     ) -> Result<(), MustReopen> {
@@ -134,7 +138,7 @@ impl Admission {
     fn bearers(
         &self,
         waiting: &[ObjectId],
-        eye: &Eye,
+        eye: &Handles,
         looked: Step,
         gate: &mut Gate,
     ) -> Result<BTreeSet<(usize, Key)>, MustReopen> {

@@ -6,12 +6,11 @@
 //! As a fault ends, reads are answered before feeds are back, and in any order. A parent that they find out of sight
 //! may only be small. So a read that finds the child in sight counts as its news, and is given time to follow its parent's.
 
-use meridian_index::Eye;
 use meridian_protocol::frame::Carry;
 use meridian_world::ObjectId;
 
 use super::{Admission, Gate, READ_STEPS};
-use crate::{Known, Step};
+use crate::{Known, Step, key_set::Handles};
 
 /// 3 s. A child is lost after so long without news, counted from the end of any overload of most servers.
 const LOST_AFTER_STEPS: Step = 150;
@@ -30,7 +29,7 @@ impl Admission {
     }
 
     /// Has this frame drop each brought child that is lost.
-    pub(super) fn give_up_lost_children(&mut self, eye: &Eye, looked: Step, gate: &mut Gate) {
+    pub(super) fn give_up_lost_children(&mut self, eye: &Handles, looked: Step, gate: &mut Gate) {
         self.note_readings(gate);
         let mut lost = self.unnamed_children();
         lost.retain(|&at| {
@@ -52,7 +51,7 @@ impl Admission {
     }
 
     /// Whether this child, or something that the client has it hanging from, has waited in vain under a parent that has gone on.
-    fn is_lost(&mut self, first: ObjectId, eye: &Eye, looked: Step, gate: &mut Gate) -> bool {
+    fn is_lost(&mut self, first: ObjectId, eye: &Handles, looked: Step, gate: &mut Gate) -> bool {
         let patience = match gate.overloaded_at {
             _ if gate.is_cut_off => LOST_IN_A_STOP_AFTER_STEPS,
             Some(then) if gate.now < then + LOST_AFTER_STEPS => return false,

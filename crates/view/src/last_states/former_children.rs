@@ -7,8 +7,8 @@
 
 use meridian_world::{HashMap, HashSet, Object, ObjectId};
 
-use super::Prelude;
-use crate::event_log::Logged;
+use super::{ANY_VERSION, Prelude};
+use crate::{event_log::Logged, extra_frame::Member};
 
 /// An event, and the states that it came from: its emitter's, and so on up to the root's.
 pub(super) type Showing<'a> = (&'a Logged, &'a [Object]);
@@ -48,22 +48,18 @@ impl<'a> Prelude<'a> {
     }
 
     fn staying_state(&self, id: ObjectId) -> Option<&'a Object> {
-        self.staying_key(id).map(|key| &self.view.objects.entry(key).object)
+        self.members.staying_key(id).map(|key| &self.view.objects.entry(key).object)
     }
 
     /// The news of each child that has come off, and that this `line` would carry on.
-    pub(super) fn news_of_former_children(
-        &self,
-        (logged, line): Showing<'a>,
-        events: impl Iterator<Item = &'a Logged> + Clone,
-    ) -> News {
+    pub(super) fn news_of_former_children(&self, (logged, line): Showing<'a>) -> News {
         let moving =
             line.iter().rev().skip_while(|it| self.version_held(it.id) == Some(it.version));
         let mut news = News::default();
         for child in
             moving.flat_map(|it| self.former_descendants(it.id, line, logged.partings_before))
         {
-            match self.news_of(child, line, events.clone()) {
+            match self.news_of(child, line) {
                 Some(ids) => news.ids.extend(ids),
                 None => news.is_incomplete = true,
             }
@@ -77,7 +73,7 @@ impl<'a> Prelude<'a> {
     fn former_descendants(&self, id: ObjectId, line: &[Object], until: u64) -> Vec<ObjectId> {
         let (mut former, mut next) = (Vec::new(), vec![id]);
         while let Some(parent) = next.pop() {
-            for child in self.children_of(parent).filter(|&it| !is_in(line, it)) {
+            for child in self.members.children_of(parent).filter(|&it| !is_in(line, it)) {
                 if self.has_come_off(child, until) { &mut former } else { &mut next }.push(child);
             }
         }
@@ -90,16 +86,16 @@ impl<'a> Prelude<'a> {
         let is_newest = self.staying_state(id).is_some_and(|it| Some(it.version) == held);
         let objects = &self.view.objects;
         let attached = objects.last_key(id).map(|key| objects.attached(key));
-        if let Some(number) = held.and_then(|it| self.partings.left_after(id, it)) {
+        if let Some(number) = held.and_then(|it| self.view.partings.left_after(id, it)) {
             return number <= until && !is_newest;
         } else if held < attached {
             // The mirror knows nothing of that time, or no longer does.
             return true;
-        } else if until < u64::MAX && self.members[&id].has_handle() {
+        } else if until < u64::MAX && self.members.get(id).is_some_and(Member::has_handle) {
             return false;
         }
         match self.staying_state(id) {
-            Some(state) => state.data.parent() != self.members[&id].parent || self.ends(id),
+            Some(state) => state.data.parent() != self.members.parent_of(id) || self.ends(id),
             None => (self.view.observe(id))
                 .is_none_or(|it| it.pose.is_none() || Some(it.version) > held),
         }
@@ -107,19 +103,11 @@ impl<'a> Prelude<'a> {
 
     /// Whether the main frame removes the life that the client has.
     fn ends(&self, id: ObjectId) -> bool {
-        self.members.get(&id).is_some_and(|member| {
-            self.staying_key(id)
-                .is_none_or(|key| member.life.is_before(self.view.objects.created(key)))
-        })
+        self.members.has(id) && self.members.staying_key(id).is_none_or(|key| self.is_outlived(key))
     }
 
     /// All that must be sent or leave together with a `child`, if that can be done in the frame of this `line`.
-    fn news_of(
-        &self,
-        child: ObjectId,
-        line: &[Object],
-        events: impl Iterator<Item = &'a Logged> + Clone,
-    ) -> Option<HashSet<ObjectId>> {
+    fn news_of(&self, child: ObjectId, line: &[Object]) -> Option<HashSet<ObjectId>> {
         let (mut all, mut next) = (HashSet::default(), vec![child]);
         while let Some(id) = next.pop() {
             if let Some(level) = line.iter().position(|it| it.id == id) {
@@ -127,11 +115,13 @@ impl<'a> Prelude<'a> {
                     return None;
                 }
             } else if all.insert(id) {
-                if self.must_stay_as_it_is(id, events.clone()) {
+                if self.must_stay_as_it_is(id) {
                     return None;
                 }
                 match self.ends(id) {
-                    true => next.extend(self.children_of(id).filter(|&it| !is_in(line, it))),
+                    true => {
+                        next.extend(self.members.children_of(id).filter(|&it| !is_in(line, it)))
+                    }
                     false => next.extend(self.former_descendants(id, line, u64::MAX)),
                 }
                 let Some(state) = self.staying_state(id) else { continue };
@@ -139,7 +129,7 @@ impl<'a> Prelude<'a> {
                 if !self.is_in_area(id) {
                     // It may be sent only for the sake of what hangs from it.
                     next.extend(
-                        self.view.groups.children_of(id).filter(|it| self.staying.contains(it)),
+                        self.view.groups.children_of(id).filter(|it| self.members.stays(*it)),
                     );
                 }
             }
@@ -147,43 +137,45 @@ impl<'a> Prelude<'a> {
         Some(all)
     }
 
-    fn must_stay_as_it_is(
-        &self,
-        id: ObjectId,
-        mut events: impl Iterator<Item = &'a Logged>,
-    ) -> bool {
+    fn must_stay_as_it_is(&self, id: ObjectId) -> bool {
         let is_reserved = self.reservations.0.get(&id).is_some_and(|&count| count > 0);
-        let is_unknown = self.members.get(&id).is_some_and(|it| it.has_handle())
+        let is_unknown = self.members.get(id).is_some_and(|it| it.has_handle())
             && self.version_held(id).is_none();
-        let new_life = self.staying_key(id).filter(|_| self.ends(id));
-        let needs_it = |it: &Logged| {
-            let is_its_reason = !self.from.reaches(&it.event.pose)
-                && self.upward(id).any(|above| above == it.id)
-                && (self.upward(id).take_while(|&below| below != it.id))
-                    .all(|below| !self.has_come_off(below, it.partings_before));
-            // A frame's events come after its enters, so these would pass for the new life's.
-            let are_last_words = it.id == id
-                && new_life.is_some_and(|key| !self.view.objects.life(key).has_emitted(&it.event));
-            (is_its_reason || are_last_words) && !self.has_sent(it)
-        };
         is_reserved
             || is_unknown && !self.has_come_off(id, u64::MAX)
             || self.is_pinned(id)
-            || events.any(needs_it)
+            || self.has_last_words(id)
+            || self.is_reason_for_an_event(id)
+    }
+
+    /// Whether the client's life of an id gives way to a new one, and has events that are yet to be sent.
+    /// A frame's events come after its enters, so those would pass for the new life's.
+    fn has_last_words(&self, id: ObjectId) -> bool {
+        let Some(key) = self.members.staying_key(id).filter(|_| self.ends(id)) else {
+            return false;
+        };
+        let mut events = self.unsent.of(id, ANY_VERSION);
+        let ends = [events.next(), events.next_back()];
+        ends.into_iter().flatten().any(|it| !self.view.objects.life(key).has_emitted(&it.event))
+    }
+
+    /// Whether an unsent event is from outside the area, and from something that this member then hung from.
+    fn is_reason_for_an_event(&self, id: ObjectId) -> bool {
+        let mut events = self.members.upward(id).flat_map(|above| self.unsent.of_outside(above));
+        events.any(|it| {
+            let mut way = self.members.upward(id).take_while(|&below| below != it.id);
+            way.all(|below| !self.has_come_off(below, it.partings_before))
+        })
     }
 
     /// Adds the `news` to the last frame.
-    pub(super) fn send_news(
-        &mut self,
-        news: &News,
-        events: impl Iterator<Item = &'a Logged> + Clone,
-    ) {
+    pub(super) fn send_news(&mut self, news: &News) {
         for &id in &news.ids {
             let newest = self.staying_state(id).map(|it| it.version);
-            match self.staying_key(id) {
+            match self.members.staying_key(id) {
                 Some(key) if self.version_held(id) != newest => self.send_mirrored(key),
                 Some(_) => {}
-                None => _ = self.remove_with_events(id, events.clone()),
+                None => _ = self.remove_with_events(id),
             }
         }
         self.hold_in_frame(news.ids.iter().copied());

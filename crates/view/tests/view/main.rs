@@ -1,6 +1,7 @@
 //! Frames are decoded as a client would decode them, and held to the rule.
 
 mod arrivals;
+mod bursts;
 mod early_turns;
 mod events;
 mod exactness;
