@@ -9,7 +9,9 @@ use std::time::Duration;
 use meridian_region::{
     Absentee, Answer, Batch, Command, Cost, Lead, Operation, Replaced, Request, Trace,
 };
-use meridian_world::{Edit, Land, Moment, ObjectId, Place, Refusal, RegionId, Stamp, timing};
+use meridian_world::{
+    Edit, Land, Moment, ObjectId, Place, Refusal, RegionId, Stamp, limits, timing,
+};
 use smallvec::SmallVec;
 
 use crate::{
@@ -66,6 +68,17 @@ pub struct Pending {
     quote: Option<u32>,
 }
 
+/// A batch is sent back whole. So it takes no operation of a later class than its first one's, for whose sake that might be sent back again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Class {
+    /// Its region has said that it costs nothing, or that it costs little and its writer has little waiting.
+    Cheap,
+    /// It has been sent back, and is not cheap.
+    Dear,
+    /// It has never been sent back.
+    Unquoted,
+}
+
 impl Pending {
     /// `is_in_doubt` says whether it has been sent on another connection.
     pub fn new(operation: Operation, number: u64, is_in_doubt: bool) -> Self {
@@ -95,6 +108,17 @@ impl Pending {
 
     pub(crate) fn is_quoted(&self) -> bool {
         self.quote.is_some()
+    }
+
+    /// Its class, if its writer has so many operations `waiting`.
+    #[inline]
+    pub(crate) fn class(&self, waiting: usize) -> Class {
+        let most = if waiting < limits::LIGHT_WRITER_REQUESTS { limits::LIGHT_WORK } else { 0 };
+        match self.quote {
+            None => Class::Unquoted,
+            Some(quote) if quote as usize <= most => Class::Cheap,
+            Some(_) => Class::Dear,
+        }
     }
 
     /// Notes in a capped player's change how long it has been here.

@@ -145,6 +145,11 @@ impl Courier {
         self.lanes.values().filter(|it| !it.is_overdue).map(Lane::unconfirmed_bytes).sum()
     }
 
+    /// Whether `target` has confirmed nothing for so long that it may have stopped.
+    pub fn is_overdue(&self, target: RegionId) -> bool {
+        self.lanes.get(&target).is_some_and(|it| it.is_overdue)
+    }
+
     /// Handoffs for these targets may have been lost, or their confirmations.
     pub fn handle_loss(&mut self, is_meant: impl Fn(RegionId) -> bool) {
         for (_, lane) in self.lanes.iter_mut().filter(|(target, _)| is_meant(**target)) {

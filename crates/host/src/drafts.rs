@@ -1,16 +1,28 @@
 //! The entries that an owner has yet to propose, and the work that it has taken on.
 //!
 //! An entry crosses a link in one piece, and is applied in one piece. So both its size and its work are bounded.
-//! A gateway can't know a batch's work. If that is too much, the batch is sent back with a quote for each request, and
+//! A gateway can't know a batch's work, or its freight for [the lanes](crate::lanes). If either is too much, the batch is sent back with a quote for each request, and
 //! the gateway fills its next batches and its window by those.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use meridian_region::{Answer, Appraisal, NewlyReaches, Region};
-use meridian_world::{ServerId, limits};
+use meridian_world::{Moment, RegionId, ServerId, limits};
+
+use crate::{courier::Courier, lanes::Lanes};
 
 /// A batch that is sent back: its gateway, its number, and a quote for each of its requests.
 pub(crate) type Quotes = (ServerId, u64, Vec<Answer>);
+
+/// All that decides whether a batch is taken, besides the drafts.
+pub(crate) struct Outlook<'a> {
+    pub now: Moment,
+    pub region: &'a Region,
+    pub newly_reaches: NewlyReaches<'a>,
+    pub courier: &'a Courier,
+    /// That of all this server's regions.
+    pub backlog: usize,
+}
 
 #[derive(Default)]
 pub(crate) struct Drafts {
@@ -23,6 +35,7 @@ pub(crate) struct Drafts {
     done: usize,
     /// For each gateway: its batches have been served once so much is done.
     served_at: BTreeMap<ServerId, usize>,
+    lanes: Lanes,
 }
 
 /// One with no commands asks for an entry that only has a stamp.
@@ -43,29 +56,21 @@ impl Drafts {
         self.has_room().then(|| self.push(chore, 0)).is_some()
     }
 
-    /// Adds `commands` for the `region`, unless too much is waiting, and returns the batches that are to be sent back.
-    /// `backlog` is that of all this server's regions.
-    pub fn offer(
-        &mut self,
-        mut commands: &[u8],
-        (region, newly_reaches): (&Region, NewlyReaches),
-        backlog: usize,
-    ) -> Option<Vec<Quotes>> {
+    /// Adds `commands`, unless too much is waiting, and returns the batches that are to be sent back.
+    pub fn offer(&mut self, mut commands: &[u8], outlook: &Outlook) -> Option<Vec<Quotes>> {
         let (mut returned, taken_before) = (self.has_room().then(Vec::new)?, self.taken);
         // What a new owner inherits comes in one piece.
         loop {
-            let (command, appraisal) = region.appraise_first(&mut commands, Some(newly_reaches));
-            match appraisal.batch.filter(|_| appraisal.work > limits::LIGHT_WORK) {
+            let (command, appraisal) =
+                outlook.region.appraise_first(&mut commands, Some(outlook.newly_reaches));
+            let backlog = outlook.backlog + self.taken - taken_before;
+            match appraisal.batch {
                 None => self.push(command, appraisal.work),
-                Some((gateway, _))
-                    if self.can_take(gateway, &appraisal, backlog + self.taken - taken_before) =>
-                {
-                    self.push(command, appraisal.work);
-                    self.served_at.insert(gateway, self.taken);
-                }
                 Some((gateway, number)) => {
-                    let quotes = appraisal.of_each().map(|work| Answer::Quote(work as u32));
-                    returned.push((gateway, number, quotes.collect()));
+                    if !self.take_batch((gateway, command), &appraisal, outlook, backlog) {
+                        let quotes = appraisal.quotes().map(|it| Answer::Quote(it as u32));
+                        returned.push((gateway, number, quotes.collect()));
+                    }
                 }
             }
             if commands.is_empty() {
@@ -74,8 +79,42 @@ impl Drafts {
         }
     }
 
+    /// Adds a batch if there is room for it in each queue that it will pass, and says whether there was.
+    fn take_batch(
+        &mut self,
+        (gateway, command): (ServerId, &[u8]),
+        batch: &Appraisal,
+        &Outlook { now, region, courier, .. }: &Outlook,
+        backlog: usize,
+    ) -> bool {
+        let is_dear = batch.work > limits::LIGHT_WORK;
+        // A change must not wait for a region that has stopped, only to put its object on the way there.
+        let is_heavy = |&(target, freight): &(RegionId, usize)| {
+            freight > limits::LIGHT_WORK && !courier.is_overdue(target)
+        };
+        let heavy =
+            Vec::from_iter(batch.freight.iter().map(|(&to, &it)| (to, it)).filter(is_heavy));
+        if is_dear && !self.has_time_for(gateway, batch, backlog)
+            || !heavy.iter().all(|it| self.lanes.has_room(now, (region, self.done), it.0, gateway))
+        {
+            return false;
+        }
+        // A lane tells by the work that is done whether a batch has been applied.
+        self.push(command, batch.work.max(heavy.len()));
+        if is_dear {
+            self.served_at.insert(gateway, self.taken);
+        }
+        heavy.into_iter().for_each(|it| self.lanes.book(it, gateway, self.taken));
+        true
+    }
+
+    /// Call it now and then.
+    pub fn tidy(&mut self, now: Moment) {
+        self.lanes.tidy(now, self.done);
+    }
+
     /// Each gateway may always have one batch waiting, so that the others can't keep it out.
-    fn can_take(&self, gateway: ServerId, batch: &Appraisal, backlog: usize) -> bool {
+    fn has_time_for(&self, gateway: ServerId, batch: &Appraisal, backlog: usize) -> bool {
         batch.work - batch.of_dearest() < 2 * limits::FULL_ENTRY_WORK
             && (backlog < limits::MAX_WAITING_WORK
                 || self.served_at.get(&gateway).is_none_or(|&it| it <= self.done))

@@ -15,6 +15,7 @@ mod drafts;
 mod expiry;
 mod follower;
 mod host;
+mod lanes;
 mod lateness;
 mod message;
 mod ownership;

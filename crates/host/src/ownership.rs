@@ -112,6 +112,7 @@ impl Ownership {
     ) {
         if now >= self.report_at {
             self.report_at = now + REPORT_INTERVAL;
+            self.drafts.tidy(now);
             if region.wants_report() {
                 self.drafts.add(&Command::Report.encode());
             }

@@ -3,18 +3,20 @@
 //! A request doesn't show that. One byte for a large object has all of it sent to each mirror, and a step of
 //! one part takes a walk through all that hangs from it. No outcome depends on an appraisal, so it may be rough.
 
+use std::collections::BTreeMap;
+
 use meridian_world::{
     Bounds, Change, ControlChange, Edit, HashMap, MAX_GROUP_OBJECTS, MAX_GROUP_RADIUS_MM, ObjectId,
-    ServerId,
+    RegionId, ServerId, limits,
 };
 
 use crate::{
-    Asker, Command, Entry, Operation, Region, Request, batch_reader::BatchReader, forest::Forest,
-    record::Record,
+    Asker, Command, Entry, Operation, Region, Request, Submission, batch_reader::BatchReader,
+    forest::Forest, freight::freight_of, record::Record,
 };
 
 /// Sending so many bytes to mirrors counts as one visit to a record.
-const BYTES_A_VISIT: usize = 8;
+pub(crate) const BYTES_A_VISIT: usize = 8;
 /// The length of a batch is bound enough for objects with no more data than this.
 const FREE_BYTES: usize = 128;
 /// Among more children than this, each few are taken to be alike. Or an appraisal would cost as much as its change.
@@ -28,21 +30,33 @@ pub struct Appraisal {
     pub batch: Option<(ServerId, u64)>,
     /// That of all its requests.
     pub work: usize,
+    /// The [freight](crate::freight) that they will add to the lane to each region. Only an owner reckons this.
+    pub freight: BTreeMap<RegionId, usize>,
     requests: usize,
-    /// The position and the work of each request that takes any.
-    dear: Vec<(usize, usize)>,
+    dear: Vec<Dear>,
+}
+
+/// A request that takes any work, or adds any freight.
+#[derive(Debug)]
+struct Dear {
+    position: usize,
+    work: usize,
+    freight: usize,
 }
 
 impl Appraisal {
-    /// The work of each request, in order.
-    pub fn of_each(&self) -> impl Iterator<Item = usize> {
+    /// The price of each request, in order. That is its work, or its freight if that is dearer: what fills a
+    /// lane fills a gateway's window too.
+    pub fn quotes(&self) -> impl Iterator<Item = usize> {
+        let price =
+            |it: &Dear| it.work.max(it.freight * (limits::WINDOW_WORK / limits::FULL_LANE_FREIGHT));
         let mut dear = self.dear.iter().peekable();
-        (0..self.requests).map(move |at| dear.next_if(|it| it.0 == at).map_or(0, |it| it.1))
+        (0..self.requests).map(move |at| dear.next_if(|it| it.position == at).map_or(0, price))
     }
 
     /// The work of the dearest request.
     pub fn of_dearest(&self) -> usize {
-        self.dear.iter().map(|&(_, work)| work).max().unwrap_or(0)
+        self.dear.iter().map(|it| it.work).max().unwrap_or(0)
     }
 }
 
@@ -56,9 +70,9 @@ impl Region {
         encoded: &mut &'a [u8],
         newly_reaches: Option<NewlyReaches>,
     ) -> (&'a [u8], Appraisal) {
-        let (forest, (subtrees, told, appraisal)) = (self.forest(), Default::default());
+        let (forest, (subtrees, told, shipped, appraisal)) = (self.forest(), Default::default());
         let mut appraiser =
-            Appraiser { region: self, forest, newly_reaches, subtrees, told, appraisal };
+            Appraiser { region: self, forest, newly_reaches, subtrees, told, shipped, appraisal };
         let rest = appraiser.read(encoded).unwrap_or_default();
         let first;
         (first, *encoded) = encoded.split_at(encoded.len() - rest.len());
@@ -80,6 +94,8 @@ struct Appraiser<'a> {
     subtrees: HashMap<ObjectId, Subtree>,
     /// A run of changes to one root is published once. This is the last root, and what its run was charged for that.
     told: Option<(ObjectId, usize)>,
+    /// The last object that was charged for a handoff. Any further changes to it find it gone.
+    shipped: Option<ObjectId>,
     appraisal: Appraisal,
 }
 
@@ -117,24 +133,49 @@ impl Appraiser<'_> {
             ids().for_each(|id| self.forest.prefetch_record(id));
         }
         for Request { operation, .. } in requests {
-            let mut work = operation.cost().work;
+            let (mut work, mut freight) = (operation.cost().work, 0);
             if let Operation::Change(it) = operation {
-                work += self.of_change(&it.change, &it.asker);
+                let destination = self.region.destination_of(it);
+                let leaves = destination.is_some() && it.change.edit.place().is_some();
+                work += self.of_change(&it.change, &it.asker, leaves);
+                if let Some(target) = destination.filter(|_| self.newly_reaches.is_some()) {
+                    freight = self.freight_of(it);
+                    *self.appraisal.freight.entry(target).or_default() += freight;
+                }
             }
-            if work > 0 {
-                self.appraisal.dear.push((self.appraisal.requests, work));
+            if work + freight > 0 {
+                let position = self.appraisal.requests;
+                self.appraisal.dear.push(Dear { position, work, freight });
                 self.appraisal.work += work;
             }
             self.appraisal.requests += 1;
         }
     }
 
+    /// For a change that would send its object to another region.
+    fn freight_of(&mut self, submission: &Submission) -> usize {
+        let Change { id, ref edit, .. } = submission.change;
+        let is_parent_here = edit.parent().is_some_and(|it| self.forest.get(it).is_some());
+        if is_parent_here || self.shipped.replace(id) == Some(id) {
+            return 0;
+        }
+        let is_here = self.forest.get(id).is_some_and(|it| it.body.is_some());
+        match edit {
+            Edit::Create(..) | Edit::Login(..) if !is_here => freight_of(1, edit.carried_bytes()),
+            _ if !is_here => 0,
+            _ if edit.is_deletion() => freight_of(1, 0),
+            _ => {
+                let Subtree { descendants, telling } = self.subtree(id);
+                freight_of(1 + descendants, edit.carried_bytes()) + telling
+            }
+        }
+    }
+
+    /// `leaves` says whether it names a place in another region.
     #[inline]
-    fn of_change(&mut self, change: &Change, asker: &Asker) -> usize {
+    fn of_change(&mut self, change: &Change, asker: &Asker, leaves: bool) -> usize {
         let (Change { id, edit, .. }, forest) = (change, self.forest);
         self.told.take_if(|(it, _)| it != id);
-        let leaves =
-            edit.place().is_some_and(|it| self.region.land().region_at(it) != self.region.id());
         let is_plain = change.plain_move().is_some();
         if is_plain && !leaves && self.newly_reaches.is_none() {
             return 0;

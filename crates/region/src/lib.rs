@@ -51,6 +51,7 @@ mod excursion;
 mod expiry;
 mod forest;
 mod format;
+mod freight;
 mod gait;
 mod group;
 mod handoff;

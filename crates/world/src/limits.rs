@@ -6,6 +6,10 @@ pub const MAX_NEW_WORLD_REGIONS: usize = 4096;
 
 // From a client to its regions.
 
+/// The longest message from a client that has said Hello.
+pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
+/// The same for a service's Watch. That has room for 900,000 attached objects with the longest ids.
+pub const MAX_WATCH_BYTES: usize = 16 << 20;
 /// A backlog taken in at once would go through gateway, owner and disk as one lump, with each
 /// waiting for the other. In pieces, they all work at the same time.
 pub const CHANGES_PER_STEP: usize = 16_384;
@@ -30,6 +34,8 @@ pub const FULL_ENTRY_WORK: usize = 128 * crate::MAX_GROUP_OBJECTS;
 pub const WINDOW_WORK: usize = 16 * FULL_ENTRY_WORK;
 /// An owner with so much yet to do takes only one batch at a time from each gateway, for each region.
 pub const MAX_WAITING_WORK: usize = 2 * WINDOW_WORK;
+/// A region takes no more heavy batches for a lane to another that holds so much: 2 MiB, or 16,384 small objects.
+pub const FULL_LANE_FREIGHT: usize = WINDOW_WORK / 3;
 /// So little work for one region never waits for room, at its gateway or at its owner.
 pub const LIGHT_WORK: usize = FULL_ENTRY_WORK / 16;
 /// One gateway asks one owner for so much at a time, in reads and in pages of scans and cuts.

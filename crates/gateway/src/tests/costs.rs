@@ -98,6 +98,23 @@ fn a_batch_that_is_sent_back_proves_no_earlier_one_lost_and_goes_again_apart_fro
 }
 
 #[test]
+fn a_cheap_change_that_was_sent_back_with_dear_ones_goes_again_first_and_without_them() {
+    for backlog in [10, 1000] {
+        let (mut stage, home) = (Stage::idle(), LAND.home_of(PARENT));
+        let ids = (2..).map(ObjectId).filter(|&id| LAND.home_of(id) == home).take(backlog);
+        (2..).zip(ids).for_each(|(number, id)| stage.submit(number, id, Edit::Delete));
+        stage.connection = ConnectionId::new(2, 0);
+        stage.gateway.open(stage.connection, WriterId(4));
+        stage.submit(1, PARENT, Edit::Delete);
+        let [all] = stage.flush();
+        let quote = |writer| Answer::Quote(if writer == WriterId(4) { 48 } else { 10_000 });
+        stage.answer(&all, all.requests.iter().map(|it| quote(it.writer)).collect());
+        let (_, first) = &stage.flush_all()[0];
+        assert!(first.requests.iter().map(|it| it.writer).eq([WriterId(4)]));
+    }
+}
+
+#[test]
 fn an_owner_is_asked_for_a_few_scans_at_a_time_and_each_region_has_its_turn() {
     let (mut stage, last) = (Stage::idle(), RegionId(8));
     for connection in 2..50 {

@@ -51,7 +51,9 @@ fn town() -> Region {
 fn offer(drafts: &mut Drafts, region: &Region, commands: &[u8]) -> Option<Vec<Quotes>> {
     let newly_reaches =
         |bounds: [Bounds; 2]| bounds.map(|it| it.place.x >= 50_000) == [false, true];
-    drafts.offer(commands, (region, &newly_reaches), drafts.backlog())
+    let (now, courier, backlog) = (Moment(0), &Courier::default(), drafts.backlog());
+    drafts
+        .offer(commands, &Outlook { now, region, newly_reaches: &newly_reaches, courier, backlog })
 }
 
 fn entries_of(region: &Region, commands: &[Vec<u8>]) -> Vec<Vec<u8>> {
@@ -138,4 +140,108 @@ fn many_gateways_together_leave_an_owner_a_bounded_backlog_and_none_is_kept_out(
         drafts.note_applied();
     }
     assert!((0..16).all(|_| is_taken(&mut drafts, 0)));
+}
+
+/// A region with its owner's queues, and the neighbour to which it hands objects off.
+struct Border {
+    now: Moment,
+    region: Region,
+    neighbour: Region,
+    drafts: Drafts,
+    courier: Courier,
+}
+
+impl Border {
+    fn new() -> Self {
+        let (drafts, courier) = Default::default();
+        let neighbour = Region::new(RegionId(1), LAND);
+        Self { now: Moment(0), region: town(), neighbour, drafts, courier }
+    }
+
+    fn takes(&mut self, batch: Batch) -> bool {
+        let Self { now, region, courier, drafts, .. } = self;
+        let outlook = Outlook {
+            now: *now,
+            region,
+            newly_reaches: &|_| false,
+            courier,
+            backlog: drafts.backlog(),
+        };
+        drafts.offer(&Command::Serve(batch).encode(), &outlook).unwrap().is_empty()
+    }
+
+    fn commit(&mut self) {
+        while let Some(commands) = self.drafts.pop_first() {
+            self.region.apply(&Entry::encode(Stamp(2), &commands), &mut Unheard);
+            self.drafts.note_applied();
+        }
+    }
+
+    /// The neighbour admits so many bytes.
+    fn deliver(&mut self, bytes: usize) {
+        let Some(shipment) = self.region.ship_within(RegionId(1), 0, bytes) else { return };
+        self.neighbour
+            .apply(&Entry::encode(Stamp(2), &Command::Admit(shipment).encode()), &mut Unheard);
+        let confirm = Command::Confirm(self.neighbour.tally_for(RegionId(0)));
+        self.region.apply(&Entry::encode(Stamp(2), &confirm.encode()), &mut Unheard);
+    }
+
+    fn freight(&self) -> usize {
+        self.region.freight_for(RegionId(1), 0).sum()
+    }
+}
+
+/// Batches that each create 200 objects with so much data, beyond the border.
+fn imports(bytes: usize) -> impl FnMut(u32) -> Batch {
+    let pose = Pose { place: Place::new(160_000, 0, 0), size_mm: 1, ..Pose::default() };
+    let edit = Edit::Create(pose, Data::from(&vec![7; bytes][..]));
+    let mut ids = (100_000..).map(ObjectId).filter(|&id| LAND.home_of(id) == RegionId(0));
+    move |gateway| batch(gateway, ids.by_ref().take(200), &edit)
+}
+
+#[test]
+fn a_burst_of_handoffs_waits_at_its_gateway_so_that_a_walker_finds_a_short_lane() {
+    for (bytes, commits_at_once) in [(0, true), (1000, true), (1000, false)] {
+        let (mut border, mut import) = (Border::new(), imports(bytes));
+        for _ in 0..300 {
+            if border.takes(import(0)) && commits_at_once {
+                border.commit();
+            }
+        }
+        border.commit();
+        let full = limits::FULL_LANE_FREIGHT;
+        assert!((full..full + full / 8).contains(&border.freight()), "{}", border.freight());
+        assert!(!border.takes(batch(0, ids(ROOT, 1), &move_to(160_000))));
+        assert!(!border.takes(batch(0, ids(LARGE, 100), &move_to(160_000))));
+        assert!(border.takes(batch(0, ids(LARGE, 1000), &move_to(1))));
+        assert!(border.takes(batch(0, ids(SMALL, 100), &move_to(160_000))));
+        border.deliver(limits::CHANGE_WINDOW_BYTES);
+        assert!(border.takes(import(0)));
+    }
+}
+
+#[test]
+fn the_gateway_that_always_asks_first_keeps_no_other_out_of_a_lane() {
+    let (mut border, mut import, mut taken) = (Border::new(), imports(1000), [0; 4]);
+    for _ in 0..60 {
+        for gateway in [0, 0, 0, 1, 2, 3] {
+            taken[gateway as usize] += usize::from(border.takes(import(gateway)));
+        }
+        border.commit();
+        assert!(border.freight() < 9 * limits::FULL_LANE_FREIGHT / 4);
+        border.deliver(200_000);
+    }
+    assert!(taken.iter().all(|&it| it >= 12), "{taken:?}");
+}
+
+#[test]
+fn no_change_waits_for_room_in_the_lane_to_a_region_that_has_stopped() {
+    let (mut border, mut import) = (Border::new(), imports(1000));
+    (0..20).for_each(|_| _ = border.takes(import(0)));
+    border.commit();
+    for is_overdue in [false, true] {
+        border.courier.dispatch(border.now, &border.region, &mut Default::default());
+        assert_eq!(border.takes(import(0)), is_overdue);
+        border.now = border.now + timing::HANDOFF_PATIENCE;
+    }
 }
