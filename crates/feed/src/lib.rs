@@ -21,6 +21,7 @@ mod echoes;
 mod edition;
 #[cfg(test)]
 mod fuzz;
+mod handoffs;
 mod history;
 mod interest;
 mod large_objects;

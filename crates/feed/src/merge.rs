@@ -10,11 +10,11 @@
 //! it, or until it has been read by id.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeSet, VecDeque},
     time::Duration,
 };
 
-use meridian_region::{Departure, Emitted, Found, IdTable, WriterId};
+use meridian_region::{Emitted, Found, IdTable, WriterId};
 use meridian_world::{
     Bounds, Data, HashMap, HashSet, Land, Moment, Object, ObjectId, Pose, RegionId, Stamp, Version,
     World,
@@ -22,6 +22,7 @@ use meridian_world::{
 
 use crate::{
     Ask, Hanging, Interest, Observation,
+    handoffs::{Handoff, Handoffs},
     interest::Ruler,
     message::{Details, Event, Page, PageKind},
     withheld::{Newcomer, Wait, Withheld},
@@ -129,19 +130,11 @@ pub(crate) struct Merge<K> {
     pub horizon: Stamp,
     /// Strangers from below the floor, each with the floor as it was when they came.
     pub withheld: Withheld,
-    /// Objects whose target has not been heard to admit them.
-    handoffs: BTreeMap<ObjectId, Handoff>,
+    handoffs: Handoffs,
     /// The session that is logged in as each avatar, as of the data that the scene has.
     pub sessions: HashMap<ObjectId, WriterId>,
     /// Objects that have come, changed region or gone, since this was last taken.
     pub moves: Vec<Move>,
-}
-
-#[derive(Debug)]
-struct Handoff {
-    departure: Departure,
-    /// When the mirror heard of it.
-    since: Moment,
 }
 
 /// With its id and a key of 32 bits, this takes half a cache line.
@@ -222,7 +215,7 @@ impl<K: Copy> Merge<K> {
             floor: Stamp(0),
             horizon: Stamp(0),
             withheld: Withheld::default(),
-            handoffs: BTreeMap::new(),
+            handoffs: Handoffs::default(),
             sessions: HashMap::default(),
             moves: Vec::new(),
         }
@@ -237,20 +230,15 @@ impl<K: Copy> Merge<K> {
     pub fn regions_behind(&self, stamp: Stamp) -> impl Iterator<Item = RegionId> {
         let is_behind = move |it: &Progress| it.passed < stamp && !it.told.is_empty();
         let tellers = self.regions.iter().zip(0..).filter(move |(it, _)| is_behind(it));
-        let handoffs = self.handoffs.values().filter(move |it| it.departure.stamp <= stamp);
-        tellers.map(|(_, at)| RegionId(at)).chain(handoffs.map(|it| it.departure.target))
+        tellers.map(|(_, at)| RegionId(at)).chain(self.handoffs.targets_by(stamp))
     }
 
     /// The region whose feed will tell of an object's next change, if any will.
     pub fn next_teller(&self, id: ObjectId) -> Option<RegionId> {
         let known = self.objects.get(id).filter(|it| !it.is_orphan)?;
-        match self.handoffs.get(&id) {
-            Some(handoff) => Some(handoff.departure.target),
-            // Until its slice of a snapshot comes, it may be as old as the gap before that.
-            None => {
-                Some(known.teller).filter(|it| self.regions[it.index()].snapshots == known.snapshot)
-            }
-        }
+        // Until its slice of a snapshot comes, it may be as old as the gap before that.
+        let is_current = self.regions[known.teller.index()].snapshots == known.snapshot;
+        self.handoffs.target_of(id).or(is_current.then_some(known.teller))
     }
 
     /// The region that last told of an object, unless it has given the object up.
@@ -361,7 +349,7 @@ impl<K: Copy> Merge<K> {
                 self.withheld.insert(details.map_or_else(moved, newcomer), wait(floor));
             }
             if known.is_departing {
-                self.handoffs.remove(&id);
+                self.handoffs.remove(id);
             }
             if known.is_orphan {
                 self.orphans.remove(&id);
@@ -391,7 +379,7 @@ impl<K: Copy> Merge<K> {
             self.regions[page.region.index()].told.insert(id);
         }
         if let Some(&departure) = departure {
-            self.handoffs.insert(id, Handoff { departure, since: now });
+            self.handoffs.insert(id, Handoff { source: page.region, departure, since: now });
         }
         details.inspect(|it| self.note_session(id, it));
     }
@@ -464,14 +452,8 @@ impl<K: Copy> Merge<K> {
     /// A target that has admitted an object and told nothing of it has nothing to show: the object
     /// has since been deleted, or has gone on.
     fn admitted_unseen(&self, page: &Page) -> Vec<ObjectId> {
-        let settled = page.admitted.iter().flat_map(|&(source, admitted)| {
-            self.handoffs.iter().filter(move |(id, Handoff { departure, .. })| {
-                departure.target == page.region
-                    && departure.sequence < admitted
-                    && self.objects[**id].teller == source
-            })
-        });
-        settled.map(|(id, _)| *id).collect()
+        let settled = |&(source, admitted): &_| self.handoffs.before(source, page.region, admitted);
+        page.admitted.iter().flat_map(settled).collect()
     }
 
     fn orphan(&mut self, ids: Vec<ObjectId>, gone_by: Stamp, scene: &mut impl Scene<Key = K>) {
@@ -481,7 +463,7 @@ impl<K: Copy> Merge<K> {
                 known.is_orphan = true;
                 scene.orphan(key);
                 self.orphans.insert(id);
-                self.handoffs.remove(&id);
+                self.handoffs.remove(id);
             } else {
                 // Nobody was shown it. It gets no grave, since it may live on in another region.
                 self.forget(id);
@@ -512,7 +494,7 @@ impl<K: Copy> Merge<K> {
     fn forget(&mut self, id: ObjectId) -> Option<K> {
         self.sessions.remove(&id);
         self.withheld.remove(id);
-        self.handoffs.remove(&id);
+        self.handoffs.remove(id);
         self.orphans.remove(&id);
         let known = self.objects.remove(id)?;
         self.moves.push((id, None));
@@ -566,14 +548,13 @@ impl<K: Copy> Merge<K> {
                 assert_eq!(known.is_orphan, self.orphans.contains(&id), "orphan {id} is listed");
                 assert!(!known.is_orphan || known.key.is_some(), "orphan {id} was never shown");
                 let is_awaited = known.is_departing && !known.is_orphan;
-                assert_eq!(is_awaited, self.handoffs.contains_key(&id), "{id} is awaited");
+                assert_eq!(is_awaited, self.handoffs.target_of(id).is_some(), "{id} is awaited");
                 assert!(known.stamp <= self.horizon, "{id} is from beyond the horizon");
                 count += 1;
             }
         }
         assert_eq!(count, self.objects.count(), "each object is listed under a region");
-        let mut listed =
-            self.orphans.iter().chain(self.handoffs.keys()).chain(self.sessions.keys());
+        let mut listed = self.orphans.iter().chain(self.handoffs.ids()).chain(self.sessions.keys());
         assert!(listed.all(|&id| self.objects.get(id).is_some()), "a forgotten object is listed");
         assert!(self.graves.len() <= self.grave_order.len(), "a grave would never be forgotten");
     }
@@ -581,9 +562,11 @@ impl<K: Copy> Merge<K> {
     /// What regions must say before withheld objects and slow handoffs are settled.
     pub fn questions(&self, now: Moment) -> impl Iterator<Item = (RegionId, Ask)> {
         let floors = self.withheld.floors().map(|(it, past)| (it, Ask { past, ..Ask::default() }));
-        let slow = self.handoffs.iter().filter(move |(_, it)| now - it.since > HANDOFF_PATIENCE);
-        floors.chain(slow.map(|(id, Handoff { departure, .. })| {
-            (departure.target, Ask { sources: vec![self.objects[*id].teller], ..Ask::default() })
-        }))
+        let slow = self.handoffs.lanes().filter(move |&(.., since)| now - since > HANDOFF_PATIENCE);
+        floors.chain(
+            slow.map(|(source, target, _)| {
+                (target, Ask { sources: vec![source], ..Ask::default() })
+            }),
+        )
     }
 }

@@ -67,9 +67,14 @@ impl Withheld {
         self.told_by(teller).take_while(is_due).map(|(_, id)| *id)
     }
 
-    /// For each object that `teller` told of, the region that can vouch for it.
+    /// The regions that can vouch for the objects that `teller` told of, each once.
     pub fn vouchers(&self, teller: RegionId) -> impl Iterator<Item = RegionId> {
-        self.told_by(teller).map(move |(wait, _)| wait.target.unwrap_or(teller))
+        let next = move |last: &Wait| {
+            let end = (Wait { floor: Stamp(u64::MAX), ..*last }, ObjectId(u64::MAX));
+            self.queue.range(end..).next().map(|it| it.0).filter(|it| it.teller == teller)
+        };
+        let waits = std::iter::successors(self.told_by(teller).next().map(|it| it.0), next);
+        waits.map(move |wait| wait.target.unwrap_or(teller))
     }
 
     /// Each region that has objects of its own here, with the stamp that would release them all.
@@ -113,7 +118,7 @@ mod tests {
             );
         }
         assert!(withheld.due(a, Stamp(8)).eq([ObjectId(2)]));
-        assert!(withheld.vouchers(a).eq([a, a, c]));
+        assert!(withheld.vouchers(a).eq([a, c]));
         assert!(withheld.floors().eq([(a, Stamp(9)), (c, Stamp(3))]));
         withheld.remove(ObjectId(1));
         assert!(withheld.floors().eq([(a, Stamp(5)), (c, Stamp(3))]));
