@@ -29,7 +29,7 @@ use crate::{
     listener::{Listener, give_up_after, prefer_bbr},
     open_files::OpenFiles,
     pool::Pool,
-    sockets::{MAX_MESSAGE_BYTES, Outbox, Read, Reads, Sockets},
+    sockets::{Outbox, Read, Reads, Sockets},
 };
 
 /// Sockets take the tokens from 0 up.
@@ -269,7 +269,7 @@ impl Clients {
     fn accept(&mut self, now: Moment, tcp: TcpStream) -> io::Result<()> {
         give_up_after(&tcp, VANISHED_AFTER)?;
         prefer_bbr(&tcp);
-        let mut socket = Socket::accept(tcp, self.tls.as_ref(), MAX_MESSAGE_BYTES)?;
+        let mut socket = Socket::accept(tcp, self.tls.as_ref(), limits::MAX_WATCH_BYTES)?;
         socket.set_origins(self.origins.clone());
         socket.set_send_buffer(limits::SEND_BUFFER_BYTES)?;
         socket.register(self.prompt.registry(), Token(self.slots.vacant_key()))?;
@@ -372,6 +372,8 @@ impl Clients {
         let check = |front: &Front<Client>, bytes| {
             if bytes > MAX_HELLO_BYTES && front.sessions().is_stranger(id) {
                 return Err(Ended::TooLong { limit_bytes: MAX_HELLO_BYTES });
+            } else if bytes > limits::MAX_MESSAGE_BYTES && !front.sessions().awaits_long_watch(id) {
+                return Err(Ended::TooLong { limit_bytes: limits::MAX_MESSAGE_BYTES });
             }
             Ok(())
         };

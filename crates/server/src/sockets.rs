@@ -14,8 +14,6 @@ use meridian_node::prefetch;
 use meridian_socket::{Ended, Inbox, Socket};
 use meridian_world::{Workers, limits};
 
-/// Room for a Watch that lists 250,000 objects.
-pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
 const SOCKETS_AT_A_TIME: usize = 16;
 /// The processor fetches the rest of a longer frame by itself.
 const PREFETCHED_FRAME_BYTES: usize = 2048;
@@ -212,7 +210,7 @@ fn send(socket: &mut Socket, messages: &[Outgoing], notices: &[u8], joined: &mut
     // If the kernel won't make room, that is all that happens.
     let needs_room = length > limits::SEND_BUFFER_BYTES;
     if needs_room {
-        _ = socket.set_send_buffer((2 * length).min(MAX_MESSAGE_BYTES));
+        _ = socket.set_send_buffer((2 * length).min(limits::MAX_MESSAGE_BYTES));
     }
     socket.send_all(messages.iter().map(|it| [&notices[it.notice.clone()], &it.frame]), joined);
     if needs_room {

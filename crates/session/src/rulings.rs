@@ -6,14 +6,19 @@
 //! A region looks for parcels only once it has heard that the world has any. So a connection first tells every region
 //! that, before it makes its first parcel.
 
+mod copies;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
+    sync::Arc,
 };
 
 use meridian_gateway::Pending;
-use meridian_region::{Answer, Decision, Operation, RulingStep};
+use meridian_region::{Answer, Decision, Operation, RulingCopy, RulingStep};
 use meridian_world::{Land, Refusal, RegionId, Ruling, Stamp};
+
+use self::copies::Copies;
 
 /// The limit on a connection's reads bounds it.
 #[derive(Default)]
@@ -27,6 +32,7 @@ pub(crate) struct Rulings {
     /// By numbers of this connection's own, since a client might give two the same.
     under_way: BTreeMap<u64, UnderWay>,
     last_number: u64,
+    copies: Copies,
     questions: Vec<(RegionId, Pending)>,
 }
 
@@ -41,6 +47,8 @@ pub(crate) struct Asked {
 
 struct UnderWay {
     asked: Asked,
+    /// As its arbiter has made it.
+    copy: Option<Arc<RulingCopy>>,
     awaited_keepers: usize,
     /// A keeper has found its copy too old.
     needs_fresh_copy: bool,
@@ -56,7 +64,8 @@ impl Rulings {
             let step =
                 RulingStep::Decide(asked.request, asked.ruling.clone(), asked.unless_ruled_after);
             self.ask(asked.ruling.arbiter(land), step, self.last_number, asked.is_resent);
-            let under_way = UnderWay { asked, awaited_keepers: 0, needs_fresh_copy: false };
+            let under_way =
+                UnderWay { asked, copy: None, awaited_keepers: 0, needs_fresh_copy: false };
             self.under_way.insert(self.last_number, under_way);
             return;
         }
@@ -87,6 +96,10 @@ impl Rulings {
     ) -> Vec<Ended> {
         match question {
             Operation::Rule(copy) => {
+                let regions = land.region_count() as u64;
+                let (number, keeper) = (number / regions, RegionId((number % regions) as u32));
+                self.copies.note_answer(keeper);
+                self.send_copies(keeper, land);
                 Vec::from_iter(self.hear_keeper(number, copy.stamp, answer, land))
             }
             Operation::StepRuling(step) => match *step {
@@ -120,10 +133,11 @@ impl Rulings {
         let refusal = match answer {
             Some(Answer::Decided(Decision::Spread(copy))) => {
                 let under_way = self.under_way.get_mut(&number)?;
-                for keeper in copy.ruling.other_keepers(land) {
-                    let pending = Pending::new(Operation::Rule(copy.clone()), number, true);
-                    self.questions.push((keeper, pending));
-                    under_way.awaited_keepers += 1;
+                let keepers = Vec::from_iter(copy.ruling.other_keepers(land));
+                (under_way.awaited_keepers, under_way.copy) = (keepers.len(), Some(copy));
+                for keeper in keepers {
+                    self.copies.add(keeper, number);
+                    self.send_copies(keeper, land);
                 }
                 return None;
             }
@@ -132,6 +146,15 @@ impl Rulings {
             None => Some(Refusal::Unavailable),
         };
         Some((self.under_way.remove(&number)?.asked.request, refusal))
+    }
+
+    /// Sends a `keeper` the copies that there is room for. Each one's number names both its ruling and that keeper.
+    fn send_copies(&mut self, keeper: RegionId, land: &Land) {
+        while let Some(ruling) = self.copies.poll(keeper) {
+            let copy = self.under_way[&ruling].copy.clone().expect("its arbiter has answered");
+            let number = ruling * land.region_count() as u64 + u64::from(keeper.0);
+            self.questions.push((keeper, Pending::new(Operation::Rule(copy), number, true)));
+        }
     }
 
     fn hear_keeper(
@@ -206,5 +229,48 @@ mod tests {
         assert_eq!(answer(rulings, 2), (vec![0], vec![(1, None)]));
         begin(rulings, 3, false);
         assert_eq!(answer(rulings, 1), (vec![0], vec![(3, None)]));
+    }
+
+    #[test]
+    fn the_copies_of_many_large_parcels_are_no_overload_and_pass_the_keepers_that_have_stopped() {
+        let land = Land { columns: 16, rows: 16, region_side_mm: 1000 };
+        let (mut rulings, mut served, mut held) = (Rulings::default(), [0; 256], Vec::new());
+        for request in 0..600 {
+            let area = Area { min: [0, request as u32], max: [15_999; 2] };
+            let ruling = Ruling::Parcel(Parcel { area, accounts: Some(Vec::new()) });
+            rulings.begin(
+                Asked { request, ruling, unless_ruled_after: None, is_resent: false },
+                &land,
+            );
+        }
+        let mut ended = 0;
+        for running in [128, 256] {
+            let mut questions = mem::take(&mut held);
+            while !questions.is_empty() || rulings.has_questions() {
+                questions.extend(rulings.take_questions());
+                assert!(
+                    questions.len() + held.len() < meridian_world::limits::BACKLOG_REQUESTS / 8
+                );
+                for (region, it) in mem::take(&mut questions) {
+                    let answer = match (&it.operation, it.operation.ruling()) {
+                        (Operation::Rule(_), _) if region.0 >= running => {
+                            held.push((region, it));
+                            continue;
+                        }
+                        (Operation::StepRuling(_), Some(ruling)) => {
+                            let copy = RulingCopy { ruling: ruling.clone(), stamp: Stamp(1) };
+                            Answer::Decided(Decision::Spread(copy.into()))
+                        }
+                        _ => Answer::Ruled(true),
+                    };
+                    served[region.index()] +=
+                        usize::from(matches!(it.operation, Operation::Rule(_)));
+                    ended +=
+                        rulings.handle_answer((it.number, it.operation), Some(answer), &land).len();
+                }
+            }
+            assert!(served[1..running as usize].iter().all(|&it| it == 600));
+            assert_eq!(ended, if running == 256 { 600 } else { 0 });
+        }
     }
 }

@@ -329,6 +329,12 @@ impl<O: Outlet> Sessions<O> {
         self.strangers.contains(&id)
     }
 
+    /// Whether this client is a service with an avatar, and has yet to send its Watch.
+    pub fn awaits_long_watch(&self, id: ConnectionId) -> bool {
+        let session = self.table.get(id).and_then(Connection::session);
+        session.is_some_and(|it| !it.who().is_player() && it.unwatched().is_some())
+    }
+
     /// How long a viewer's `session` has had no connection here, if it has lately had one.
     pub fn gone_for(&self, now: Moment, session: WriterId) -> Option<Duration> {
         self.shared.attendance.gone_for(now, session)

@@ -67,6 +67,20 @@ fn a_watch_may_list_a_hundred_thousand_objects() {
     assert_eq!(client.set.len(), 100_002);
 }
 
+#[test]
+fn a_services_watch_may_be_longer_than_any_other_message() {
+    let cluster = Cluster::start(1, |_| {});
+    let (mut client, [hello, watch]) = reconnecting(&cluster, 100);
+    // Field 1000, which is unknown, with 8 MiB. So much would list half a million attached objects.
+    let padding = [&[0xc2, 0x3e, 0x80, 0x80, 0x80, 0x04][..], &vec![0; 8 << 20]].concat();
+    let watch = Message::binary([&watch.into_data(), &padding[..]].concat());
+    [hello, watch.clone()].into_iter().for_each(|message| client.socket.send(message).unwrap());
+    client.expect(|notice| notice.renumber.then_some(()));
+    assert_eq!(client.set.len(), 102);
+    client.socket.send(watch).unwrap();
+    client.check_closed(Reason::OverLimit, "4194304 bytes");
+}
+
 /// The socket must tell the session of each part, or that gives up after [`timing::WATCH_TIME`].
 #[test]
 fn a_watch_may_trickle_in_for_longer_than_a_silent_client_is_given() {
