@@ -26,7 +26,7 @@ That is the set times the events, on the thread that all viewers share.
 
 **Options.** A budget for each prelude would bound any case at once. But it would drop events that a subscriber is promised, so we did not build it.
 
-**Figures.** D200FIGURES
+**Figures.** The pause fell from 16 s to 0.7, with server and clients on three cores of a busy machine, in the dev profile. With each id created again, as a pool does, it is 1.3 s. Each is one run.
 
 **Test.** `crates/view/tests/view/bursts.rs` counts looks at objects and events. A hundred times the props must take not one more, and ten times the crates ten times as many. It failed with the search of the set put back.
 

@@ -31,7 +31,6 @@ Any handoffs could do that: small objects in their hundreds of thousands, or cre
 | --- | --- | --- | --- | --- |
 | 120 houses | 6.1 s | 0.5 s | 12.3 s | 11.0 s |
 | 480,000 small objects | 6.1 s | 0.8 s | 15.3 s | 14.8 s |
-D201FIGURES
 
 The walker still waits for up to two houses, so she can miss 250 ms. The heavy writer's answers now come as its objects leave, and not at once.
 

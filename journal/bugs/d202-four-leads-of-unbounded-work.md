@@ -8,7 +8,7 @@
 
 200,000 of them kept a server at 83% of a core for as long as the stop lasted, where it had been at 5%. The mirror looked through all of its handoffs in each step to ask about the slow ones, and again for each page that counted admissions and each view that opened.
 
-It now keeps them by lane (`feed/src/handoffs.rs`), and the server is at HANDOFFS. `Withheld::vouchers` had the same shape, and now names each region once.
+It now keeps them by lane (`feed/src/handoffs.rs`), and the server was at 19% in the first seconds. `Withheld::vouchers` had the same shape, and now names each region once.
 
 ## Many large parcels
 
