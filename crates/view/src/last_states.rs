@@ -212,9 +212,7 @@ impl<'a> Prelude<'a> {
         let mut former_parents = Vec::from_iter(line.iter().filter_map(former_parent));
         let lives = (0..).map(|level| Life::created_at(logged.event.origin.created(level)));
         let states = Vec::from_iter(line.iter().zip(lives));
-        if self.news_of_former_children((logged, line)).is_incomplete
-            || !self.end_earlier_lives(&states)
-        {
+        if !self.make_way_for((logged, line)) || !self.end_earlier_lives(&states) {
             self.unshown.extend((!logged.is_silent).then_some(logged));
             return;
         }
@@ -346,14 +344,20 @@ impl<'a> Prelude<'a> {
             return true;
         }
         let due = leaving.iter().flat_map(|&id| self.events_with_held_states(id)).collect();
-        let last_words = self.unsent.take(due);
-        if !last_words.is_empty() {
-            self.parts.push(Part { events: last_words, ..Part::default() });
-            self.send_camera();
-        }
+        self.send_alone(due);
         self.parts.push(Part::default());
         leaving[replaced..].iter().for_each(|&id| _ = self.remove(id));
         freed.into_iter().for_each(|key| self.send_mirrored(key));
+        true
+    }
+
+    /// Adds a frame with nothing but these `events`, and says whether there were any.
+    fn send_alone(&mut self, events: Vec<&Logged>) -> bool {
+        if events.is_empty() {
+            return false;
+        }
+        self.parts.push(Part { events: self.unsent.take(events), ..Part::default() });
+        self.send_camera();
         true
     }
 

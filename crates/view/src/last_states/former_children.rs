@@ -7,7 +7,7 @@
 
 use meridian_world::{HashMap, HashSet, Object, ObjectId};
 
-use super::{ANY_VERSION, Prelude};
+use super::{ANY_VERSION, Part, Prelude};
 use crate::{event_log::Logged, extra_frame::Member};
 
 /// An event, and the states that it came from: its emitter's, and so on up to the root's.
@@ -24,6 +24,8 @@ pub(super) struct News {
     pub ids: Vec<ObjectId>,
     /// Whether some former child's news can't go yet.
     pub is_incomplete: bool,
+    /// The members that must stay as they are, and so keep it from going.
+    obstacles: Vec<ObjectId>,
 }
 
 impl<'a> Prelude<'a> {
@@ -51,6 +53,20 @@ impl<'a> Prelude<'a> {
         self.members.staying_key(id).map(|key| &self.view.objects.entry(key).object)
     }
 
+    /// Returns whether the news of each former child can go with this line. A child may have to stay as it is only for
+    /// the sake of events whose states the client has. Those are sent first, in a frame of their own.
+    pub(super) fn make_way_for(&mut self, showing: Showing<'a>) -> bool {
+        loop {
+            let News { is_incomplete, obstacles, .. } = self.news_of_former_children(showing);
+            let emitters = obstacles.into_iter().flat_map(|id| self.members.upward(id));
+            let due = emitters.flat_map(|id| self.events_with_held_states(id)).collect();
+            if !self.send_alone(due) {
+                return !is_incomplete;
+            }
+            self.parts.push(Part::default());
+        }
+    }
+
     /// The news of each child that has come off, and that this `line` would carry on.
     pub(super) fn news_of_former_children(&self, (logged, line): Showing<'a>) -> News {
         let moving =
@@ -60,8 +76,11 @@ impl<'a> Prelude<'a> {
             moving.flat_map(|it| self.former_descendants(it.id, line, logged.partings_before))
         {
             match self.news_of(child, line) {
-                Some(ids) => news.ids.extend(ids),
-                None => news.is_incomplete = true,
+                Ok(ids) => news.ids.extend(ids),
+                Err(obstacle) => {
+                    news.is_incomplete = true;
+                    news.obstacles.extend(obstacle);
+                }
             }
         }
         news.ids.sort_unstable();
@@ -107,16 +126,21 @@ impl<'a> Prelude<'a> {
     }
 
     /// All that must be sent or leave together with a `child`, if that can be done in the frame of this `line`.
-    fn news_of(&self, child: ObjectId, line: &[Object]) -> Option<HashSet<ObjectId>> {
+    /// Otherwise, the member that must stay as it is, if that is why not.
+    fn news_of(
+        &self,
+        child: ObjectId,
+        line: &[Object],
+    ) -> Result<HashSet<ObjectId>, Option<ObjectId>> {
         let (mut all, mut next) = (HashSet::default(), vec![child]);
         while let Some(id) = next.pop() {
             if let Some(level) = line.iter().position(|it| it.id == id) {
                 if !self.outdated(&line[level..]).is_empty() {
-                    return None;
+                    return Err(None);
                 }
             } else if all.insert(id) {
                 if self.must_stay_as_it_is(id) {
-                    return None;
+                    return Err(Some(id));
                 }
                 match self.ends(id) {
                     true => {
@@ -134,7 +158,7 @@ impl<'a> Prelude<'a> {
                 }
             }
         }
-        Some(all)
+        Ok(all)
     }
 
     fn must_stay_as_it_is(&self, id: ObjectId) -> bool {
