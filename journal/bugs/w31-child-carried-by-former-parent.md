@@ -1,6 +1,6 @@
 # W31. A child is carried by its former parent
 
-**State:** no child is carried, but three seeds under "Still open" fail in another way. The four sections before that say how. The rest is the first, partial fix, whose files and tests have partly gone.
+**State:** no child is carried, but one seed under "Still open" fails in another way. The four sections before that say how. The rest is the first, partial fix, whose files and tests have partly gone.
 
 **Found by** a model tester of attachments, on real processes. The journal had admitted it.
 
@@ -119,6 +119,9 @@ Its state would carry a former child on, and `must_stay_as_it_is` keeps that chi
 - **951623.** The emitter is outside the area, and in the set only for a grandchild. Another descendant has come off, and its newest state hangs from that grandchild. So the event needs both the grandchild's old state and its new one.
 - **1061703.** The former child's life has ended, and an earlier event of that life has yet to be sent.
 - **1061302.** The child seems to be kept as the reason for an earlier event from outside the area. The seed passed when we tried sending such events first, in a frame of their own. That did not help the other two, and was not tested further or kept.
+
+The last two are fixed. If a child must stay as it is, the prelude now first sends those of its own and its ancestors' events whose states the client has, in a frame of their own, and looks again (`make_way_for`).
+Of the 1,500 seeds from `2600000 --tumble`, 2600060 and 2601407 then missed a deadline, as they did before. Only the two seeds test this: a story of one pooled lid passed without the fix, and was not kept. **951623 still fails.**
 
 840675 and 1060854 miss deadlines, as they did before the last section's changes. 1060854 does at c9aa2778 too.
 

@@ -73,14 +73,3 @@ fn last_words_cost_the_same_each_however_large_the_set_and_however_many_there_ar
         assert!(work_of(fate, 10, 200) <= 11 * least);
     }
 }
-
-#[test]
-fn a_former_childs_last_words_do_not_cost_its_parent_an_event() {
-    let lid_is_pooled: Fate = |stage, id, lid| {
-        emit(stage, lid);
-        stage.remove(lid);
-        stage.put(lid, east(5));
-        speak_and_go(stage, id);
-    };
-    work_of((lid_is_pooled, 2), 0, 1);
-}
