@@ -21,6 +21,7 @@ mod echoes;
 mod edition;
 #[cfg(test)]
 mod fuzz;
+mod handoffs;
 mod history;
 mod interest;
 mod large_objects;
@@ -45,7 +46,7 @@ mod withheld;
 pub use config::Config;
 pub use edition::Edition;
 pub use interest::Interest;
-pub use merge::{Move, Orphan, Scene, Source};
+pub use merge::{Move, Orphan, Privates, Scene, Source};
 pub use message::{Ask, Delivery, Hanging, Takeover, ToPublisher};
 pub use mirror::Mirror;
 pub use observation::Observation;

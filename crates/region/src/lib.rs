@@ -51,6 +51,7 @@ mod excursion;
 mod expiry;
 mod forest;
 mod format;
+mod freight;
 mod gait;
 mod group;
 mod handoff;
@@ -61,6 +62,7 @@ mod id_order;
 mod id_table;
 mod inheritance;
 mod line;
+mod locks;
 mod merged;
 mod outbox;
 mod packing;
@@ -97,7 +99,7 @@ mod whereabouts;
 
 pub use absence::AbsentChildren;
 pub use absence_check::{AbsenceCheck, Absentee};
-pub use answer::{Answer, Contents, Found};
+pub use answer::{Answer, Contents, Dossier, Found};
 pub use appraisal::{Appraisal, NewlyReaches};
 #[cfg(feature = "planted-bugs")]
 pub use bug::Bug;
