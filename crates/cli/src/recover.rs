@@ -208,6 +208,7 @@ mod tests {
             health: Some(Health { stopped, ..Health::default() }),
         };
         Status {
+            crowds: Vec::new(),
             world: World::from_toml(world).unwrap(),
             revision: 1,
             copies: 1,
