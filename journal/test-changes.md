@@ -1276,3 +1276,10 @@ Since that reading, the gateway's test asserts that no change is sent back twice
 | The two tests of `host/src/pace.rs` | Replaced by one of a follower that defers, in `leaders.rs`. | The measure is gone. |
 | The story of an eighth, and `17 --overload` | They must pass. | |
 | The simulator's CPU and front | A starved server's host runs before its other threads, and callers wait in a lobby. A caller that has hung up costs 18 µs, as measured, and not a connection's 75. | The real server does both. It gives way between pieces of work, and the simulated one at once, which is a little kinder. |
+
+## A halt after a forced recovery
+
+The checker believed `UNKNOWN_ID` for a speed of 0 with no place only if the avatar had never logged in. In `2000075 --rules --economy` a recovery with no copy had lost the avatar with its last place, so the refusal was true.
+It is now also believed for an id that a recovery has lost or restored. Nothing else is excused.
+
+`backup/src/file.rs` names format 5 as the unknown one, since 4 is now written.

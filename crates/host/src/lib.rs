@@ -14,6 +14,7 @@ mod drafts;
 mod expiry;
 mod follower;
 mod host;
+mod lanes;
 mod lateness;
 mod leaders;
 mod message;
