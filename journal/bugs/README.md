@@ -266,7 +266,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [D31](d31-refusal-waits-for-other-ground.md) | A refusal waited while the mirror took on other ground. | partly fixed |
 | [D130](d130-short-ticks-ate-low-budgets.md) | Short ticks and early turns ate low budgets. | fixed |
 | [D131](d131-overload-sends-clients-round.md) | A deep overload sent clients from server to server. | fixed |
-| [D200](d200-last-words-freeze-viewers.md) | Last words froze all of a server's viewers. | fixed |
+| [D200](d200-last-words-freeze-viewers.md) | Last words froze all of a server's viewers. | partly fixed |
 | [D201](d201-walker-behind-heavy-handoffs.md) | A walker stood at a border behind another writer's handoffs. | fixed |
 | [D202](d202-four-leads-of-unbounded-work.md) | Handoffs to a stopped region, parcels' copies, a Watch and receipts grew without a bound. | partly fixed |
 | **Holes in the tests** | | |

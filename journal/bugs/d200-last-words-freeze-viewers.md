@@ -1,6 +1,6 @@
 # D200. Last words froze all of a server's viewers
 
-**State:** fixed.
+**State:** fixed at the size at which it was found. Its script still fails at ten times that.
 
 **Found by** a model tester of events, on real processes.
 
@@ -27,6 +27,9 @@ That is the set times the events, on the thread that all viewers share.
 **Options.** A budget for each prelude would bound any case at once. But it would drop events that a subscriber is promised, so we did not build it.
 
 **Figures.** The pause fell from 16 s to 0.7, with server and clients on three cores of a busy machine, in the dev profile. With each id created again, as a pool does, it is 1.3 s. Each is one run.
+
+With 700,000 props and 200,000 crates the pause was 11.8 s, in one run that took 13 minutes, and the burst cost the server 111 s of CPU. That pause is not traced. The script's one process, which both writes and times the bystander, was busy nearly throughout, and a second cluster shared the cores.
+A subscriber's frame with last words still takes a few passes over its set, at one bit for each object.
 
 **Test.** `crates/view/tests/view/bursts.rs` counts looks at objects and events. A hundred times the props must take not one more, and ten times the crates ten times as many. It failed with the search of the set put back.
 

@@ -1,6 +1,6 @@
 # D201. A walker stood at a border behind another writer's handoffs
 
-**State:** fixed.
+**State:** fixed at the size at which it was found, and not shown at ten times that.
 
 **Found by** a model tester of bursts, on real processes with 1 Gbit/s between them.
 
@@ -31,6 +31,8 @@ Any handoffs could do that: small objects in their hundreds of thousands, or cre
 | --- | --- | --- | --- | --- |
 | 120 houses | 6.1 s | 0.5 s | 12.3 s | 11.0 s |
 | 480,000 small objects | 6.1 s | 0.8 s | 15.3 s | 14.8 s |
+
+With 1,200 houses, on four cores of that machine, the moves were not all accepted within the script's 90 s, so the walker's steps were not reported. At the pace of the first row they would take 108 s.
 
 The walker still waits for up to two houses, so she can miss 250 ms. The heavy writer's answers now come as its objects leave, and not at once.
 
