@@ -12,6 +12,8 @@ use crate::{Load, Presence};
 /// It must stand out at so many heartbeats in a row. If its peers have all become slow too, that
 /// gives them time to say so, however slow the heartbeats are.
 const HEARTBEATS_TO_CONFIRM: u32 = 3;
+/// Or at one that is this late. Its peers have had the time, and each turn of such a host may be four times as long as the last.
+const GAP_TO_CONFIRM: Duration = timing::HEARTBEAT.saturating_mul(5);
 /// A peer that gets over so many times as much CPU is better off, however much it has to do.
 const FAR_MORE_CPU: u16 = 4;
 
@@ -189,7 +191,9 @@ impl Outlier {
                 State::Working { strikes: 0 }
             }
             _ if !stands_out => State::Working { strikes: 0 },
-            State::Working { strikes } if strikes + 1 < HEARTBEATS_TO_CONFIRM => {
+            State::Working { strikes }
+                if strikes + 1 < HEARTBEATS_TO_CONFIRM && gap < GAP_TO_CONFIRM =>
+            {
                 State::Working { strikes: strikes + 1 }
             }
             State::Working { .. } => {
