@@ -1,5 +1,7 @@
 # The first seconds of a squeeze
 
+[Rounds](rounds.md) have since replaced most of these rules.
+
 ## Problem
 
 After quick failover, spares, merging at the writer and steps by the clock, [D3](bugs/d3-overload-freezes-near-objects.md) was no better in the simulator, and some seeds were worse.

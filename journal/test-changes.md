@@ -1283,3 +1283,10 @@ The checker believed `UNKNOWN_ID` for a speed of 0 with no place only if the ava
 It is now also believed for an id that a recovery has lost or restored. Nothing else is excused.
 
 `backup/src/file.rs` names format 5 as the unknown one, since 4 is now written.
+
+## With rounds, and the verdict by time
+
+| test | change | why |
+| --- | --- | --- |
+| `late_steps_are_no_overload…`, in `node/src/views.rs` | A step takes time for each beat that it serves, and not a fixed time. The bounds are the same. | A late step no longer serves a whole tick. |
+| The tests of `mesh/src/outlier.rs` | Their clock runs, and a verdict comes 0.3 s later, or 1 s sooner where heartbeats are 1 s apart. | A want of CPU is confirmed by time. |

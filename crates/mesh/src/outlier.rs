@@ -12,8 +12,11 @@ use crate::{Load, Presence};
 /// It must stand out at so many heartbeats in a row. If its peers have all become slow too, that
 /// gives them time to say so, however slow the heartbeats are.
 const HEARTBEATS_TO_CONFIRM: u32 = 3;
-/// Or at one that is this late. Its peers have had the time, and each turn of such a host may be four times as long as the last.
-const GAP_TO_CONFIRM: Duration = timing::HEARTBEAT.saturating_mul(5);
+/// For a want of CPU it goes by time. A host that goes first may beat on time while its peers, in the same squeeze, have
+/// yet to speak. And each turn of a very slow one may be four times as long as the last, so it can't wait for three.
+const TIME_TO_CONFIRM_CPU: Duration = timing::HEARTBEAT.saturating_mul(5);
+/// A server that is needed rests for only this part of the usual time, so that it is at work again within 5 s.
+const REST_OVER_LEAST: u32 = 20;
 /// A peer that gets over so many times as much CPU is better off, however much it has to do.
 const FAR_MORE_CPU: u16 = 4;
 
@@ -111,6 +114,7 @@ pub struct Outlier {
     rest: Duration,
     returned_at: Option<Moment>,
     reviewed_at: Option<Moment>,
+    stood_out_for: Duration,
     /// Until then the servers are still starting, or coming out of an overload at different speeds.
     /// To be the last of them is not to be slow.
     settles_at: Option<Moment>,
@@ -125,6 +129,7 @@ impl Default for Outlier {
             rest: timing::FIRST_REST_WHEN_SLOW,
             returned_at: None,
             reviewed_at: None,
+            stood_out_for: Duration::ZERO,
             settles_at: None,
             is_returning: false,
         }
@@ -137,7 +142,7 @@ impl Outlier {
         matches!(self.state, State::Resting { .. })
     }
 
-    /// Whether it stood out at the last heartbeat, so that the next two will settle whether it is slow.
+    /// Whether it stood out at the last heartbeat, so that the next few will settle whether it is slow.
     pub fn is_suspect(&self) -> bool {
         matches!(self.state, State::Working { strikes: 1.. })
     }
@@ -155,6 +160,20 @@ impl Outlier {
     /// It spends what is left of its rest on catching up, so being behind doesn't prolong that.
     pub fn begin_return(&mut self) {
         self.is_returning = self.is_slow();
+    }
+
+    /// Cuts its rest short if a peer can't keep up without it, and it has been well for a good part of that.
+    /// The part grows with each relapse, as the rest does.
+    pub fn return_if_needed<'a>(
+        &mut self,
+        now: Moment,
+        mut peers: impl Iterator<Item = &'a Presence>,
+    ) {
+        let has_rested =
+            self.rest - self.rest_left(now).min(self.rest) >= self.rest / REST_OVER_LEAST;
+        if self.is_slow() && has_rested && peers.any(|it| it.working_load() >= Some(Load::FULL)) {
+            (self.state, self.returned_at) = (State::Working { strikes: 0 }, Some(now));
+        }
     }
 
     /// Compares this machine's `own` load with those of its `peers`, once a heartbeat.
@@ -178,6 +197,13 @@ impl Outlier {
         let is_still_late = is_suspect && gap >= 2 * timing::HEARTBEAT;
         let is_starved = (own >= Load::OVERLOADED || is_still_late) && waiting.is_some();
         let stands_out = is_starved && now >= *settles_at && peers.are_better_off();
+        // The time before the first strike may have been a pause.
+        self.stood_out_for =
+            if stands_out && is_suspect { self.stood_out_for + gap } else { Duration::ZERO };
+        let is_confirmed = |strikes| match waiting {
+            Some(Waiting::Cpu(_)) => self.stood_out_for >= TIME_TO_CONFIRM_CPU,
+            _ => strikes >= HEARTBEATS_TO_CONFIRM,
+        };
         self.is_returning &= self.is_slow();
         self.state = match self.state {
             State::Resting { .. } if own >= Load::BEHIND && !self.is_returning => {
@@ -191,9 +217,7 @@ impl Outlier {
                 State::Working { strikes: 0 }
             }
             _ if !stands_out => State::Working { strikes: 0 },
-            State::Working { strikes }
-                if strikes + 1 < HEARTBEATS_TO_CONFIRM && gap < GAP_TO_CONFIRM =>
-            {
+            State::Working { strikes } if !is_confirmed(strikes + 1) => {
                 State::Working { strikes: strikes + 1 }
             }
             State::Working { .. } => {
@@ -236,7 +260,10 @@ mod tests {
         own: (u16, Option<Waiting>),
         peers: &[Presence],
     ) -> bool {
-        (0..10).for_each(|_| outlier.review(Moment(0), (Load(own.0), own.1), peers.iter()));
+        for _ in 0..10 {
+            let now = outlier.reviewed_at.unwrap_or_default() + timing::HEARTBEAT;
+            outlier.review(now, (Load(own.0), own.1), peers.iter());
+        }
         outlier.is_slow()
     }
 
@@ -318,9 +345,30 @@ mod tests {
                 outlier.is_slow()
             })
         };
-        assert_eq!(found_slow_at(settled(), 0), Some(2));
-        assert_eq!(found_slow_at(Outlier::default(), 0), Some(52));
-        assert_eq!(found_slow_at(settled(), 100), Some(131));
+        assert_eq!(found_slow_at(settled(), 0), Some(5));
+        assert_eq!(found_slow_at(Outlier::default(), 0), Some(55));
+        assert_eq!(found_slow_at(settled(), 100), Some(134));
+    }
+
+    #[test]
+    fn a_rest_is_cut_short_only_for_a_peer_that_is_full_and_only_after_a_while() {
+        let rests_on = |(after_ms, load)| {
+            let outlier = &mut settled();
+            assert!(is_slow_after_a_while(outlier, (900, STARVED), &[busy(30)]));
+            let now = outlier.reviewed_at.unwrap() + Duration::from_millis(after_ms);
+            outlier.return_if_needed(now, [30, load].map(busy).iter());
+            outlier.is_slow()
+        };
+        assert_eq!([(1400, 110), (1500, 90), (1500, 110)].map(rests_on), [true, true, false]);
+    }
+
+    #[test]
+    fn one_long_pause_does_not_make_a_server_slow() {
+        let mut outlier = settled();
+        for (ms, load) in [(0, 20), (3000, 2000), (3100, 2000), (3200, 20)] {
+            outlier.review(Moment(1000 * ms), (Load(load), STARVED), [busy(30)].iter());
+            assert!(!outlier.is_slow());
+        }
     }
 
     #[test]
@@ -333,7 +381,7 @@ mod tests {
 
     #[test]
     fn a_server_that_is_slow_whenever_it_has_work_comes_back_ever_less_often() {
-        assert_eq!(returns(5), [32, 95, 218, 461]);
+        assert_eq!(returns(5), [31, 93, 215, 457]);
     }
 
     #[test]

@@ -44,6 +44,7 @@ const DOORWAY_TIME: Duration = Duration::from_secs(5);
 /// With this many in the doorway, newcomers wait in the kernel and idlers get less time.
 const DOORWAY_ROOM: usize = 4096;
 const CROWDED_DOORWAY_TIME: Duration = Duration::from_secs(1);
+const ACCEPTS_WHEN_SLOW: usize = 256;
 const READS_A_TURN: usize = 8;
 const LOOKAHEAD: usize = 32;
 
@@ -183,13 +184,9 @@ impl Clients {
         });
         self.intake = intake;
         let (most, wait) = (self.intake.allowance(), front.callers_wait(now));
-        // Those who wait in the kernel cost nothing, so the lobby is only for those whose time there counts.
-        let is_waited_in = wait.is_some_and(|it| !it.is_zero());
-        let room = self.room().min(if is_waited_in {
-            most
-        } else {
-            most.saturating_sub(self.lobby.len())
-        });
+        // A slow server comes by seldom, and spares that have hung up must not keep others waiting in the kernel.
+        let wanted = wait.map_or(most.saturating_sub(self.lobby.len()), |_| ACCEPTS_WHEN_SLOW);
+        let room = self.room().min(wanted);
         iter::from_fn(|| self.listener.accept()).take(room).for_each(|it| self.lobby.push(now, it));
         let arrivals = Vec::from_iter(iter::from_fn(|| self.lobby.pop(now, wait)).take(most));
         self.is_lobby_due = self.lobby.has_due(now, wait);
