@@ -10,6 +10,7 @@
 //!   long as the calling thread is hardly kept waiting.
 //! - **It moves** the most threads that one batch may use. A second thread needs half a spare core. Each one after
 //!   that needs another quarter of all the cores, since every pool on the machine sees the same idle ones.
+//!   With less than a quarter spare, even the second is only for a batch that would take over a whole step.
 //! - **It is stopped** by the size of the pool, and by the batch, which takes no thread that it doesn't need.
 //!
 //! Only Linux gives the figures. Elsewhere all cores count as spare.
@@ -24,11 +25,20 @@ const HALF_A_CORE: f32 = 0.5;
 /// A thread that waits for a core for less than this part of its time is hardly kept waiting.
 const LITTLE_WAITING: f32 = 0.02;
 
+/// What a batch may have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Allowance {
+    /// With the caller.
+    pub threads: usize,
+    /// Whether cores are so few that only a batch which would make its server late may have more than one.
+    pub is_scarce: bool,
+}
+
 /// One pool's judgement of the machine.
 pub(crate) struct SpareCores {
     last: Option<Reading>,
     read_at: Instant,
-    most_threads: usize,
+    allowance: Allowance,
 }
 
 /// The kernel's running totals at one time.
@@ -49,31 +59,35 @@ struct Reading {
 impl SpareCores {
     pub fn new() -> Self {
         let last = kernel::read(Duration::ZERO);
-        Self { last, read_at: Instant::now(), most_threads: usize::MAX }
+        Self {
+            last,
+            read_at: Instant::now(),
+            allowance: Allowance { threads: usize::MAX, is_scarce: false },
+        }
     }
 
     /// A judgement that never changes.
     #[cfg(test)]
-    pub fn fixed(most_threads: usize) -> Self {
-        Self { last: None, read_at: Instant::now(), most_threads }
+    pub fn fixed(threads: usize, is_scarce: bool) -> Self {
+        Self { last: None, read_at: Instant::now(), allowance: Allowance { threads, is_scarce } }
     }
 
-    /// The most threads that a batch may use, with the caller. The further ones have `borrowed` so much CPU so far.
+    /// What a batch may have now. The pool's further threads have `borrowed` so much CPU so far.
     ///
     /// Call it only when a thread is wanted. A server that wants none then never asks the kernel.
-    pub fn most_threads(&mut self, borrowed: Duration) -> usize {
+    pub fn allowance(&mut self, borrowed: Duration) -> Allowance {
         if let Some(last) = self.last.filter(|_| self.read_at.elapsed() >= WINDOW) {
             self.read_at = Instant::now();
             if let Some(next) = kernel::read(borrowed) {
-                (self.most_threads, self.last) = (next.threads_since(&last), Some(next));
+                (self.allowance, self.last) = (next.allowance_since(&last), Some(next));
             }
         }
-        self.most_threads
+        self.allowance
     }
 }
 
 impl Reading {
-    fn threads_since(&self, earlier: &Self) -> usize {
+    fn allowance_since(&self, earlier: &Self) -> Allowance {
         let in_cores = |total: fn(&Self) -> Duration| {
             total(self).saturating_sub(total(earlier)).div_duration_f32(self.at - earlier.at)
         };
@@ -82,7 +96,12 @@ impl Reading {
             in_cores(|it| it.idle).max(given_way).min(self.quota as f32 - in_cores(|it| it.used));
         let spare = unused + in_cores(|it| it.borrowed);
         let for_each_more = (self.quota as f32 / 4.0).max(1.0);
-        if spare < HALF_A_CORE { 1 } else { 2 + ((spare - HALF_A_CORE) / for_each_more) as usize }
+        let threads = if spare < HALF_A_CORE {
+            1
+        } else {
+            2 + ((spare - HALF_A_CORE) / for_each_more) as usize
+        };
+        Allowance { threads, is_scarce: spare < self.quota as f32 / 4.0 }
     }
 }
 
@@ -158,7 +177,8 @@ mod tests {
     fn threads(quota: usize, in_cores: [f32; 3]) -> usize {
         let [idle, used, borrowed] = in_cores.map(|it| WINDOW.mul_f32(it));
         Reading { at: WINDOW, idle, quota, used, borrowed, waited: WINDOW / 10 }
-            .threads_since(&Reading::default())
+            .allowance_since(&Reading::default())
+            .threads
             .min(4)
     }
 
@@ -176,12 +196,22 @@ mod tests {
     }
 
     #[test]
+    fn cores_are_scarce_once_under_a_quarter_are_spare() {
+        let is_scarce = |(quota, idle): (usize, f32)| {
+            let reading =
+                Reading { at: WINDOW, idle: WINDOW.mul_f32(idle), quota, ..Reading::default() };
+            reading.allowance_since(&Reading::default()).is_scarce
+        };
+        assert_eq!([(32, 9.0), (32, 7.0), (2, 0.7)].map(is_scarce), [false, true, false]);
+    }
+
+    #[test]
     fn work_that_fills_the_machine_but_gives_way_leaves_a_server_its_second_thread() {
         let by_waiting = [1, 10].map(|ms| {
             let waited = Duration::from_millis(ms);
             let reading =
                 Reading { at: WINDOW, quota: 8, used: WINDOW, waited, ..Reading::default() };
-            reading.threads_since(&Reading::default())
+            reading.allowance_since(&Reading::default()).threads
         });
         assert_eq!(by_waiting, [2, 1]);
     }
