@@ -7,12 +7,13 @@
 //!
 //! A list is in the order of slots. The near list has a turn in every tick, and [the others](crate::rota) less often.
 
-use meridian_index::{Exchange, Key, LOTS, Seat, Seats, Sieve, prefetch};
-use meridian_protocol::frame::{LISTS, Piece, Turns};
+use meridian_index::{Exchange, Key, LOTS, Seats, prefetch};
+use meridian_protocol::frame::LISTS;
 
 use crate::{
     Step,
-    tracks::{SharedTracks, Symbol, Symbols},
+    script::Script,
+    tracks::{SharedTracks, Symbols},
 };
 
 /// The lists' numbers. Each lot has one, from the first on.
@@ -85,13 +86,11 @@ impl List {
         (if self.followers == 0 { &[] } else { &self.entries }, self.followers)
     }
 
-    /// Ends the turn, which has left the clients that get `script` with its entries, and brings them so many `updates`.
-    pub fn end_turn(&mut self, script: &mut Script, updates: u32) {
-        self.set_entries(&script.entries[..script.entry_count]);
-        script.seal();
-        script.restarters = script.audience & !self.followers;
-        self.followers |= script.audience;
-        let is_churning = 2 * script.insertions > updates;
+    /// Ends the turn, which has left the clients that get `script` with these `entries`, and brings them so many `updates`.
+    pub fn end_turn(&mut self, script: &mut Script, entries: &[Entry], updates: u32) {
+        self.set_entries(entries);
+        self.followers |= script.seal(self.followers);
+        let is_churning = 2 * script.insertions() > updates;
         self.churning_turns = if is_churning { self.churning_turns + 1 } else { 0 };
         if self.churning_turns == MOST_CHURNING_TURNS {
             (self.churning_turns, self.rests_until) = (0, self.turn + REST_STEPS);
@@ -157,106 +156,4 @@ fn merge(lists: [(&[Entry], Seats); 2]) -> (Vec<(u32, Key)>, Vec<[Seats; 2]>) {
         }));
     }
     (names, seats)
-}
-
-/// One turn of a list for a whole row: pieces of symbols, each with the seats that get it.
-#[derive(Debug, Default)]
-pub(crate) struct Script {
-    list: u8,
-    /// The first so many of both are in use.
-    pieces: Vec<Piece>,
-    seats: Vec<Seats>,
-    length: usize,
-    sieve: Sieve,
-    /// The seats whose lists it changes, and those of them that must empty theirs first. No other need be sent it.
-    audience: Seats,
-    restarters: Seats,
-    /// The first so many are the list as it will be.
-    entries: Vec<Entry>,
-    entry_count: usize,
-    /// How many entries are new, over all seats.
-    insertions: u32,
-}
-
-impl Script {
-    /// Begins a turn that speaks of at most so many `objects`.
-    pub fn begin(&mut self, list: u8, objects: usize) {
-        self.entries.resize(self.entries.len().max(objects), Entry::END);
-        (self.list, self.length, self.entry_count, self.audience, self.insertions) =
-            (list, 0, 0, 0, 0);
-    }
-
-    /// Takes these seats' next entry on to its symbol.
-    #[inline(always)]
-    pub fn carry_on(&mut self, seats: Seats, symbol: &Symbol, symbols: &Symbols) {
-        self.audience |= seats * Seats::from(symbol.is_change);
-        if symbol.count > 2 {
-            return self.extend(seats, symbols.pieces(symbol));
-        }
-        self.push(seats, symbol.first, symbol.count.into());
-    }
-
-    /// Takes these seats' next entry out.
-    #[inline(always)]
-    pub fn remove(&mut self, seats: Seats) {
-        self.audience |= seats;
-        self.push(seats, [Piece::REMOVE], 1);
-    }
-
-    /// Adds the first so many `pieces`, unless they are for nobody. No processor could guess either.
-    #[inline(always)]
-    fn push<const N: usize>(&mut self, seats: Seats, pieces: [Piece; N], count: usize) {
-        let at = self.length;
-        if self.pieces.len() < at + N {
-            self.grow();
-        }
-        self.pieces[at..at + N].copy_from_slice(&pieces);
-        self.seats[at..at + N].fill(seats);
-        self.length = at + count * usize::from(seats != 0);
-    }
-
-    #[cold]
-    fn grow(&mut self) {
-        self.pieces.resize((2 * self.length + 64).next_multiple_of(Sieve::CHUNK), Piece::NONE);
-        self.seats.resize(self.pieces.len(), 0);
-    }
-
-    fn extend(&mut self, seats: Seats, pieces: &[Piece]) {
-        pieces.iter().for_each(|&piece| self.push(seats, [piece], 1));
-    }
-
-    /// Gives these seats a new entry, by the `pieces` of an insertion.
-    pub fn insert(&mut self, seats: Seats, pieces: &[Piece]) {
-        self.extend(seats, pieces);
-        self.audience |= seats;
-        self.insertions += seats.count_ones();
-    }
-
-    /// Notes which seats now have an object in the list, if any do.
-    #[inline(always)]
-    pub fn note_entry(&mut self, entry: Entry) {
-        self.entries[self.entry_count] = entry;
-        self.entry_count += usize::from(entry.seats != 0);
-    }
-
-    /// No more pieces will be added.
-    fn seal(&mut self) {
-        let padded = self.length.next_multiple_of(Sieve::CHUNK);
-        self.seats[std::mem::replace(&mut self.length, padded)..padded].fill(0);
-        self.sieve.fill(&self.seats[..padded], self.audience);
-    }
-
-    pub fn is_for(&self, seat: Seat) -> bool {
-        self.audience >> seat & 1 == 1
-    }
-
-    /// Appends one seat's turn, if it has one.
-    #[inline]
-    pub fn write(&self, seat: Seat, turns: &mut Turns, room: &mut Vec<Piece>) {
-        if self.is_for(seat) {
-            turns.begin(self.list, self.restarters >> seat & 1 == 1);
-            turns.extend(self.sieve.select(seat, &self.pieces[..self.length], room));
-            turns.end();
-        }
-    }
 }

@@ -120,11 +120,6 @@ impl Objects {
     }
 
     #[inline(always)]
-    pub fn prefetch_history(&self, key: Key) {
-        prefetch(&self.entry(key).history.changed);
-    }
-
-    #[inline(always)]
     pub fn prefetch_object(&self, key: Key) {
         prefetch(&self.entry(key).object.id);
     }

@@ -11,11 +11,12 @@ use meridian_world::{ObjectId, RegionId, Stamp, Viewpoint};
 use crate::{
     Step, View, Viewer, Written,
     admission::{Awaited, Claims, Moves},
-    choice::{Choice, Favourites, Plans, Updates},
+    choice::{Choice, Favourites, Updates},
     districts::District,
     frame::Draft,
     hearing::Audible,
     lists::List,
+    plans::Plans,
     ration::{LARGEST, Share},
     rota::Offer,
     row::Row,
@@ -230,7 +231,7 @@ impl Turn<'_> {
             let Sheet { seat, ref mut moves, since, .. } = *sheet;
             scratch.frames.clear();
             let written = sheet.stand.take().map(|(avatar, from)| {
-                let mut plain = std::mem::take(&mut desk.updates.plain[seat]);
+                let mut plain = std::mem::take(&mut desk.updates.plain.0[seat]);
                 let (scripts, news) = (desk.updates.scripts(), desk.updates.news[seat] as usize);
                 let draft = Draft {
                     avatar,
@@ -243,7 +244,7 @@ impl Turn<'_> {
                     news,
                 };
                 let written = view.write_changes(item.as_mut(), draft, scratch, out);
-                desk.updates.plain[seat] = plain;
+                desk.updates.plain.0[seat] = plain;
                 written
             });
             scratch.awaited.missing.append(&mut sheet.missing);
