@@ -35,7 +35,7 @@ const SPARE_GRAVES: usize = 1024;
 const HANDOFF_PATIENCE: Duration = Duration::from_millis(100);
 
 /// So many events are decoded at a time, and their objects sent for.
-const LOOKAHEAD: usize = 32;
+const LOOKAHEAD: usize = 16;
 
 /// Where a mirror puts what it learns.
 pub trait Scene {
@@ -292,18 +292,28 @@ impl<K: Copy> Merge<K> {
         true
     }
 
-    /// Each object is cold, and sending for several in a row lets their cache misses overlap.
+    /// Each object is cold, and so is the entry that says where it is. So one batch of events is taken while the
+    /// objects of the next are on their way, and the entries of the one after that.
     fn take_events(&mut self, now: Moment, page: &Page, scene: &mut impl Scene<Key = K>) -> bool {
-        let (mut reader, mut events) = (page.reader(self.land), Vec::new());
-        while reader.read(LOOKAHEAD, &mut events, |id| self.objects.prefetch(id)) {
-            if events.is_empty() {
+        let (mut reader, mut batches) = (page.reader(self.land), <[Vec<Event>; 3]>::default());
+        loop {
+            let [ready, next, later] = &mut batches;
+            if !reader.read(LOOKAHEAD, later, |id| self.objects.prefetch(id)) {
+                return false;
+            } else if ready.len() + next.len() + later.len() == 0 {
                 return true;
             }
-            events.iter().for_each(|event| self.expect(event, scene));
-            events.iter().for_each(|event| self.take_event(now, page, event, scene));
-            events.clear();
+            for at in 0..ready.len().max(next.len()) {
+                if let Some(event) = next.get(at) {
+                    self.expect(event, scene);
+                }
+                if let Some(event) = ready.get(at) {
+                    self.take_event(now, page, event, scene);
+                }
+            }
+            ready.clear();
+            batches.rotate_left(1);
         }
-        false
     }
 
     #[inline]

@@ -73,7 +73,7 @@ impl<'a> SentParents<'a> {
 impl View {
     /// What a frame adds to its client's digest, but for its enters. Those may be spread over a run of frames.
     pub(crate) fn digest_of_moves(&self, moves: &Moves, sent: &SentParents) -> u64 {
-        let left = self.objects.entries(&moves.leaves, |&key| key).map(|entry| entry.object.id);
+        let left = moves.leaves.iter().map(|&key| self.objects.tag(key).id);
         let ids = left.chain(moves.dropped_ids.iter().copied()).map(|id| self.digest_key.term(id));
         let brought =
             moves.named_children.iter().map(|&(id, it)| self.digest_key.link(id, Some(it)));

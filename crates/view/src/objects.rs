@@ -6,7 +6,7 @@ use meridian_feed::Observation;
 use meridian_index::{Index, prefetch, prefetch_at};
 use meridian_protocol::frame::Drift;
 use meridian_region::IdTable;
-use meridian_world::{Data, HashMap, Layer, Object, ObjectId, Pose, Stamp, Version};
+use meridian_world::{Data, HashMap, Layer, Object, ObjectId, Pose, RegionId, Stamp, Version};
 
 use crate::{Key, Life, Source, Step, life::EndedLives, records::History};
 
@@ -30,6 +30,15 @@ pub(crate) struct Entry {
 }
 
 const _: () = assert!(size_of::<Entry>() == 128 && std::mem::offset_of!(Entry, source) == 64);
+
+/// A copy of the little that is asked of an object as it enters or leaves a set. Its entry is on a page of its own.
+#[derive(Clone, Copy, Debug)]
+#[repr(align(16))]
+pub(crate) struct Tag {
+    pub id: ObjectId,
+    /// That of its source.
+    pub region: Option<RegionId>,
+}
 
 /// When a key was given to its object, and when that was removed, if it has been.
 #[derive(Clone, Copy, Debug)]
@@ -91,6 +100,7 @@ impl Entry {
 #[derive(Debug, Default)]
 pub(crate) struct Objects {
     entries: Vec<Entry>,
+    tags: Vec<Tag>,
     lives: Vec<Tenure>,
     ended_lives: EndedLives,
     /// Those that linger too.
@@ -125,8 +135,18 @@ impl Objects {
     }
 
     #[inline(always)]
-    pub fn prefetch_source(&self, key: Key) {
-        prefetch(&self.entry(key).source.stamp);
+    pub fn tag(&self, key: Key) -> &Tag {
+        &self.tags[key as usize]
+    }
+
+    /// Says which region's feed would tell of an object's next version, if any.
+    #[inline(always)]
+    pub fn set_region(&mut self, key: Key, region: Option<RegionId>) {
+        // Hardly any change need touch the tag.
+        if self.entry(key).source.region != region {
+            self.entry_mut(key).source.region = region;
+            self.tags[key as usize].region = region;
+        }
     }
 
     #[inline]
@@ -292,6 +312,7 @@ impl Objects {
         let key = self.free.pop().unwrap_or(self.entries.len() as Key);
         self.keys.insert(object.id, key);
         let (history, data_version) = (History::default(), object.version);
+        let tag = Tag { id: object.id, region: source.region };
         let entry = Entry { object, source, history, data_version };
         let life = Tenure {
             born: now,
@@ -308,8 +329,10 @@ impl Objects {
         };
         if (key as usize) < self.entries.len() {
             (self.entries[key as usize], self.lives[key as usize]) = (entry, life);
+            self.tags[key as usize] = tag;
         } else {
             self.entries.push(entry);
+            self.tags.push(tag);
             self.lives.push(life);
         }
         key

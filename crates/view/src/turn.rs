@@ -316,7 +316,7 @@ impl<'a> Turn<'a> {
         for at in 0..viewers.len() {
             if let Some(next) = viewers.get(at + 1) {
                 for &(_, key) in candidates.expect(sheets[at + 1].seat, &next.eye, look) {
-                    view.objects.prefetch_source(key);
+                    prefetch(view.objects.tag(key));
                 }
             }
             let (viewer, sheet) = (&mut *viewers[at], &mut sheets[at]);
