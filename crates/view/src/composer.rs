@@ -157,7 +157,7 @@ impl<'a> Composer<'a> {
         let is_novel = |want: &Want| want.paid & self.takers & !want.staying != 0;
         let novel = batch.iter().rfold(0, |all, want| all << 1 | u64::from(is_novel(want)));
         for at in each_seat(novel) {
-            self.symbols.expect_insertion(tracks[at % BATCH] as usize);
+            self.symbols.expect_insertion((tracks[at % BATCH] as usize, batch[at].key), self.view);
         }
     }
 
@@ -189,12 +189,13 @@ impl<'a> Composer<'a> {
                 (symbol, if symbol.count > 0 { staying & takers } else { 0 }, takers, updated)
             }
         };
-        let inserted = paid & takers & !kept;
-        pen.carry_on(kept, symbols.pieces(symbol), symbol.is_change);
+        let (symbol, inserted) = (*symbol, paid & takers & !kept);
+        pen.carry_on(kept, symbols.pieces(&symbol), symbol.is_change);
         if inserted != 0 {
             let age = self.ages[usize::from(aged & inserted != 0)];
-            let track = (track, newcomer.as_ref().map(|(_, it)| it));
-            pen.insert(inserted, symbols.insertion(track, age, self.view, room));
+            let own = newcomer.as_ref().map(|(_, it)| &it.predictor);
+            let subject = (track, key, &symbol);
+            pen.insert(inserted, symbols.insertion(subject, own, age, self.view, room));
         }
         pen.remove(had & !kept);
         if paid != updated {
