@@ -356,7 +356,7 @@ impl Host {
             Instruction::Announce(presence, load) => {
                 self.lateness.note_front(now, load);
                 self.mesh.offer(&presence);
-                (self.presence, self.announced_at) = (presence, self.now)
+                (self.presence, self.announced_at) = (*presence, self.now)
             }
         }
     }
@@ -400,6 +400,11 @@ impl Host {
     /// Whether input should be handled the moment it comes, rather than a few packets at a time.
     pub fn is_hurried(&self) -> bool {
         self.slots.is_hurried(self.timeouts.real_now())
+    }
+
+    /// Whether this process is short of CPU. Its other threads must then wait whenever the host has work.
+    pub fn is_starved(&self) -> bool {
+        self.lateness.is_starved()
     }
 
     /// Whether its disk is so much slower than its peers' that its copies are to go to them.
