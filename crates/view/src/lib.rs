@@ -7,19 +7,14 @@
 //! there on is only copied. A viewer that can't be sent every update is owed them: one bit an
 //! object, so a slow client costs no more memory than a quick one.
 //!
-//! `turn.rs` has the order of the work. `neighbourhoods.rs` says who shares it, and `lists.rs` how updates are predicted.
+//! `turn.rs` has the order of the work. `seating` says who shares it, `ration` how much each may have, and `updates` how that is sent.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod admission;
-mod choice;
 mod clearance;
-mod composer;
 mod config;
-mod crowding;
-mod debts;
 mod digest;
-mod districts;
 mod early_turns;
 mod earshot;
 mod event_log;
@@ -34,11 +29,8 @@ mod inspection;
 mod key_set;
 mod last_states;
 mod life;
-mod lists;
-mod neighbourhoods;
 mod objects;
 mod parting_log;
-mod plans;
 mod portions;
 mod property_changes;
 mod radix;
@@ -47,13 +39,10 @@ mod readings;
 mod records;
 mod respawns;
 mod resumption;
-mod rota;
-mod row;
-mod script;
+mod seating;
 mod sent_versions;
-mod stagger;
-mod tracks;
 mod turn;
+mod updates;
 mod view;
 mod viewer;
 

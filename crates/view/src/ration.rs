@@ -9,15 +9,18 @@
 //! A viewer with *less detail* is rationed even outside a crowd. It gets fewer of the nearest every tick, and
 //! the rest all together twice a second.
 
+mod crowding;
+pub(crate) mod rota;
+
 use std::ops::RangeInclusive;
 
 use meridian_index::{LOTS, prefetch};
 
-use crate::{
-    Config, Step,
+use self::{
     crowding::Crowding,
     rota::{LAP_MS, Lots, Offer, Rota, is_sweep},
 };
+use crate::{Config, Step};
 
 /// The promise is for 200. The rest is slack, and room for the search to stop early.
 const NEAREST: RangeInclusive<usize> = 208..=272;

@@ -12,7 +12,7 @@ use meridian_index::prefetch;
 use meridian_protocol::frame::{Drift, Record};
 use meridian_world::Object;
 
-use crate::{Config, Key, Step, objects::Entry, tracks::IDLE_STEPS};
+use crate::{Config, Key, Step, objects::Entry, updates::tracks::IDLE_STEPS};
 
 /// What a count of changes or of demand is worth after another step.
 const FADING: f32 = 0.98;

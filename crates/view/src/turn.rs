@@ -11,15 +11,15 @@ use meridian_world::{ObjectId, RegionId, Stamp, Viewpoint};
 use crate::{
     Step, View, Viewer, Written,
     admission::{Awaited, Claims, Moves},
-    choice::{Choice, Favourites, Updates},
-    districts::District,
     frame::Draft,
     hearing::Audible,
-    lists::List,
-    plans::Plans,
-    ration::{LARGEST, Share},
-    rota::Offer,
-    row::Row,
+    ration::{LARGEST, Share, rota::Offer},
+    seating::{districts::District, row::Row},
+    updates::{
+        choice::{Choice, Favourites, Updates},
+        lists::List,
+        plans::Plans,
+    },
 };
 
 /// A viewer that misses a turn gets plain records for so many ticks, since it is likely to miss more, and

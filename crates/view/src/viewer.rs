@@ -2,17 +2,16 @@
 
 use meridian_index::{Eye, Mask, SEATS, Slot, Square};
 use meridian_protocol::frame::Values;
-use meridian_world::{Layers, ObjectId, Place, Stamp, Version};
+use meridian_world::{Layers, ObjectId, Stamp};
 
 use crate::{
     Beats, Key, Standpoint, Step,
     admission::Admission,
     clearance::{Clearance, Reveals},
     hearing::Hearing,
-    neighbourhoods::Seating,
     ration::Ration,
+    seating::{neighbourhoods::Seating, riding::Riding, stagger::Turn},
     sent_versions::SentVersions,
-    stagger::Turn,
 };
 
 /// One client's set. Made by [`View::add_viewer`](crate::View::add_viewer).
@@ -34,7 +33,7 @@ pub struct Viewer {
     pub(crate) digest: u64,
     /// What it sees is what the client holds under handles.
     pub(crate) eye: Eye,
-    /// The objects of which the client has an old version, unless its row [has those](crate::debts).
+    /// The objects of which the client has an old version, unless its row [has those](crate::updates::debts).
     pub(crate) owed: Mask,
     pub(crate) seating: Option<Seating>,
     /// Whether it is served apart from any neighbourhood in the step that last aimed it, and the cell that it then looks from.
@@ -49,9 +48,7 @@ pub struct Viewer {
     pub(crate) due: Beats,
     /// Until this step, it is due at every one if its arrival isn't complete.
     pub(crate) hurried_until: Step,
-    /// Where its last frame was seen from, at which version of its avatar and at what time, and until which step it counts as riding.
-    pub(crate) stood: Option<(Place, Version, u64)>,
-    pub(crate) riding_until: Step,
+    pub(crate) riding: Riding,
     /// Where it was at its last two looks, in this view or an earlier one.
     pub(crate) trail: [Option<Standpoint>; 2],
     /// The last steps that aimed its eye, and in which it looked. They are 0 before the first.

@@ -1,19 +1,21 @@
 //! Clients' lists of moving objects, whose updates name no object and say only what a predictor didn't expect.
 //!
-//! A district has one predictor for each object in each list, its [track](crate::tracks). So a change is encoded once, and a
+//! A district has one predictor for each object in each list, its [track](crate::updates::tracks). So a change is encoded once, and a
 //! client's copy of the predictor stays right for as long as the client gets every turn of that list. Such a client
 //! *follows* the list. Any other has the list emptied at its next turn of it. That one rule covers missed
 //! turns, changes of neighbourhood and new views, since nothing but a list's own turns touches a predictor.
 //!
-//! A list is in the order of slots. The near list has a turn in every tick, and [the others](crate::rota) less often.
+//! A list is in the order of slots. The near list has a turn in every tick, and [the others](crate::ration::rota) less often.
 
 use meridian_index::{Exchange, Key, LOTS, Seats, prefetch};
 use meridian_protocol::frame::LISTS;
 
 use crate::{
     Step,
-    script::Script,
-    tracks::{SharedTracks, Symbols},
+    updates::{
+        script::Script,
+        tracks::{SharedTracks, Symbols},
+    },
 };
 
 /// The lists' numbers. Each lot has one, from the first on.

@@ -1,4 +1,4 @@
-//! The predictors of one [list](crate::lists), which all the rows of a [district](crate::districts) share.
+//! The predictors of one [list](crate::updates::lists), which all the rows of a [district](crate::seating::districts) share.
 //!
 //! An object's predictor is its *track*. The first row to take the list's turn moves every track on, in one pass, since
 //! nearly all that were wanted in the last turn are wanted again. From then on rows only read, on any threads.
@@ -15,7 +15,10 @@ use meridian_protocol::frame::{Drift, Piece, Predictor};
 use meridian_world::{Layer, Object};
 
 use crate::{
-    Step, UNPOISONED, View, clearance::Clearance, lists::NEAR, records::Age, script::Pieces,
+    Step, UNPOISONED, View,
+    clearance::Clearance,
+    records::Age,
+    updates::{lists::NEAR, script::Pieces},
 };
 
 /// An object that has stood still for longer is cheaper out of a list than in it.

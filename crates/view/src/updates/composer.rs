@@ -1,4 +1,4 @@
-//! Turns what a row wants of one [list](crate::lists) into a [script](crate::script).
+//! Turns what a row wants of one [list](crate::updates::lists) into a [script](crate::updates::script).
 //!
 //! Nearly every object is *ordinary*: it has a track, is public, is moving, and has no new data. Those go straight through.
 
@@ -7,11 +7,13 @@ use meridian_protocol::frame::Piece;
 
 use crate::{
     Step, View,
-    lists::Entry,
-    plans::Plans,
     records::Age,
-    script::{BATCH, Pen, Script},
-    tracks::{Symbol, Symbols, Wanted, few_steps},
+    updates::{
+        lists::Entry,
+        plans::Plans,
+        script::{BATCH, Pen, Script},
+        tracks::{Symbol, Symbols, Wanted, few_steps},
+    },
 };
 
 /// An object that some seats are owed, or have in a list.

@@ -5,8 +5,10 @@ use meridian_index::{LOTS, SEATS, Seat, Seats, each_seat};
 use crate::{
     Step,
     clearance::Clearance,
-    ration::Share,
-    rota::{Lots, each_lot},
+    ration::{
+        Share,
+        rota::{Lots, each_lot},
+    },
 };
 
 #[derive(Debug, Default)]

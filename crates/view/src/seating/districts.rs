@@ -1,15 +1,17 @@
-//! The [neighbourhoods](crate::neighbourhoods) of a block of cells that have the same turn are a *district*.
+//! The [neighbourhoods](crate::seating::neighbourhoods) of a block of cells that have the same turn are a *district*.
 //!
-//! They see much the same objects, so they share their [tracks](crate::tracks), and the hand that gives lists their turns.
+//! They see much the same objects, so they share their [tracks](crate::updates::tracks), and the hand that gives lists their turns.
 
 use std::sync::{Mutex, OnceLock};
 
 use crate::{
     Beats, Config, Step, UNPOISONED,
-    lists::{LIST_COUNT, NEAR},
-    rota::{Beat, Offer},
-    stagger::Turn,
-    tracks::{SharedTracks, SpareTables},
+    ration::rota::{Beat, Offer},
+    seating::stagger::Turn,
+    updates::{
+        lists::{LIST_COUNT, NEAR},
+        tracks::{SharedTracks, SpareTables},
+    },
 };
 
 #[derive(Debug, Default)]

@@ -1,4 +1,4 @@
-//! One turn of a [list](crate::lists) for a whole row: pieces of symbols, each with the seats that get it.
+//! One turn of a [list](crate::updates::lists) for a whole row: pieces of symbols, each with the seats that get it.
 
 use meridian_index::{Seat, Seats, Sieve};
 use meridian_protocol::frame::{Piece, Turns};

@@ -13,7 +13,7 @@ use crate::{Beats, Step};
 
 /// Viewers beyond a batch join a step until it exceeds the mean by this part of it.
 const UNEVENNESS: u32 = 16;
-/// A [district](crate::districts) is this power of two of cells across.
+/// A [district](crate::seating::districts) is this power of two of cells across.
 const DISTRICT_BITS: u32 = 2;
 
 /// A viewer's cell, the length of its tick, and its step of that tick.

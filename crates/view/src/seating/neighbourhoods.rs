@@ -1,7 +1,7 @@
 //! Which viewers are served together.
 //!
-//! The viewers of one cell that have the same turn in the tick are a *neighbourhood*. They sit in [rows](crate::row)
-//! of 64, each of which is one job for one thread. Their [district](crate::districts) encodes each change once.
+//! The viewers of one cell that have the same turn in the tick are a *neighbourhood*. They sit in [rows](crate::seating::row)
+//! of 64, each of which is one job for one thread. Their [district](crate::seating::districts) encodes each change once.
 //!
 //! A viewer that is served apart from its district's turn is a *guest*: one that is arriving, has jumped, or
 //! catches up on a missed turn. It has a row to itself for that frame, and the same code serves it.
@@ -16,8 +16,9 @@ use meridian_world::{HashMap, Place};
 use slab::Slab;
 
 use crate::{
-    Beats, Config, Step, UNPOISONED, Viewer, districts::District, row::Row, stagger::Turn,
-    tracks::SpareTables,
+    Beats, Config, Step, UNPOISONED, Viewer,
+    seating::{districts::District, row::Row, stagger::Turn},
+    updates::tracks::SpareTables,
 };
 
 /// Where a viewer sits.

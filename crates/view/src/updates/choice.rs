@@ -1,7 +1,7 @@
 //! Which updates each viewer of a row gets in one turn, and by which way.
 //!
 //! All the seats are dealt with together, one object at a time. The near objects come first, then those that look
-//! largest, then each lot whose turn it is. A seat that follows the [list](crate::lists) for those gets
+//! largest, then each lot whose turn it is. A seat that follows the [list](crate::updates::lists) for those gets
 //! symbols, and any other gets plain records. Either pays the debt, so no version is sent twice as a record.
 
 use std::hint::select_unpredictable;
@@ -12,13 +12,15 @@ use meridian_index::{
 
 use crate::{
     Step, View,
-    composer::{Composer, Notes, Plain, Want},
-    districts::District,
-    lists::{self, Entry, List},
-    plans::Plans,
-    rota::each_lot,
-    script::Script,
-    tracks::Symbols,
+    ration::rota::each_lot,
+    seating::districts::District,
+    updates::{
+        composer::{Composer, Notes, Plain, Want},
+        lists::{self, Entry, List},
+        plans::Plans,
+        script::Script,
+        tracks::Symbols,
+    },
 };
 
 /// How many blocks ahead of their use their words are fetched.

@@ -3,7 +3,11 @@
 use meridian_index::{Exchange, Party, Seat, Seats};
 use meridian_world::Place;
 
-use crate::{Step, debts::Debts, districts::District, lists::List};
+use crate::{
+    Step,
+    seating::districts::District,
+    updates::{debts::Debts, lists::List},
+};
 
 /// An exchange costs about as much as a turn. So it waits until it would take this part off the two rows' spread,
 /// which is the sum of their viewers' squared distances from their centres.
