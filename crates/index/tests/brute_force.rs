@@ -343,6 +343,24 @@ fn an_eye_in_its_cells_margin_sees_what_is_beyond_it() {
     }
 }
 
+/// A glance rounds by the size of the whole party, and not by the distance from one eye.
+#[test]
+fn a_party_as_wide_as_its_cell_tells_a_square_millimetre_at_the_edge_of_sight() {
+    let mut scene = Scene::new(world("0.02", 1_000_000), None, 64);
+    // Each size, with a place that is just out of its sight and one that is just in it.
+    let edges =
+        [(1_000, [30_000, 40_000, 0], [49_999, 316, 11]), (10, [300, 400, 0], [499, 31, 6])];
+    for (seat, key) in (0..64).zip((0..).step_by(4)) {
+        let place = Place::new((3 << 16) + 1_021 * seat, (3 << 16) + 7_919 * seat % 65_000, 0);
+        scene.viewers[seat as usize].place = place;
+        for ((size_mm, outside, inside), key) in edges.into_iter().zip([key, key + 2]) {
+            scene.set(key, scene.moved(place, outside), size_mm);
+            scene.set(key + 1, scene.moved(place, inside), size_mm);
+        }
+    }
+    scene.check(|_| true);
+}
+
 /// An object that creeps is registered again as late as can be.
 #[test]
 fn an_eye_at_the_end_of_its_cells_margin_sees_an_object_as_soon_as_that_creeps_into_sight() {
