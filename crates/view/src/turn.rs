@@ -346,6 +346,8 @@ impl<'a> Turn<'a> {
                 spare[0].iter().for_each(|slot| owed.remove(slot, bit));
                 sheet.tally = Tally::Together { entered };
             } else {
+                // Now, or a whole crowd would search its sets in the tick in which it starts to move.
+                viewer.find_avatar(stand.0);
                 sheet.tally = view.own_debts(viewer, look, spare);
                 let own = std::mem::take(&mut viewer.owed);
                 if settled | holders == 0 {
@@ -413,7 +415,7 @@ impl<'a> Turn<'a> {
     /// Returns the plans, and the earliest steps at which any packing seat's fresh and aged objects were all current.
     fn plan(
         &mut self,
-        row: &Row,
+        row: &mut Row,
         viewers: &mut [&mut Viewer],
         offer: Option<Offer>,
     ) -> (Plans, [Step; 2]) {
@@ -452,6 +454,7 @@ impl<'a> Turn<'a> {
                     (Tally::Own { changed, owed }, _) => (changed, owed),
                 };
             sheet.since = [viewer.looked, viewer.ration.oldest().min(viewer.looked)];
+            let was_throttled = viewer.ration.is_throttled();
             sheet.share =
                 viewer.ration.plan(view.now, [changed, owed], view.delays, offer.as_ref());
             plans.add(sheet.seat, sheet.share.as_ref());
@@ -464,6 +467,10 @@ impl<'a> Turn<'a> {
                 if share.nearest == 0 {
                     viewer.probation_until = view.now + PROBATION_TICKS * viewer.ration.tick();
                 }
+            }
+            // Thousands are about to leave its near list, and to empty that is cheaper than to take each out.
+            if sheet.share.is_some() && !was_throttled && viewer.ration.will_be_crowded(changed) {
+                row.lists.iter_mut().for_each(|list| list.lose_followers(1 << sheet.seat));
             }
             // A list would have to be filled now, and emptied again at once.
             if sheet.share.is_none() && viewer.ration.will_be_crowded(changed) {

@@ -210,6 +210,26 @@ fn a_still_crowd_that_starts_to_move_is_rationed_as_soon_as_the_promise_allows()
 }
 
 #[test]
+fn a_near_list_of_thousands_is_emptied_at_once_when_its_viewer_becomes_crowded() {
+    let mut crowd = Crowd::new(7_000, 0, tower);
+    crowd.client.viewer.set_packs(true);
+    crowd.play(5, 1);
+    // Too few for a crowd, so they join the list.
+    for first in [1, 2_001, 4_001] {
+        (first..first + 2_000).for_each(|id| crowd.stage.put(id, tower(id, crowd.tick + 1)));
+        crowd.play_ticks(1, 1);
+    }
+    crowd.play_ticks(1, crowd.size);
+    assert!(!crowd.client.viewer.is_throttled());
+    assert_eq!(crowd.play_ticks(1, crowd.size).nearest_age, 0);
+    let written = crowd.client.written;
+    assert!(
+        crowd.client.viewer.is_throttled() && written.bytes < 14 * written.updates,
+        "{written:?}"
+    );
+}
+
+#[test]
 fn a_crowded_viewer_is_rationed_from_its_first_frames_in_another_view() {
     let mut crowd = Crowd::new(4_000, 0, tower);
     let held = crowd.stage.export(&crowd.client);
