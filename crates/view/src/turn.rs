@@ -322,6 +322,7 @@ impl<'a> Turn<'a> {
             let (viewer, sheet) = (&mut *viewers[at], &mut sheets[at]);
             let Sheet { seat, ref mut moves, ref mut missing, .. } = *sheet;
             let (Some(stand), bit) = (sheet.stand.take(), 1 << seat) else { continue };
+            let (avatar, _) = stand;
             if settled & bit == 0 {
                 row.debts.hand_back(seat, viewer);
             }
@@ -347,7 +348,7 @@ impl<'a> Turn<'a> {
                 sheet.tally = Tally::Together { entered };
             } else {
                 // Now, or a whole crowd would search its sets in the tick in which it starts to move.
-                viewer.find_avatar(stand.0);
+                viewer.find_avatar(avatar);
                 sheet.tally = view.own_debts(viewer, look, spare);
                 let own = std::mem::take(&mut viewer.owed);
                 if settled | holders == 0 {
