@@ -37,6 +37,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Calls and messages](calls.md) | They go from front to front, at most once, and touch no disk. | argued; the choice is measured |
 | [One birth](one-birth.md) | Every record begins in one place, above its id's earlier lives. Two that meet are both kept. | argued; the choice is simulated |
 | [Groups in a census](census-of-groups.md) | Doubtful records stay in their groups, and only verdicts travel. | the old design fails a random test that the new one passes; one rival argued |
+| [Private properties](private-properties.md) | They are no part of the state that viewers are sent, and take no version. Also conditions and locks. | argued; planted leaks are caught |
 | [Stored formats](stored-formats.md) | Old log entries are replayed by a frozen copy of the old rules. | argued |
 | [An export of one instant](one-instant.md) | Owners pause for one round trip, and mark their regions. | three rivals argued; the choice is tested |
 | [Restoring an area](restoring-an-area.md) | A region deletes a group only if that still stands in the area. | argued; the choice is measured |
@@ -82,8 +83,8 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The shell around the views](the-shell.md) | Local views are polled on news, and step when their feeds have come. | measured, one run each |
 | [Landing the crowd](landing-the-crowd.md) | Which of the crowd's prototypes went in, and where the concert's time goes. | measured, mostly in single runs |
 | [The engine's cost](the-engines-cost.md) | Nine small changes take a tenth off a crowd's frame. The rest is spread thin. | measured, on a busy machine |
-| [No cliff](no-cliff.md) | Pools borrow threads only from spare cores. | argued; the choice is measured |
-| [Handing frames over](hand-over.md) | Frames that go to the front as they are written: why that is not in yet. | simulated |
+| [No cliff](no-cliff.md) | Pools borrow threads only from spare cores, and late steps stay short. | argued; the choice is measured |
+| [Handing frames over](hand-over.md) | Frames go to the front as they are written. | simulated |
 | [One planner](one-planner.md) | A crowd's team and patches follow from counted seats, and from no measure of time. | simulated, and measured in single runs |
 | [Patches](patches.md) | A crowd is cut along a curve, and only a crowd gets helpers. | measured against lots, in runs that were all late |
 | [Needless helpers](needless-helpers.md) | A server asks for help by its count of viewers. | traced |

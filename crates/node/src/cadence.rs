@@ -5,10 +5,17 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use meridian_mesh::Load;
 use meridian_world::{Moment, ServerId, timing};
 
 /// A publisher that has delivered on so many beats in a row is waited for on the next.
 const STEADY_BEATS: u8 = 4;
+/// Beats are served together only if that should take no longer than this, in percent of a step.
+const LONGEST_MERGED_STEP: Load = Load(180);
+/// For each beat that is served. Beyond this the view's clock falls behind too, so no view is taken for abandoned.
+const MOST_PUT_OFF: u32 = 2;
+/// A slow server's step serves one more beat for each such span since the last, so other work can't crowd frames out.
+const LONGEST_BEAT: Duration = Duration::from_millis(400);
 
 /// All its moments are the steady clock's.
 pub(crate) struct Cadence {
@@ -23,8 +30,6 @@ pub(crate) struct Cadence {
     cued: Option<Moment>,
     /// When the last step that had a cue began.
     served: Moment,
-    /// Whether the next cue starts a step, however late it is.
-    is_hurried: bool,
     publishers: BTreeMap<ServerId, Streak>,
     /// Until then, the views step only at their last look.
     late_until: Moment,
@@ -50,11 +55,58 @@ pub(crate) struct Stride {
     pub is_cued: bool,
 }
 
+/// How a step makes up for the beats that have gone by since the last.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Portion {
+    /// It serves so many beats' viewers. Nobody is served twice, so that is at most a tick.
+    pub served: u32,
+    /// Everyone else's turn comes so many beats later.
+    pub put_off: u32,
+}
+
 impl Stride {
-    /// How many beats' viewers it serves. Nobody is served twice, so that is at most a `tick`.
-    pub fn beats(self, tick: u32) -> u32 {
-        (1 + self.missed).min(tick)
+    /// A server with time to spare serves all who are due. On one that has none, such a step would only make the
+    /// next longer, until each took a whole tick and its last frames were a tick old. So that one's steps stay short,
+    /// and its tick grows by as much as it is short of time. See journal/no-cliff.md.
+    ///
+    /// A server that `is_in_rounds` doesn't go by its `load`, which takes two slow steps to rise.
+    pub fn portion(self, tick: u32, load: Load, is_in_rounds: bool) -> Portion {
+        let passed = (1 + self.missed).min(tick);
+        let most = match (self.is_cued, is_in_rounds) {
+            (false, _) => 1,
+            (true, true) => 1 + self.length.div_duration_f32(LONGEST_BEAT) as u32,
+            (true, false) => u32::from(LONGEST_MERGED_STEP.0 / load.0.max(1)).max(1),
+        };
+        let served = passed.min(most);
+        Portion { served, put_off: (passed - served).min(MOST_PUT_OFF * served) }
     }
+}
+
+/// Measures how long it takes to serve a whole tick's beats.
+#[derive(Default)]
+pub(crate) struct Lap {
+    last: Duration,
+    /// The time and the beats of the lap under way.
+    so_far: Duration,
+    beats: u32,
+}
+
+impl Lap {
+    pub fn note_step(&mut self, stride: Duration, served: u32, tick: u32) {
+        (self.so_far, self.beats) = (self.so_far + stride, self.beats + served);
+        if self.beats >= tick {
+            *self = Self { last: self.so_far * tick / self.beats, ..Self::default() };
+        }
+    }
+
+    pub fn length(&self) -> Duration {
+        self.last.max(self.so_far)
+    }
+}
+
+/// How many times as slowly as the real one the view's clock goes, at a high `load`.
+pub(crate) fn slowdown_of_clock(load: Load) -> f32 {
+    f32::from(load.0) / f32::from(Load::FULL.0) / (1 + MOST_PUT_OFF) as f32
 }
 
 impl Cadence {
@@ -68,7 +120,6 @@ impl Cadence {
             began: now,
             cued: None,
             served: now,
-            is_hurried: false,
             publishers: BTreeMap::new(),
             late_until: now,
         }
@@ -93,17 +144,12 @@ impl Cadence {
         self.late_until = now + timing::DEADLINE;
     }
 
-    /// Has the views take their next step on any cue that they have not used yet, even a late one.
-    pub fn hurry(&mut self) {
-        self.is_hurried = true;
-    }
-
     /// When to call [`Self::is_due`] next, if the front's last step began at `cued`.
     ///
     /// A late front is waited for, but only for so much `patience`. It has to send every frame, so frames that
     /// were written meanwhile would only grow old. And if the whole process was paused, the feeds have yet to be read.
     pub fn next_look(&self, cued: Moment, patience: Duration) -> Moment {
-        let is_cued = cued >= self.beat || self.is_hurried && self.cued != Some(cued);
+        let is_cued = cued >= self.beat;
         // A step without a cue wrote no frames, so it doesn't put off one that can.
         let since = if self.cued == Some(cued) { self.began } else { self.served };
         if is_cued { self.look } else { self.look.max(since + patience) }
@@ -115,9 +161,12 @@ impl Cadence {
     }
 
     /// Whether to step at this look. Otherwise another is planned.
-    pub fn is_due(&mut self, now: Moment) -> bool {
-        let is_awaited =
-            |it: &Streak| it.beats >= STEADY_BEATS && it.last_beat + self.step == self.beat;
+    ///
+    /// Under a full `load` no feed is waited for, since each wait would put off the turns of all steps to come.
+    pub fn is_due(&mut self, now: Moment, load: Load) -> bool {
+        let is_awaited = |it: &Streak| {
+            load < Load::FULL && it.beats >= STEADY_BEATS && it.last_beat + self.step == self.beat
+        };
         let last_look = self.beat + timing::LAST_LOOK;
         if now < last_look && now < self.late_until {
             self.look = last_look;
@@ -136,7 +185,7 @@ impl Cadence {
         let lateness = (now - self.look) + front_lateness.unwrap_or_default();
         let is_cued = self.cued.replace(cued) != Some(cued) || cued >= self.beat;
         if is_cued {
-            (self.is_hurried, self.served) = (false, now);
+            self.served = now;
         }
         let stride = Stride { length: now - self.began, lateness, missed, is_cued };
         let served = self.beat + self.step * missed;
@@ -157,13 +206,17 @@ mod tests {
 
     /// How many milliseconds after each beat the views step, if one publisher delivers so long after each.
     fn phases(deliveries_ms: &[Option<u64>]) -> Vec<u64> {
+        phases_at(Load(50), deliveries_ms)
+    }
+
+    fn phases_at(load: Load, deliveries_ms: &[Option<u64>]) -> Vec<u64> {
         let (mut cadence, mut phases) = (Cadence::new(Moment(0), timing::STEP), Vec::new());
         for ms in 20..20 * (1 + deliveries_ms.len() as u64) {
             let now = Moment(1000 * ms);
             if deliveries_ms[ms as usize / 20 - 1] == Some(ms % 20) {
                 cadence.note_delivery(ServerId(1), now);
             }
-            if now >= cadence.next_look(now, timing::WAIT_FOR_FRONT) && cadence.is_due(now) {
+            if now >= cadence.next_look(now, timing::WAIT_FOR_FRONT) && cadence.is_due(now, load) {
                 assert_eq!(cadence.begin(now, now).missed, 0);
                 phases.push(ms % 20);
             }
@@ -175,6 +228,11 @@ mod tests {
     fn the_views_step_as_soon_as_a_steady_publisher_has_delivered() {
         assert_eq!(phases(&[Some(7); 6]), [11; 6]);
         assert_eq!(phases(&[Some(14); 6]), [11, 11, 11, 11, 15, 15]);
+    }
+
+    #[test]
+    fn views_that_have_no_time_to_spare_wait_for_no_publisher() {
+        assert_eq!(phases_at(Load::FULL, &[Some(14); 6]), [11; 6]);
     }
 
     #[test]
@@ -198,6 +256,27 @@ mod tests {
         assert!(cadence.begin(at(31), at(20)).is_cued && !cadence.begin(at(231), at(20)).is_cued);
         let looks = [20, 100].map(|ms| cadence.next_look(at(ms), timing::WAIT_FOR_FRONT));
         assert_eq!(looks, [431, 251].map(at));
+    }
+
+    #[test]
+    fn a_late_step_serves_only_as_many_beats_as_leave_it_short() {
+        let portion = |(missed, load)| {
+            let it =
+                Stride { missed, is_cued: true, ..Stride::default() }.portion(5, Load(load), false);
+            [it.served, it.put_off]
+        };
+        let cases = [(0, 500), (47, 0), (3, 60), (1, 110), (47, 2000)];
+        assert_eq!(cases.map(portion), [[1, 0], [5, 0], [3, 1], [1, 1], [1, 2]]);
+    }
+
+    #[test]
+    fn a_step_in_rounds_serves_one_beat_whatever_its_load_unless_steps_are_far_apart() {
+        let served = |ms| {
+            let length = Duration::from_millis(ms);
+            let stride = Stride { length, missed: 47, is_cued: true, ..Stride::default() };
+            stride.portion(5, Load(0), true).served
+        };
+        assert_eq!([100, 399, 400, 9000].map(served), [1, 1, 2, 5]);
     }
 
     #[test]

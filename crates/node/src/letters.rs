@@ -1,8 +1,8 @@
 //! What a server's front and its views tell each other. Nothing is lost between them, or reordered.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use meridian_balancer::{Busy, Headcount, Routes};
+use meridian_balancer::{Busy, Headcount, Policy, Routes};
 use meridian_feed::Move;
 use meridian_host::StampClock;
 use meridian_mesh::{Health, Load};
@@ -41,9 +41,7 @@ pub(crate) struct Cue {
     pub began: Moment,
     pub clock: Stamp,
     pub health: Health,
-    /// That of the front or of the views, whichever is higher.
-    pub load: Load,
-    pub is_overloaded: bool,
+    pub policy: Policy,
     pub is_starved: bool,
     /// How many times as long as usual timeouts take.
     pub stretch: f32,
@@ -96,12 +94,19 @@ impl FromViews {
     pub fn is_urgent(&self) -> bool {
         !(self.messages.is_empty() && self.lookups.is_empty())
     }
+
+    /// How many messages it has for sessions. Nearly all are frames.
+    pub fn message_count(&self) -> usize {
+        self.messages.len()
+    }
 }
 
 /// How the views stand, after one of their steps.
 #[derive(Debug, Default)]
 pub(crate) struct Report {
     pub load: Load,
+    /// How long it takes until every viewer has had a turn.
+    pub lap: Duration,
     /// Only the parts that are about the views' own thread.
     pub busy: Busy,
     /// Whether a login has waited so long for its first frame that no more should join it.

@@ -9,9 +9,10 @@ use meridian_protocol::{
     wire::{self, Notice, request::Kind},
 };
 use meridian_world::{
-    Access, Change, Control, ControlChange, Data, Edit, Emission, Extras, ExtrasPatch, Layer,
-    Layers, Object, ObjectId, Offset, Patch, Place, Pose, Refusal, Rotation, Tenure, Version,
-    ViewSettings, World,
+    Access, Change, Control, ControlChange, Data, Edit, Emission, Expected, Extras, ExtrasPatch,
+    Layer, Layers, Object, ObjectId, Offset, Patch, Place, Pose, Private, Properties, Proviso,
+    Refusal, Reserved, Rotation, RulesPatch, SavedAvatar, SavedRule, Tenure, Version, ViewSettings,
+    World,
 };
 use prost::Message;
 
@@ -179,11 +180,53 @@ fn properties_and_events_are_encoded_as_the_vectors_say() {
         extras.is_avatar = true;
         extras.properties = [(0, &[1][..]), (63, &[2, 3])].into_iter().collect();
     });
-    let reading =
-        wire::Reading { request: 1, refusal: 0, object: Some((&avatar).into()), revoked: None };
+    let reading = wire::Reading {
+        request: 1,
+        refusal: 0,
+        object: Some((&avatar).into()),
+        revoked: None,
+        saved: Vec::new(),
+    };
     let mut message = Vec::new();
     join_notice(&Notice { readings: vec![reading], ..Notice::default() }, &mut message);
     check("reading_with_properties", &message);
+}
+
+#[test]
+fn private_properties_conditions_and_locks_are_encoded_as_the_vectors_say() {
+    let values = |value: &[u8]| Properties::from_iter([(0, &[][..]), (63, value)]);
+    let reserved = Reserved { deletion: true, layer: true, properties: 2, ..Reserved::NONE };
+    let rules =
+        RulesPatch { reserved: Some(reserved), private: values(&[1]), ..Default::default() };
+    let edit = Edit::Update(ExtrasPatch { rules, ..ExtrasPatch::default() }.into());
+    let expected = Expected { properties: values(&[2]), private: values(&[3]), owner: Some(None) };
+    let change = wire::Change {
+        proviso: Some(wire::Proviso::from(&Proviso::Expected(expected))),
+        ..wire::Change::new(1, &Change { id: ObjectId(7), edit, expected: None })
+    };
+    let submit = Kind::Submit(wire::Submit { changes: vec![change], ..Default::default() });
+    check("submit_economy", &wire::Request { kind: Some(submit) }.encode_to_vec());
+
+    let private = Private { revision: 3, properties: [(63, [1])].into_iter().collect() };
+    let avatar =
+        SavedAvatar { place: Some(POSE.place), properties: values(&[2]), ..Default::default() };
+    let saved = [
+        SavedRule::Avatar(ObjectId(7), avatar),
+        SavedRule::Private(ObjectId(7), private.properties.clone()),
+    ];
+    let reading = wire::Reading {
+        request: 1,
+        refusal: wire::Refusal::UnknownId.into(),
+        object: None,
+        revoked: Some(wire::Revoked { avatar: 7, layers: Vec::new() }),
+        saved: saved.iter().map(Into::into).collect(),
+    };
+    let own = wire::PrivateProperties::new(ObjectId(7), Version(2), &private);
+    let notice =
+        Notice { readings: vec![reading], private_properties: Some(own), ..Notice::default() };
+    let mut message = Vec::new();
+    join_notice(&notice, &mut message);
+    check("notice_economy", &message);
 }
 
 #[test]
@@ -193,8 +236,13 @@ fn areas_are_encoded_as_the_vectors_say() {
 
     let data = Data::from(&[5][..]).with_extras(Extras { area: Some(area), ..Extras::NONE });
     let camera = Object { id: ObjectId(7), version: Version(2), pose: POSE, data };
-    let reading =
-        wire::Reading { request: 1, refusal: 0, object: Some((&camera).into()), revoked: None };
+    let reading = wire::Reading {
+        request: 1,
+        refusal: 0,
+        object: Some((&camera).into()),
+        revoked: None,
+        saved: Vec::new(),
+    };
     let mut message = Vec::new();
     join_notice(&Notice { readings: vec![reading], ..Notice::default() }, &mut message);
     check("reading_with_area", &message);
@@ -222,8 +270,20 @@ fn notices_are_encoded_as_the_vectors_say() {
         redirect: Some(wire::Redirect { urls: urls.clone(), transfer: vec![9, 8], leaving: false }),
         close: Some(wire::Close { reason, message: "full".to_owned(), retry_after_ms: 900 }),
         readings: vec![
-            wire::Reading { request: 1, refusal: 0, object: Some(object.clone()), revoked: None },
-            wire::Reading { request: 2, refusal: forbidden, object: None, revoked: None },
+            wire::Reading {
+                request: 1,
+                refusal: 0,
+                object: Some(object.clone()),
+                revoked: None,
+                saved: Vec::new(),
+            },
+            wire::Reading {
+                request: 2,
+                refusal: forbidden,
+                object: None,
+                revoked: None,
+                saved: Vec::new(),
+            },
         ],
         scans: vec![wire::Scanned {
             request: 3,
@@ -302,7 +362,8 @@ fn parts_pages_and_revocations_in_a_reading_match_their_vectors() {
     let page = wire::Scanned { request: 1, away: vec![8], more_follow: true, ..Default::default() };
     let revoked = Some(wire::Revoked { avatar: 9, layers: vec![7] });
     let unknown = wire::Refusal::UnknownId.into();
-    let reading = wire::Reading { request: 1, refusal: unknown, object: None, revoked };
+    let reading =
+        wire::Reading { request: 1, refusal: unknown, object: None, revoked, saved: Vec::new() };
     for (name, notice) in [
         ("part", Notice { part: wire::Part::MoreFollow.into(), ..Notice::default() }),
         ("last_part", Notice { part: wire::Part::Last.into(), ..Notice::default() }),

@@ -27,9 +27,10 @@ use crate::{
     clock::{Clock, wait},
     intake::Intake,
     listener::{Listener, give_up_after, prefer_bbr},
+    lobby::Lobby,
     open_files::OpenFiles,
     pool::Pool,
-    sockets::{MAX_MESSAGE_BYTES, Outbox, Read, Reads, Sockets},
+    sockets::{Outbox, Read, Reads, Sockets},
 };
 
 /// Sockets take the tokens from 0 up.
@@ -103,6 +104,9 @@ pub struct Clients {
     prompt_events: Events,
     batched_events: Events,
     listener: Listener,
+    lobby: Lobby,
+    /// Whether it has a caller whose time has come.
+    is_lobby_due: bool,
     intake: Intake,
     turns_away: bool,
     tls: Option<ServerTls>,
@@ -132,6 +136,8 @@ impl Clients {
         Ok(Self {
             clock,
             listener: Listener::new(listener, prompt.registry(), LISTENER)?,
+            lobby: Lobby::default(),
+            is_lobby_due: false,
             intake: Intake::new(),
             turns_away: false,
             prompt,
@@ -176,8 +182,17 @@ impl Clients {
             began.elapsed()
         });
         self.intake = intake;
-        let most = self.intake.allowance().min(self.room());
-        let arrivals = Vec::from_iter(iter::from_fn(|| self.listener.accept()).take(most));
+        let (most, wait) = (self.intake.allowance(), front.callers_wait(now));
+        // Those who wait in the kernel cost nothing, so the lobby is only for those whose time there counts.
+        let is_waited_in = wait.is_some_and(|it| !it.is_zero());
+        let room = self.room().min(if is_waited_in {
+            most
+        } else {
+            most.saturating_sub(self.lobby.len())
+        });
+        iter::from_fn(|| self.listener.accept()).take(room).for_each(|it| self.lobby.push(now, it));
+        let arrivals = Vec::from_iter(iter::from_fn(|| self.lobby.pop(now, wait)).take(most));
+        self.is_lobby_due = self.lobby.has_due(now, wait);
         // A server that has no files left is full, and not slow.
         self.intake.note_line(now, self.listener.is_ready() && self.slots.len() < self.max_slots);
         for tcp in arrivals {
@@ -258,18 +273,21 @@ impl Clients {
     }
 
     fn has_arrivals(&self) -> bool {
-        self.intake.has_unserved() || self.listener.is_ready() && self.room() > 0
+        self.intake.has_unserved()
+            || self.is_lobby_due
+            || self.listener.is_ready() && self.room() > 0
     }
 
     /// How many more connections may be accepted now.
     fn room(&self) -> usize {
-        DOORWAY_ROOM.saturating_sub(self.doorway.len()).min(self.max_slots - self.slots.len())
+        let room = DOORWAY_ROOM.saturating_sub(self.doorway.len());
+        room.min(self.max_slots - self.slots.len()).saturating_sub(self.lobby.len())
     }
 
     fn accept(&mut self, now: Moment, tcp: TcpStream) -> io::Result<()> {
         give_up_after(&tcp, VANISHED_AFTER)?;
         prefer_bbr(&tcp);
-        let mut socket = Socket::accept(tcp, self.tls.as_ref(), MAX_MESSAGE_BYTES)?;
+        let mut socket = Socket::accept(tcp, self.tls.as_ref(), limits::MAX_WATCH_BYTES)?;
         socket.set_origins(self.origins.clone());
         socket.set_send_buffer(limits::SEND_BUFFER_BYTES)?;
         socket.register(self.prompt.registry(), Token(self.slots.vacant_key()))?;
@@ -372,6 +390,8 @@ impl Clients {
         let check = |front: &Front<Client>, bytes| {
             if bytes > MAX_HELLO_BYTES && front.sessions().is_stranger(id) {
                 return Err(Ended::TooLong { limit_bytes: MAX_HELLO_BYTES });
+            } else if bytes > limits::MAX_MESSAGE_BYTES && !front.sessions().awaits_long_watch(id) {
+                return Err(Ended::TooLong { limit_bytes: limits::MAX_MESSAGE_BYTES });
             }
             Ok(())
         };
