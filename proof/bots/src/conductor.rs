@@ -280,7 +280,8 @@ impl<'a> Conductor<'a> {
         let earliest = last_fault.map_or(began, |at| at + RECOVERY);
         let (mut updates, mut busy_at, mut unanswered) = (0, began, 0);
         let (mut least_unanswered, mut shrank_at) = (u64::MAX, began);
-        while (self.clock.now() - busy_at < QUIET || self.clock.now() < earliest)
+        let quiet = QUIET.max(2 * self.crew.pulse_every());
+        while (self.clock.now() - busy_at < quiet || self.clock.now() < earliest)
             && self.clock.now() - shrank_at < SETTLING_LIMIT
         {
             let pulse = self.turn(Stage::Settling, 0.0)?;

@@ -29,8 +29,8 @@ const PINGS: usize = 16;
 /// More would queue up behind each other, and so set the clocks badly. A distant worker takes seconds.
 const CLOCKS_SET_AT_ONCE: usize = 16;
 /// A large crew's pulses come less often, since they would fill the conductor's network.
-const PULSE_EVERY: Range<Duration> = Duration::from_millis(100)..Duration::from_millis(500);
-const PULSES_APART: Duration = Duration::from_micros(500);
+const PULSE_EVERY: Range<Duration> = Duration::from_millis(100)..Duration::from_millis(1500);
+const PULSES_APART: Duration = Duration::from_micros(700);
 /// A meter's pulse only shows that it is still there.
 const METERS_PULSE_EVERY: Duration = Duration::from_secs(5);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
@@ -230,7 +230,7 @@ impl Crew {
         }
         let offsets = self.measure_offsets()?;
         self.members.iter_mut().zip(offsets).for_each(|(member, offset)| member.offset = offset);
-        let usual = (PULSES_APART * shares.len() as u32).clamp(PULSE_EVERY.start, PULSE_EVERY.end);
+        let usual = self.pulse_every();
         for (number, (member, mut share)) in self.members.iter_mut().zip(shares).enumerate() {
             share.part = self.history.as_ref().filter(|_| !member.is_meter).map(|_| part(number));
             let pulse_every = if member.is_meter { METERS_PULSE_EVERY } else { usual };
@@ -240,6 +240,11 @@ impl Crew {
             thread::spawn(move || listen(number, link, &sender));
         }
         Ok(())
+    }
+
+    /// How old a worker's pulse may be.
+    pub fn pulse_every(&self) -> Duration {
+        (PULSES_APART * self.members.len() as u32).clamp(PULSE_EVERY.start, PULSE_EVERY.end)
     }
 
     /// Has this machine's traffic counted. Other machines know the time from their shares.

@@ -166,7 +166,7 @@ pub enum Phase {
     Scanned,
 }
 
-/// How things stand. A worker that plays sends one at least twice a second.
+/// How things stand. A worker that plays sends one ten times a second, unless the crew is large.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Pulse {
     /// The phase of the slowest worker.
