@@ -179,6 +179,9 @@ struct OnRig {
     /// How many will come, spares included. `meridian rig size` tells how many to start.
     #[arg(long, value_name = "N", requires = "rig")]
     machines: Option<usize>,
+    /// For how long to watch them for neighbours that take their CPU, before the best are chosen.
+    #[arg(long, value_name = "N", default_value_t = 20, requires = "rig", value_parser = value_parser!(u16).range(2..))]
+    probe_seconds: u16,
     #[command(flatten)]
     limits: rig::MachineLimits,
 }
@@ -388,11 +391,14 @@ impl Args {
         let Some(servers) = local.servers.map(usize::from) else { return self.joined_target() };
         let faults =
             local.faults.as_ref().map(|name| FaultPlan::load(name, servers)).transpose()?;
-        if let OnRig { rig: Some(listen), machines: Some(machines), limits } = self.on_rig {
+        if let OnRig { rig: Some(listen), machines: Some(machines), probe_seconds, limits } =
+            self.on_rig
+        {
             return Ok(TargetCluster::Rig(RigOptions {
                 listen,
                 machines,
                 servers,
+                probe: Duration::from_secs(probe_seconds.into()),
                 limits: limits.into(),
                 folder: folder.to_owned(),
                 serve_args: local.serve_arg.clone(),

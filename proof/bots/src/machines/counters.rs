@@ -10,7 +10,7 @@ use crate::rig::Class;
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Counters {
     pub at: Moment,
-    /// In and out of the busiest interface but loopback and the rig's tunnels. A sum would count twice
+    /// The most that any interface has counted, but for loopback and the rig's tunnels. A sum would count twice
     /// what the machine's own network carries in a tunnel.
     pub packets: u64,
     pub bytes_in: u64,
@@ -32,12 +32,12 @@ impl Counters {
         let (tunnels, outward): (Vec<_>, Vec<_>) = (interfaces.filter(|it| it.name != "lo"))
             .partition(|it| Class::ALL.iter().any(|class| class.device() == it.name));
         let packets = |it: &DeviceStatus| it.recv_packets + it.sent_packets;
-        let busiest = outward.iter().max_by_key(|it| packets(it));
+        let most = |count: fn(&DeviceStatus) -> u64| outward.iter().map(count).max().unwrap_or(0);
         let network = Self {
             at,
-            packets: busiest.map_or(0, packets),
-            bytes_in: busiest.map_or(0, |it| it.recv_bytes),
-            bytes_out: busiest.map_or(0, |it| it.sent_bytes),
+            packets: most(packets),
+            bytes_in: most(|it| it.recv_bytes),
+            bytes_out: most(|it| it.sent_bytes),
             tunnelled_packets: tunnels.iter().map(packets).sum(),
             retransmissions: procfs::net::snmp().map_or(0, |it| it.tcp_retrans_segs),
             ..Self::default()

@@ -18,7 +18,7 @@ use serde::Serialize;
 
 pub(crate) use self::{
     counters::Counters,
-    monitor::{MachineLog, Monitor, MonitorPlan, ServerAddress, THREAD},
+    monitor::{MachineLog, Monitor, MonitorPlan, SAMPLE_EVERY, ServerAddress, THREAD},
     peer_traffic::Traffic,
     pinger::Ping,
 };

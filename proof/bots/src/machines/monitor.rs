@@ -23,7 +23,7 @@ use crate::clock::Clock;
 
 /// The name of a monitor's threads.
 pub const THREAD: &str = "monitor";
-const SAMPLE_EVERY: Duration = Duration::from_secs(2);
+pub const SAMPLE_EVERY: Duration = Duration::from_secs(2);
 
 /// What one machine's monitor must know.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -44,7 +44,7 @@ pub fn join(address: &str, binary: &Path, folder: &Path) -> Result<()> {
     });
     loop {
         let outcome = match orders.recv_timeout(CHECK_EVERY) {
-            Ok(Order::Probe) => link.send(&Word::Probed(Fitness::measure())),
+            Ok(Order::Probe(length)) => link.send(&Word::Probed(Fitness::measure(length))),
             Ok(Order::End) => return link.send(&Word::Log(machine.end())),
             Ok(order) => machine.obey(order),
             Err(RecvTimeoutError::Timeout) => machine.check(),
@@ -98,7 +98,7 @@ impl Machine {
             Order::CutFrom(others) => {
                 self.cuts.as_mut().context("no cut was planned")?.set(others)?
             }
-            Order::Probe | Order::End => {}
+            Order::Probe(_) | Order::End => {}
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ use super::probe::Fitness;
 #[derive(Serialize, Deserialize)]
 pub enum Order {
     /// All machines do so at once, since some may share a host.
-    Probe,
+    Probe(Duration),
     /// Open the tunnels, and start the server if the post has one.
     Take(Post),
     /// Start so many workers, and a meter if there is a server.

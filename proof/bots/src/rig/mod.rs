@@ -1,7 +1,7 @@
 //! A run on machines that carry few packets. docs/testing/several-machines.md is the guide.
 //!
 //! Every machine runs [`join`]. The conductor's [`Rig`] probes them all, and gives the best the
-//! seats that [`Sizing`] has worked out: a server with the bots of its land, or a part of a crowd.
+//! duties that [`Sizing`] has worked out: a server with the bots of its land, or a part of a crowd.
 //! A bot whose server is on another machine reaches it through a tunnel, which carries all the
 //! packets for one machine together. TCP, TLS and redirects stay as they are.
 

@@ -1,4 +1,4 @@
-//! Waiting for a rig's machines, probing them, and choosing one for each seat.
+//! Waiting for a rig's machines, probing them, and choosing one for each duty.
 
 use std::{
     cmp::Reverse,
@@ -69,8 +69,9 @@ fn greet(mut link: Link) -> Result<Volunteer> {
 }
 
 /// Probes them all, and leaves out those that don't answer.
-pub fn probe(mut all: Vec<Volunteer>) -> Vec<(Volunteer, Fitness)> {
-    all.retain_mut(|it| it.link.send(&Order::Probe).is_ok());
+pub fn probe(mut all: Vec<Volunteer>, length: Duration) -> Vec<(Volunteer, Fitness)> {
+    all.retain_mut(|it| it.link.send(&Order::Probe(length)).is_ok());
+    thread::sleep(length);
     let answers = crate::map_on_threads(&mut all, 1, |it| it.link.receive());
     let judge = |(volunteer, answer): (Volunteer, Result<Word>)| {
         let Ok(Word::Probed(fitness)) = answer else {
@@ -82,22 +83,22 @@ pub fn probe(mut all: Vec<Volunteer>) -> Vec<(Volunteer, Fitness)> {
     all.into_iter().zip(answers).filter_map(judge).collect()
 }
 
-/// For each seat, given the cores that it needs, the number of its machine. There must be enough.
+/// For each duty, given the cores that it needs, the number of its machine. There must be enough.
 ///
 /// The neediest chooses first: a machine that has passed, with enough cores or else the most, and
 /// of the smallest such size the best.
 pub fn choose(needs: &[f64], machines: &[Fitness]) -> Vec<usize> {
-    let mut seats = Vec::from_iter(0..needs.len());
-    seats.sort_by(|&one, &other| needs[other].total_cmp(&needs[one]));
+    let mut duties = Vec::from_iter(0..needs.len());
+    duties.sort_by(|&one, &other| needs[other].total_cmp(&needs[one]));
     let (mut free, mut chosen) = (Vec::from_iter(0..machines.len()), vec![0; needs.len()]);
-    for seat in seats {
-        let wanted = needs[seat].ceil() as usize;
+    for duty in duties {
+        let wanted = needs[duty].ceil() as usize;
         let preference = |&position: &usize| {
             let it = machines[free[position]];
             (!it.has_passed(), Reverse(it.cores.min(wanted)), it.cores, it.rank())
         };
         let best = (0..free.len()).min_by_key(preference).expect("there are enough");
-        chosen[seat] = free.remove(best);
+        chosen[duty] = free.remove(best);
     }
     chosen
 }

@@ -11,50 +11,67 @@ use std::{
 use meridian_world::Moment;
 use serde::{Deserialize, Serialize};
 
-use crate::machines::Counters;
+use crate::machines::{Counters, MUCH_STOLEN, SAMPLE_EVERY};
 
-const LENGTH: Duration = Duration::from_secs(5);
-/// Each core works and sleeps by turns, as servers and bots do. An idle one has nothing to be stolen.
-const PAUSE: Duration = Duration::from_millis(5);
-const BYTES_A_ROUND: usize = 8 << 20;
-/// A machine fails if its hypervisor withholds more of its CPU than this.
-const MOST_STOLEN: f64 = 0.15;
-/// On machines that lost less than this, hardly any step of a server was slow.
-const HARDLY_STOLEN: f64 = 0.02;
+/// Each core works and sleeps by turns, as often as servers and bots do. An idle one has nothing to be
+/// stolen, and a busy host takes most from one that wakes often.
+const PAUSE: Duration = Duration::from_millis(1);
+const BYTES_A_ROUND: usize = 2 << 20;
+/// Machines whose stolen shares differ by less than about this are told apart by their speed.
+const STOLEN_ALIKE: f64 = 0.04;
 
 /// What the probe found.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fitness {
     pub cores: usize,
-    /// The rounds of work that a core got through.
+    /// The rounds of work that a core got through in a second.
     pub speed: f64,
+    /// The most of its CPU that a hypervisor withheld in any 2 s. Neighbours are busy in bursts.
     pub stolen_share: f64,
 }
 
 impl Fitness {
-    pub fn measure() -> Self {
+    pub fn measure(length: Duration) -> Self {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let (before, until) = (Counters::read(Moment(0)), Instant::now() + LENGTH);
-        let rounds = crate::map_on_threads(&mut vec![(); cores], 1, |()| work(until));
-        let stolen_share = before.stolen_share_until(&Counters::read(Moment(0)));
-        Self { cores, speed: f64::from(rounds.iter().sum::<u32>()) / cores as f64, stolen_share }
+        let until = Instant::now() + length;
+        thread::scope(|scope| {
+            let working = Vec::from_iter((0..cores).map(|_| scope.spawn(|| work(until))));
+            let stolen_share = most_stolen(until);
+            let rounds: u32 =
+                working.into_iter().map(|it| it.join().expect("it doesn't panic")).sum();
+            Self {
+                cores,
+                speed: f64::from(rounds) / cores as f64 / length.as_secs_f64(),
+                stolen_share,
+            }
+        })
     }
 
     pub fn has_passed(&self) -> bool {
-        self.stolen_share <= MOST_STOLEN
+        self.stolen_share < MUCH_STOLEN
     }
 
     /// The best of a size sort first: by their stolen time if it matters, and then by their speed.
     pub fn rank(&self) -> impl Ord + use<> {
-        ((self.stolen_share / HARDLY_STOLEN) as u32, -(self.speed as i64))
+        ((self.stolen_share / STOLEN_ALIKE) as u32, -(self.speed as i64))
     }
 }
 
 impl fmt::Display for Fitness {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { cores, speed, stolen_share } = self;
-        write!(f, "{cores} cores, speed {speed:.0}, {:.1}% stolen", 100.0 * stolen_share)
+        write!(f, "{cores} cores, speed {speed:.0}, up to {:.1}% stolen", 100.0 * stolen_share)
     }
+}
+
+fn most_stolen(until: Instant) -> f64 {
+    let (mut last, mut most) = (Counters::read(Moment(0)), 0.0);
+    while Instant::now() < until {
+        thread::sleep(SAMPLE_EVERY);
+        let now = Counters::read(Moment(0));
+        (last, most) = (now, last.stolen_share_until(&now).max(most));
+    }
+    most
 }
 
 fn work(until: Instant) -> u32 {

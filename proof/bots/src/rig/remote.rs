@@ -35,6 +35,8 @@ pub struct RigOptions {
     pub machines: usize,
     /// How many get a server.
     pub servers: usize,
+    /// For how long they are probed.
+    pub probe: Duration,
     /// What each one's network carries.
     pub limits: Limits,
     /// A new folder for the keys, the directory's data and the machines' logs.
@@ -46,6 +48,12 @@ pub struct RigOptions {
 }
 
 impl RigOptions {
+    /// The user's own `--seats` stands.
+    fn serve_args_with(&self, seats: Option<u32>) -> Vec<String> {
+        let seats = seats.filter(|_| !self.serve_args.iter().any(|it| it.starts_with("--seats")));
+        self.serve_args.iter().cloned().chain(seats.map(|it| format!("--seats={it}"))).collect()
+    }
+
     fn after_listen(&self, ports: u16) -> Result<SocketAddr> {
         let port =
             self.listen.port().checked_add(ports).context("the rig needs three ports in a row")?;
@@ -53,9 +61,9 @@ impl RigOptions {
     }
 }
 
-/// The machines that have seats, with those of the servers first. All end when this is dropped.
+/// The machines that have duties, with those of the servers first. All end when this is dropped.
 pub struct Rig {
-    seated: Vec<Seated>,
+    members: Vec<Member>,
     options: RigOptions,
     keys: Keys,
     directory: Directory,
@@ -65,7 +73,7 @@ pub struct Rig {
     troubles: Vec<String>,
 }
 
-struct Seated {
+struct Member {
     machine: Volunteer,
     name: String,
     workers: usize,
@@ -83,7 +91,7 @@ impl Rig {
         world: &World,
         watcher: Watcher,
     ) -> Result<Self> {
-        let (needed, expected) = (sizing.seats.len(), options.machines);
+        let (needed, expected) = (sizing.duties.len(), options.machines);
         ensure!(
             needed <= expected,
             "this run needs {needed} machines, and not {expected}; see `meridian rig size`"
@@ -92,7 +100,7 @@ impl Rig {
         let (secret, folder) = (read_secret(&keys.secret)?, options.folder.join("directory"));
         let service = EmbeddedService::start(&folder, options.after_listen(2)?, Some(&secret))?;
         let mut rig = Self {
-            seated: seat(options, sizing, watcher)?,
+            members: enlist(options, sizing, watcher)?,
             options: options.clone(),
             keys,
             directory: Directory::at(&format!("tls://{}", service.address()), Some(&secret), None)?,
@@ -100,31 +108,31 @@ impl Rig {
             players_delay: sizing.players_delay,
             troubles: Vec::new(),
         };
-        rig.give_posts()?;
+        rig.give_posts(sizing)?;
         founding::create_world(&rig.directory.clone(), world, options.servers, || {
             watcher(Progress::at(Stage::StartingServers))?;
             rig.check()
         })?;
-        for seated in &mut rig.seated {
-            seated.tell(&Order::Staff { workers: seated.workers });
+        for member in &mut rig.members {
+            member.tell(&Order::Staff { workers: member.workers });
         }
         Ok(rig)
     }
 
-    fn give_posts(&mut self) -> Result<()> {
-        let machines = Vec::from_iter(self.seated.iter().map(|it| it.machine.address));
+    fn give_posts(&mut self, sizing: &Sizing) -> Result<()> {
+        let machines = Vec::from_iter(self.members.iter().map(|it| it.machine.address));
         let (secret, token_key) = (fs::read(&self.keys.secret)?, fs::read(&self.keys.token_key)?);
         let workers_port = self.options.after_listen(1)?.port();
         let directory_port = self.options.after_listen(2)?.port();
-        for (here, seated) in self.seated.iter_mut().enumerate() {
+        for (here, member) in self.members.iter_mut().enumerate() {
             let server = (here < self.options.servers).then(|| ServerPost {
-                name: seated.name.clone(),
+                name: member.name.clone(),
                 directory_port,
                 secret: secret.clone(),
                 token_key: token_key.clone(),
-                more_args: self.options.serve_args.clone(),
+                more_args: self.options.serve_args_with(sizing.duties[here].seats),
             });
-            seated.tell(&Order::Take(Post {
+            member.tell(&Order::Take(Post {
                 machines: machines.clone(),
                 here,
                 players_delay: self.players_delay,
@@ -140,7 +148,7 @@ impl Rig {
     pub fn hiring(&self) -> Result<Hiring> {
         Ok(Hiring {
             listen: Some(self.options.after_listen(1)?),
-            workers: Some(self.seated.iter().map(|it| it.workers).sum()),
+            workers: Some(self.members.iter().map(|it| it.workers).sum()),
             meters: self.options.servers,
             expects_faults: self.options.faults.has_steps(),
             beside_servers: true,
@@ -151,8 +159,8 @@ impl Rig {
         Credentials::read(Some(&self.keys.token_key), Some(&self.keys.authority))
     }
 
-    fn servers(&self) -> &[Seated] {
-        &self.seated[..self.options.servers]
+    fn servers(&self) -> &[Member] {
+        &self.members[..self.options.servers]
     }
 
     pub fn urls(&self) -> Vec<String> {
@@ -163,7 +171,7 @@ impl Rig {
     }
 
     pub fn admin_urls(&self) -> Vec<String> {
-        self.servers().iter().map(Seated::admin_url).collect()
+        self.servers().iter().map(Member::admin_url).collect()
     }
 
     pub fn map(&self) -> Result<Map> {
@@ -174,53 +182,53 @@ impl Rig {
     pub fn status(&self) -> Result<Status> {
         let mut reports = self.directory.last_reports()?;
         reports.retain(|it| {
-            self.servers().iter().any(|seated| !seated.is_out && seated.name == it.profile.name)
+            self.servers().iter().any(|member| !member.is_out && member.name == it.profile.name)
         });
         Ok(Status::new(&self.directory.ledger()?, reports, self.directory.coordinator()?))
     }
 
     pub fn kill(&mut self, server: usize) {
-        self.seated[server].stop_or_start(&Order::Kill, true);
+        self.members[server].stop_or_start(&Order::Kill, true);
     }
 
     pub fn restart(&mut self, server: usize) {
-        self.seated[server].stop_or_start(&Order::Restart, false);
+        self.members[server].stop_or_start(&Order::Restart, false);
     }
 
     pub fn pause(&mut self, server: usize) {
-        self.seated[server].stop_or_start(&Order::Pause, true);
+        self.members[server].stop_or_start(&Order::Pause, true);
     }
 
     pub fn resume(&mut self, server: usize) {
-        self.seated[server].stop_or_start(&Order::Resume, false);
+        self.members[server].stop_or_start(&Order::Resume, false);
     }
 
     /// From now on, exactly these ways between servers are cut.
     pub fn cut(&mut self, ways: impl Iterator<Item = Way>) {
         let mut cut_from = vec![Vec::new(); self.options.servers];
-        ways.for_each(|(from, to)| cut_from[from].push(self.seated[to].machine.address));
-        for (seated, mut others) in self.seated.iter_mut().zip(cut_from) {
+        ways.for_each(|(from, to)| cut_from[from].push(self.members[to].machine.address));
+        for (member, mut others) in self.members.iter_mut().zip(cut_from) {
             others.sort_unstable();
             others.dedup();
-            if seated.cut_from != others {
-                seated.cut_from.clone_from(&others);
-                seated.tell(&Order::CutFrom(others));
+            if member.cut_from != others {
+                member.cut_from.clone_from(&others);
+                member.tell(&Order::CutFrom(others));
             }
         }
     }
 
     /// Takes note of whatever the machines have to say.
     pub fn listen(&mut self) {
-        for seated in self.seated.iter_mut().filter(|it| !it.is_lost) {
-            let trouble = match seated.machine.link.try_receive() {
+        for member in self.members.iter_mut().filter(|it| !it.is_lost) {
+            let trouble = match member.machine.link.try_receive() {
                 Ok(Some(Word::Trouble(trouble))) => trouble,
                 Ok(_) => continue,
                 Err(error) => {
-                    seated.is_lost = true;
+                    member.is_lost = true;
                     format!("the machine was lost: {error:#}")
                 }
             };
-            let trouble = format!("{} on {}: {trouble}", seated.name, seated.machine.address);
+            let trouble = format!("{} on {}: {trouble}", member.name, member.machine.address);
             tracing::warn!("{trouble}");
             self.troubles.push(trouble);
         }
@@ -235,8 +243,8 @@ impl Rig {
     /// Ends the machines, and returns their troubles. It is one if a server never came back.
     pub fn finish(mut self) -> Vec<String> {
         self.listen();
-        let is_well = |it: &&Seated| !it.is_out && !it.is_lost && it.cut_from.is_empty();
-        let urls = self.servers().iter().filter(is_well).map(Seated::admin_url);
+        let is_well = |it: &&Member| !it.is_out && !it.is_lost && it.cut_from.is_empty();
+        let urls = self.servers().iter().filter(is_well).map(Member::admin_url);
         if self.troubles.is_empty()
             && let Err(error) = founding::await_ready(urls, READY_AGAIN, || Ok(()))
         {
@@ -248,16 +256,16 @@ impl Rig {
 
 impl Drop for Rig {
     fn drop(&mut self) {
-        self.seated.iter_mut().for_each(|it| it.tell(&Order::End));
-        crate::map_on_threads(&mut self.seated, 1, |seated| {
-            if let Err(error) = seated.keep_log(&self.options.folder) {
-                tracing::warn!("there is no log of {}: {error:#}", seated.name);
+        self.members.iter_mut().for_each(|it| it.tell(&Order::End));
+        crate::map_on_threads(&mut self.members, 1, |member| {
+            if let Err(error) = member.keep_log(&self.options.folder) {
+                tracing::warn!("there is no log of {}: {error:#}", member.name);
             }
         });
     }
 }
 
-impl Seated {
+impl Member {
     /// If it has gone, [`Rig::listen`] finds that out.
     fn tell(&mut self, order: &Order) {
         _ = self.machine.link.send(order);
@@ -281,9 +289,9 @@ impl Seated {
     }
 }
 
-/// Gives each seat a machine, sends the others away, and writes down which got what.
-fn seat(options: &RigOptions, sizing: &Sizing, watcher: Watcher) -> Result<Vec<Seated>> {
-    let (needed, expected) = (sizing.seats.len(), options.machines);
+/// Gives each duty a machine, sends the others away, and writes down which got what.
+fn enlist(options: &RigOptions, sizing: &Sizing, watcher: Watcher) -> Result<Vec<Member>> {
+    let (needed, expected) = (sizing.duties.len(), options.machines);
     let came = muster::gather(options.listen, (needed, expected), |count| {
         watcher(Progress {
             done: count as f64 / expected as f64,
@@ -291,15 +299,16 @@ fn seat(options: &RigOptions, sizing: &Sizing, watcher: Watcher) -> Result<Vec<S
         })
     })?;
     watcher(Progress::at(Stage::Probing))?;
-    let (machines, fitnesses): (Vec<_>, Vec<_>) = muster::probe(came).into_iter().unzip();
+    let (machines, fitnesses): (Vec<_>, Vec<_>) =
+        muster::probe(came, options.probe).into_iter().unzip();
     ensure!(
         needed <= machines.len(),
         "only {} machines answered the probe, of {needed} that are needed",
         machines.len()
     );
-    let needs = Vec::from_iter(sizing.seats.iter().map(|seat| seat.cores));
+    let needs = Vec::from_iter(sizing.duties.iter().map(|duty| duty.cores));
     let mut machines = Vec::from_iter(machines.into_iter().map(Some));
-    let (mut seated, mut roster) = (Vec::new(), String::new());
+    let (mut members, mut roster) = (Vec::new(), String::new());
     for (number, chosen) in muster::choose(&needs, &fitnesses).into_iter().enumerate() {
         let (machine, fitness) =
             (machines[chosen].take().expect("each is chosen once"), fitnesses[chosen]);
@@ -313,8 +322,8 @@ fn seat(options: &RigOptions, sizing: &Sizing, watcher: Watcher) -> Result<Vec<S
             tracing::warn!("too few machines passed the probe, so one that failed is used: {line}");
         }
         writeln!(roster, "{line}")?;
-        let workers = sizing.seats[number].workers;
-        seated.push(Seated {
+        let workers = sizing.duties[number].workers;
+        members.push(Member {
             machine,
             name,
             workers,
@@ -329,5 +338,5 @@ fn seat(options: &RigOptions, sizing: &Sizing, watcher: Watcher) -> Result<Vec<S
         _ = spare.link.send(&Order::End);
     }
     fs::write(options.folder.join("machines.txt"), roster)?;
-    Ok(seated)
+    Ok(members)
 }

@@ -18,8 +18,18 @@ use crate::{
 const CORES_OF_ANY_MACHINE: f64 = 1.7;
 const AVATARS_A_CORE: f64 = 625.0;
 const CHANGES_PER_S_A_CORE: f64 = 90_000.0;
-/// Any server may be asked to help with a crowd.
-const CORES_FOR_HELPING: f64 = 1.0;
+/// What a crowd adds to a server that helps with it, with the tunnel that carries the fans' frames.
+const CORES_FOR_HELPING: f64 = 2.5;
+/// The emptiest servers are asked to help. So many times the team are made ready for that.
+const READY_FOR_EACH_HELPER: usize = 2;
+// What a server counts its work as: see docs/operating/sizing.md. An avatar comes with its part of the city.
+const SEATS_AN_AVATAR: f64 = 1.4;
+const SEATS_A_FAN: f64 = 1.55;
+const OBJECTS_A_SEAT: f64 = 150.0;
+/// A server has room for so many times its own city, so that it asks for no help with that.
+const SEATS_OVER_OWN: f64 = 1.5;
+/// A server rates its machine at no more than this by itself.
+const MOST_SEATS: f64 = 4000.0;
 const CHECKERS_CORES: usize = 8;
 /// When a server fails, all its viewers dial three others at once, and that wants every core.
 const VIEWERS_A_WORKER: usize = 250;
@@ -51,15 +61,17 @@ pub struct Limits {
 
 /// The work of one machine.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Seat {
+pub(super) struct Duty {
     pub cores: f64,
     pub workers: usize,
+    /// Its server's `--seats`, if its network is what limits those.
+    pub seats: Option<u32>,
 }
 
-/// The seats of a run: one for each server, and then those that play its crowds.
+/// The duties of a run: one for each server, and then those that play its crowds.
 #[derive(Debug)]
 pub struct Sizing {
-    pub(super) seats: Vec<Seat>,
+    pub(super) duties: Vec<Duty>,
     pub(super) players_delay: Duration,
     limits: Limits,
     servers: usize,
@@ -80,20 +92,28 @@ impl Sizing {
         let casts = casts.finish(fans.div_ceil(fans_a_machine(limits)));
         // No machine gets over twice the mean.
         let witnesses = 2.0 * Witnesses::usual(servers).0 as f64 / servers as f64;
-        let seat = |cast: &Cast| {
+        let duty = |cast: &Cast| {
             let changes = changes_per_s(script, cast.objects.iter().copied().flatten());
             let cores = CORES_OF_ANY_MACHINE
                 + cast.viewers.len() as f64 / AVATARS_A_CORE
-                + changes / CHANGES_PER_S_A_CORE
-                + if fans > 0 { CORES_FOR_HELPING } else { 0.0 };
+                + changes / CHANGES_PER_S_A_CORE;
             let workers = (changes / CHANGES_PER_S_A_WORKER).ceil().max(1.0) as usize
                 + cast.viewers.len().div_ceil(VIEWERS_A_WORKER).clamp(1, limits.cores)
                 + (witnesses / WITNESSES_A_WORKER).ceil() as usize;
-            Seat { cores, workers }
+            Duty { cores, workers, seats: None }
         };
+        let mut duties = Vec::from_iter(casts.iter().map(duty));
+        if fans > 0 {
+            prepare_for_crowd(
+                &mut duties[..servers],
+                &casts[..servers],
+                fans,
+                fans_a_machine(limits),
+            );
+        }
         let players_delay = Crossings::players_delay(links);
         Self {
-            seats: casts.iter().map(seat).collect(),
+            duties,
             players_delay,
             limits,
             servers,
@@ -105,23 +125,23 @@ impl Sizing {
         }
     }
 
-    /// How many machines of each size have seats.
+    /// How many machines of each size have duties.
     fn sizes(&self) -> BTreeMap<usize, usize> {
         let mut sizes = BTreeMap::new();
-        for seat in &self.seats {
-            *sizes.entry((seat.cores.ceil() as usize).min(self.limits.cores)).or_default() += 1;
+        for duty in &self.duties {
+            *sizes.entry((duty.cores.ceil() as usize).min(self.limits.cores)).or_default() += 1;
         }
         sizes
     }
 
     fn write_machines(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let checkers_cores = CHECKERS_CORES.min(self.limits.cores);
-        let (mut machines, mut all_cores, mut seats) = (0, checkers_cores, 0);
+        let (mut machines, mut all_cores, mut needed) = (0, checkers_cores, 0);
         writeln!(f, "cores  machines  of which spare")?;
         // A larger machine can stand in for a smaller, so the spares are rounded up only once.
         for (cores, count) in self.sizes().into_iter().rev() {
-            seats += count;
-            let spares = seats + seats.div_ceil(SPARE_FOR_EACH) - machines - count;
+            needed += count;
+            let spares = needed + needed.div_ceil(SPARE_FOR_EACH) - machines - count;
             writeln!(f, "{cores:5}  {:8}  {spares:14}", count + spares)?;
             machines += count + spares;
             all_cores += cores * (count + spares);
@@ -144,7 +164,7 @@ impl fmt::Display for Sizing {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.write_machines(f)?;
         let Limits { cores, packets_per_s, .. } = self.limits;
-        let neediest = self.seats.iter().map(|it| it.cores).fold(0.0, f64::max);
+        let neediest = self.duties.iter().map(|it| it.cores).fold(0.0, f64::max);
         if neediest > cores as f64 {
             writeln!(
                 f,
@@ -164,12 +184,31 @@ impl fmt::Display for Sizing {
             return Ok(());
         }
         let (fans, most, machines) =
-            (self.fans, fans_a_machine(self.limits), self.seats.len() - self.servers);
+            (self.fans, fans_a_machine(self.limits), self.duties.len() - self.servers);
         writeln!(
             f,
             "{machines} of the machines play a crowd of {fans}. A network carries the frames of {most} fans, so \
              {machines} servers or more must share the crowd."
         )
+    }
+}
+
+/// Gives the likely helpers their cores, and only seats enough for the fans that a network carries.
+fn prepare_for_crowd(duties: &mut [Duty], casts: &[Cast], fans: usize, fans_each: usize) {
+    let mut avatars = Vec::from_iter(casts.iter().map(|it| it.viewers.len()));
+    avatars.sort_unstable();
+    let of_nth_emptiest = |nth: usize| avatars[nth.min(avatars.len() - 1)];
+    let team = fans.div_ceil(fans_each).min(avatars.len());
+    let mirrored = fans + casts.iter().map(|it| it.objects.len()).max().unwrap_or(0);
+    let of_a_helper = SEATS_AN_AVATAR * of_nth_emptiest(team / 2) as f64
+        + SEATS_A_FAN * fans_each as f64
+        + mirrored as f64 / OBJECTS_A_SEAT;
+    for (duty, cast) in duties.iter_mut().zip(casts) {
+        if cast.viewers.len() <= of_nth_emptiest(READY_FOR_EACH_HELPER * team) {
+            duty.cores += CORES_FOR_HELPING;
+        }
+        let seats = of_a_helper.max(SEATS_OVER_OWN * SEATS_AN_AVATAR * cast.viewers.len() as f64);
+        duty.seats = (seats < MOST_SEATS).then_some(seats as u32);
     }
 }
 
@@ -219,13 +258,23 @@ mod tests {
     fn a_crowd_gets_machines_for_its_bytes_and_a_city_gets_none() {
         let machines = |workload, mb_per_s| {
             let script = Recipe { scale: 0.1, ..Recipe::new(workload) }.generate().unwrap();
-            Sizing::new(&script, 4, Links::Fixed(40), Limits { mb_per_s, ..LIMITS }).seats.len()
+            Sizing::new(&script, 4, Links::Fixed(40), Limits { mb_per_s, ..LIMITS }).duties.len()
         };
         assert_eq!(machines(Workload::City, 75), 4);
         assert_eq!(
             [75, 1000].map(|mb_per_s| machines(Workload::Concert, mb_per_s)),
             [4 + 3, 4 + 1]
         );
+    }
+
+    #[test]
+    fn servers_have_seats_for_fewer_fans_on_a_narrower_network_and_rate_themselves_on_a_wide_one() {
+        let script = Recipe { scale: 0.1, ..Recipe::new(Workload::Concert) }.generate().unwrap();
+        let seats = |mb_per_s| {
+            Sizing::new(&script, 4, Links::Fixed(40), Limits { mb_per_s, ..LIMITS }).duties[0].seats
+        };
+        let more_fans = f64::from(seats(105).unwrap() - seats(42).unwrap()) / SEATS_A_FAN;
+        assert_eq!((more_fans.round(), seats(1000)), (600.0, None));
     }
 
     #[test]
