@@ -47,3 +47,5 @@ It counts the misses again without those that went through such a machine in tha
 Namespaces share one kernel, one clock and the same cores, and `tc` only imitates a limit. So: **on the real machines, is a run valid with a crowd at the full size's bytes for each machine, while its owner is killed and another server is cut off?**
 That depends on what the tunnels cost beside the machines' own, on how many bytes a machine really carries in large datagrams, and on whether the bots of a dead server reconnect without falling behind.
 The smallest run that asks it has a crowd of 5,000 in a city of full density, on 8 servers, with 8 machines for the fans. A second, of the city alone on 9 servers, kills one whose bots are all on its machine.
+
+The first concert was invalid, so the question stayed open. We asked it again with the machines that `rig size` gives since then, and with a crowd of 3,000 on 6 servers, which leaves cores for more spares.
