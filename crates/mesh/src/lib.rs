@@ -15,6 +15,7 @@ mod packet;
 mod peer;
 mod presence;
 mod round_trip;
+mod seating;
 mod server_set;
 
 pub use counts::{PacketCounts, PacketKind};
@@ -24,4 +25,5 @@ pub use mesh::{LinkEvent, Mail, Mesh};
 pub use outlier::{Outlier, Waiting};
 pub use pacemaker::Pacemaker;
 pub use packet::{Envelope, Packet, Payload};
-pub use presence::{CrowdPart, Division, Health, Patch, Presence, WallClock};
+pub use presence::{Health, Presence, WallClock};
+pub use seating::{CrowdPart, Division, Occupancy, Piece, Seats, Share};

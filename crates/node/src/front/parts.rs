@@ -5,7 +5,6 @@ use std::{collections::VecDeque, sync::Arc};
 use bytes::Bytes;
 use meridian_balancer::{Balancer, Overload};
 use meridian_gateway::{Clients, ConnectionId, Gateway, Pending, Sighting, Subject};
-use meridian_mesh::Load;
 use meridian_placement::Map;
 use meridian_region::{Answer, Operation, WriterId};
 use meridian_relay::{Body, FromView, Message, Received, Relay, ViewId};
@@ -59,6 +58,8 @@ impl<O: Outlet> Parts<O> {
         let mut gateway = Gateway::new(me, world.land, seed);
         // It only reads, so it needs no name of its own.
         gateway.open(ConnectionId::SERVER, WriterId::new(0, false));
+        let mut balancer = Balancer::new(me, map.clone(), settings.weights);
+        balancer.set_rating(meridian_balancer::Rating::Measured(settings.seats));
         Self {
             me,
             config,
@@ -70,7 +71,7 @@ impl<O: Outlet> Parts<O> {
             exchange: Exchange::new(me, seed),
             routes: Arc::new(RoutingTable::new(&world.land, now)),
             mirror: MirrorDigest::default(),
-            balancer: Balancer::new(me, map.clone()),
+            balancer,
             relay: Relay::new(me, seed, world.land),
             overload: Overload::new(config.step_length()),
             to_views: VecDeque::new(),
@@ -97,9 +98,7 @@ impl<O: Outlet> Parts<O> {
             gateway: &mut self.gateway,
             exchange: &mut self.exchange,
             locate: &|id| self.mirror.locate(id),
-            overload: self.overload.level(),
-            is_late: self.overload.load() > Load::FULL || self.timeouts.stretch() > 1.0,
-            is_slow_to_read: self.overload.is_slow_to_read(),
+            policy: self.overload.policy(),
         };
         act(&mut self.sessions, &mut context)
     }
@@ -201,7 +200,7 @@ impl<O: Outlet> Parts<O> {
         self.with_sessions(now, |sessions, cx| sessions.make_rounds(cx, share, missed_steps));
         self.exchange.handle_step(now, &mut TalkLines(&mut self.sessions, now));
         self.deliver();
-        self.sessions.end_step(now);
+        self.sessions.end_step(now, self.overload.policy(), self.timeouts.stretch());
     }
 
     /// Has the gateway read an object that the views need news of.

@@ -16,6 +16,8 @@ struct Crowd {
     tick: u64,
     /// So many count as the nearest.
     nearest: usize,
+    /// So many steps put the turn off in each tick.
+    put_off: u64,
 }
 
 /// The worst of a few seconds. Ages are in ticks, which are also versions.
@@ -32,7 +34,7 @@ impl Crowd {
         let mut stage = Stage::new();
         let mut client = stage.connect(AVATAR, 0, Set::default());
         client.viewer.set_budget(budget_bytes_per_s);
-        let mut crowd = Self { stage, client, size, place, tick: 0, nearest: 200 };
+        let mut crowd = Self { stage, client, size, place, tick: 0, nearest: 200, put_off: 0 };
         crowd.play(4, size);
         crowd
     }
@@ -46,6 +48,7 @@ impl Crowd {
         for _ in 0..ticks {
             self.tick += 1;
             (1..=movers).for_each(|id| self.stage.put(id, (self.place)(id, self.tick)));
+            (0..self.put_off).for_each(|_| self.stage.view.put_turns_off());
             (0..4).for_each(|_| self.stage.step([]));
             self.stage.step([&mut self.client]);
             figures.bytes_per_s += self.client.written.bytes * TICKS_PER_S / ticks;
@@ -117,6 +120,31 @@ fn a_crowded_viewer_gets_its_nearest_at_once_and_the_rest_in_turn() {
 }
 
 #[test]
+fn while_turns_are_put_off_a_crowds_distant_objects_keep_their_pace() {
+    let mut crowd = Crowd { put_off: 3, ..Crowd::new(4_000, 0, tower) };
+    crowd.play(2, crowd.size);
+    let figures = crowd.play(5, crowd.size);
+    let age_ms = figures.age * (5 + crowd.put_off) * 20;
+    assert!(figures.nearest_age == 0 && age_ms <= 1_700, "{figures:?}");
+}
+
+#[test]
+fn a_turn_that_is_put_off_comes_so_many_steps_later() {
+    let Crowd { mut stage, mut client, .. } = Crowd::new(300, 0, tower);
+    let mut wait_for_turn = |put_off| {
+        let began = stage.view.steps();
+        (0..put_off).for_each(|_| stage.view.put_turns_off());
+        while !stage.view.is_due(&client.viewer) {
+            stage.step([]);
+        }
+        stage.step([&mut client]);
+        stage.view.steps() - began
+    };
+    wait_for_turn(0);
+    assert_eq!([0, 1, 7, 0].map(wait_for_turn), [5, 6, 12, 5]);
+}
+
+#[test]
 fn with_less_detail_all_but_the_nearest_50_come_twice_a_second_until_the_viewer_wants_more() {
     let mut crowd = Crowd { nearest: 50, ..Crowd::new(600, 0, tower) };
     for packs in [false, true] {
@@ -170,6 +198,28 @@ fn changes_that_come_in_a_bunch_do_not_make_a_viewer_crowded() {
     crowd.play(5, 1_400);
     for _ in 0..3 {
         assert_eq!(crowd.play_ticks(1, 3_500).age + crowd.play(2, 1_400).age, 0);
+    }
+}
+
+#[test]
+fn a_still_crowd_that_starts_to_move_is_rationed_as_soon_as_the_promise_allows() {
+    let mut crowd = Crowd::new(4_000, 0, tower);
+    crowd.play(5, 1);
+    let ages = [(); 4].map(|()| crowd.play_ticks(1, crowd.size).age);
+    assert_eq!(ages, [0, 0, 0, 1]);
+}
+
+#[test]
+fn a_crowded_viewer_is_rationed_from_its_first_frames_in_another_view() {
+    let mut crowd = Crowd::new(4_000, 0, tower);
+    let held = crowd.stage.export(&crowd.client);
+    let old = crowd.stage.open(&mut crowd.client, &held);
+    crowd.stage.view.remove_viewer(old);
+    crowd.play_ticks(1, crowd.size);
+    for _ in 0..30 {
+        let figures = crowd.play_ticks(1, crowd.size);
+        assert!(crowd.client.written.updates < 1_000);
+        assert!(figures.nearest_age == 0 && figures.age <= 17, "{figures:?}");
     }
 }
 
