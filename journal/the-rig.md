@@ -49,3 +49,54 @@ That depends on what the tunnels cost beside the machines' own, on how many byte
 The smallest run that asks it has a crowd of 5,000 in a city of full density, on 8 servers, with 8 machines for the fans. A second, of the city alone on 9 servers, kills one whose bots are all on its machine.
 
 The first concert was invalid, so the question stayed open. We asked it again with the machines that `rig size` gives since then, and with a crowd of 3,000 on 6 servers, which leaves cores for more spares.
+
+## In namespaces
+
+With 400 fans on four servers, the machine that played them had 21,500 packets a second in its tunnel, and 720 on its network. So a viewer 40 ms away makes about 50 packets a second, and not the 30 that we had counted on loopback.
+
+A rehearsal with 36 servers showed that the bench's own machine had 4,600 packets a second, about half of them the workers' pulses. The full size has some 2,000 workers, which would have sent 4,000 pulses a second, each acknowledged. A large crew now sends a third as many.
+We estimate 13,000 packets a second there, and haven't measured it.
+
+## On separate machines
+
+Two clusters cost 22 core-hours. Each run had a fresh seed, 60 s, `--tls --links 40 --wobble 20`, a kill for 15 s and a cut for 8. In none did a server crash or a session end, and nothing was lost or wrong.
+Runs a and b had the first version of the planner that goes by counts, and c and d also had the short late steps. So the misses of a and c don't compare.
+
+| | a: concert | b: city | c: concert | d: concert |
+| --- | --- | --- | --- | --- |
+| seed | 1281000699 | 651882948 | 2426591794 | 71550700 |
+| side; fans; viewers | 4; 5,000; 9,688 | 6; none; 10,547 | 4; 3,000; 7,688 | 4; 4,800; 9,488 |
+| servers, and their cores; machines for fans | 8 of 4 to 6; 8 | 9 of 4 to 6; none | 6 of 7; 6 | 6 of 7; 7 |
+| **valid** | no | **yes** | **yes** | no |
+| machines that lost 20% for a time, the bench's included | 8 of 17 | 4 of 10 | 5 of 13 | 5 of 14 |
+| valid without them | yes | yes | yes | yes |
+| misses | 5,192,416 | 30,185 | 23,621 | 122,736 |
+| misses without them | 955,332 | 481 | 1,891 | 91,888 |
+| each fault's own trouble, in s | 5.4; 5.4 | 0.7; 4.9 | 1.2; 1.2 | 2.6; 1.1 |
+| the longest pause, which a stray miss lengthens | 5.4 | 4.9 | 4.4 | 3.8 |
+| packets a second on the busiest machine, in its worst 2 s | 12,200 | 7,500 | 9,100 | 14,900 |
+| the most that one machine's tunnels carried, as a mean | 56,100 | 26,500 | 51,600 | 70,600 |
+| the most MB a second that a machine sent | not known | not known | 117 | 110 |
+| the share of the time that the slowest worker was behind (limit 1%) | 0.4% | 0.8% | none | 0.4% |
+
+**The answer is yes, on a few machines.** No network came near its limit on packets, and a machine sent under one packet a second again. Four sent over 100 MB in their busiest 2 s and none queued, so 75 is cautious.
+A tunnel took 0.2 to 0.3 cores on a helper. In run a the crowd had left its first owner, and the kill hit the server that had it.
+
+**At the full size it will be no, on these hosts.** Both invalid runs had one machine whose pings waited while it lost over a quarter of its CPU. One had lost nothing in the probe, and the other 2%. In a the bots as a whole were also 24 ms late.
+That is 2 of 50 machines that played bots, and a third was exactly at the limit. Among 290, about ten will do the same. The rig can only say so, and give the figures without them.
+
+### What the runs changed
+
+- **A helper needs more cores than we gave it.** We had added one to every server's machine. In run a, one of 4 cores was 79% busy and late throughout. The emptiest servers are the ones that help, so twice the team now get 2.5 more, and the others none. A machine for fans used under one core, and has 3 where it had 4.
+- **The probe lasts 20 s, and goes by its worst 2 s**, where it took the mean of 5 s. Machines lost half of their CPU for a few seconds at a time. It now wakes as often as a server does. We haven't shown that it chooses better.
+- **Each server is given seats** for the fans that its network carries. By its cores alone it would take about 1,200.
+- The bytes of runs a and b are wrong. They were read from whichever interface had the most packets, and two of them took turns.
+
+### What they showed of the servers
+
+- In c, one helper lost 30 to 45% of its CPU for 8 s, stayed in the team, and had the worst misses of all those seconds.
+- In d, 70% of the misses came in one second, as a cut healed. The host of the crowd's owner spent 222 ms on one step, applying and sending entries. We suspect a snapshot for the server that had come back.
+
+### Not known
+
+The rig has run on at most 21 real machines, and 40 namespaces. In b a dead server's 1,200 bots were behind for 0.8% of the time, over a kill and a cut that both happened to hit that server. The busiest server has three times as many on twice the cores, so killing that one may be too much.

@@ -4,6 +4,7 @@
 //! machine that is busy with other tests can't be asked to keep them.
 
 use std::{
+    collections::{HashMap, HashSet},
     fs,
     io::{BufRead, BufReader},
     os::unix::fs::PermissionsExt,
@@ -431,6 +432,28 @@ fn a_run_that_loses_a_worker_from_elsewhere_has_figures_and_is_invalid() {
 }
 
 /// A mouse, a giant, and one who teleports a hundred times a second.
+/// Of all the moves of distant players, in a history that came from other machines.
+fn quickest_distant_answer_us(history: &Path) -> u64 {
+    let entries = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
+    let logs = entries(history).flat_map(|part| entries(&part));
+    let mut waits_us = Vec::new();
+    for log in logs.filter(|it| it.to_string_lossy().ends_with(".changes.zst")) {
+        let text = String::from_utf8(zstd::decode_all(fs::File::open(log).unwrap()).unwrap()).unwrap();
+        let (mut distant, mut due_us) = (HashSet::new(), HashMap::new());
+        for line in text.lines() {
+            let [verb, time, session, sequence, ..] = Vec::from_iter(line.split(' '))[..] else { continue };
+            let time: u64 = time.parse().unwrap();
+            match verb {
+                "round-trip" => _ = distant.insert(session),
+                "update" if distant.contains(session) => _ = due_us.insert((session, sequence), time),
+                "ok" => waits_us.extend(due_us.get(&(session, sequence)).map(|due| time - due)),
+                _ => {}
+            }
+        }
+    }
+    waits_us.into_iter().min().unwrap()
+}
+
 /// A crowd of 200 alone would make about 10,000 packets a second, and each machine carries 5,000.
 #[test]
 fn a_rig_carries_a_crowd_in_few_packets_and_kills_its_owner_and_cuts_a_machine_off() {
@@ -439,12 +462,15 @@ fn a_rig_carries_a_crowd_in_few_packets_and_kills_its_owner_and_cuts_a_machine_o
                 { at_s = 8, do = 'cut', to = [3], for_s = 3 }]";
     fs::write(folder.path().join("plan.toml"), plan).unwrap();
     let words = "6 5000 50 concert --scale 0.01 --fans 200 --seconds 12 --servers 4 --tls --links 40 \
-                 --witnesses 20 --faults plan.toml --data data --json figures.json";
+                 --witnesses 20 --faults plan.toml --data data --record run --json figures.json";
     let mut script =
         Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/rehearse-rig"));
     script.current_dir(&folder).env("MERIDIAN", MERIDIAN).args(words.split_whitespace());
     let figures = check_figures(folder.path(), &script.output().unwrap());
     assert_eq!(figures["crashes"], serde_json::json!([]));
+
+    let quickest_us = quickest_distant_answer_us(&folder.path().join("run"));
+    assert!(quickest_us >= 40_000, "a player was only {quickest_us} µs away");
 
     let read = |name: &str| fs::read_to_string(folder.path().join("data").join(name)).unwrap();
     assert_eq!(read("machines.txt").matches("left out").count(), 1);
