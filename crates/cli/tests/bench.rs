@@ -434,18 +434,24 @@ fn a_run_that_loses_a_worker_from_elsewhere_has_figures_and_is_invalid() {
 /// A mouse, a giant, and one who teleports a hundred times a second.
 /// Of all the moves of distant players, in a history that came from other machines.
 fn quickest_distant_answer_us(history: &Path) -> u64 {
-    let entries = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
+    let entries =
+        |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
     let logs = entries(history).flat_map(|part| entries(&part));
     let mut waits_us = Vec::new();
     for log in logs.filter(|it| it.to_string_lossy().ends_with(".changes.zst")) {
-        let text = String::from_utf8(zstd::decode_all(fs::File::open(log).unwrap()).unwrap()).unwrap();
+        let text =
+            String::from_utf8(zstd::decode_all(fs::File::open(log).unwrap()).unwrap()).unwrap();
         let (mut distant, mut due_us) = (HashSet::new(), HashMap::new());
         for line in text.lines() {
-            let [verb, time, session, sequence, ..] = Vec::from_iter(line.split(' '))[..] else { continue };
+            let [verb, time, session, sequence, ..] = Vec::from_iter(line.split(' '))[..] else {
+                continue;
+            };
             let time: u64 = time.parse().unwrap();
             match verb {
                 "round-trip" => _ = distant.insert(session),
-                "update" if distant.contains(session) => _ = due_us.insert((session, sequence), time),
+                "update" if distant.contains(session) => {
+                    _ = due_us.insert((session, sequence), time)
+                }
                 "ok" => waits_us.extend(due_us.get(&(session, sequence)).map(|due| time - due)),
                 _ => {}
             }

@@ -273,8 +273,8 @@ mod tests {
         let seats = |mb_per_s| {
             Sizing::new(&script, 4, Links::Fixed(40), Limits { mb_per_s, ..LIMITS }).duties[0].seats
         };
-        let more_fans = f64::from(seats(105).unwrap() - seats(42).unwrap()) / SEATS_A_FAN;
-        assert_eq!((more_fans.round(), seats(1000)), (600.0, None));
+        let more_fans = f64::from(seats(63).unwrap() - seats(42).unwrap()) / SEATS_A_FAN;
+        assert_eq!((more_fans.round(), seats(1000)), (200.0, None));
     }
 
     #[test]
