@@ -1,7 +1,8 @@
 //! What a change would do, worked out in full before anything is altered.
 
 use meridian_world::{
-    Control, Data, Edit, Land, Layer, ObjectId, Pose, Refusal, SavedAvatar, Version,
+    Control, Data, Edit, Land, Layer, ObjectId, Patch, Pose, Properties, Refusal, SavedAvatar,
+    Stamp, Version,
 };
 
 use crate::{
@@ -19,6 +20,8 @@ pub(crate) enum Plan {
     /// An event, which alters nothing.
     Emit,
     Delete,
+    /// A change of nothing but private properties, which takes no version.
+    Private(Saved),
     /// A grant, a revocation or rules for an avatar that is logged out.
     Save(Saved),
     /// A creation, a login or an update.
@@ -56,7 +59,17 @@ impl Plan {
         let edit = attempt.edit();
         let access = edit.extras_patch().and_then(|patch| patch.access);
         let mut saved = access.map(|access| record.saved.after(access)).transpose()?;
+        if let (Edit::Update(_), Some(private)) = (edit, edit.private()) {
+            saved = Some(saved.as_ref().unwrap_or(&record.saved).with_private(private)?);
+        }
         let (pose, data) = match (edit, &record.body) {
+            (Edit::Update(patch), body) if patch.is_private() => {
+                let is_for_avatar = patch.extras.as_ref().is_some_and(|it| it.rules.is_for_avatar);
+                if is_for_avatar && body.is_some() && !record.is_avatar() {
+                    return Err(Refusal::WrongKind);
+                }
+                return Ok(Self::Private(saved.expect("it names private properties")));
+            }
             (Edit::Emit(_), _) => return Ok(Self::Emit),
             (&Edit::DeleteInArea(area), _) if !forest.stands_in(attempt.id(), area) => {
                 return Err(Refusal::WrongVersion);
@@ -71,17 +84,9 @@ impl Plan {
                 return Ok(Self::Delete);
             }
             (Edit::Update(patch), None) if SavedAvatar::takes(patch) => {
-                let inheritance = Inheritance::after(record, patch, record.saved.next_date(stamp))?;
-                // An import puts back what its file has, whatever that is.
-                let movement = patch.extras.as_ref().and_then(|it| it.rules.movement);
-                if attempt.submission.proviso.is_none()
-                    && movement.is_some_and(|it| it.is_halted())
-                    && inheritance.place().is_none()
-                {
-                    // The next login could name any place.
-                    return Err(Refusal::UnknownId);
-                }
-                return Ok(Self::Save(record.saved.with_inheritance(inheritance)));
+                let inheritance = inheritance_after(attempt, patch, record, stamp)?;
+                let saved = saved.as_ref().unwrap_or(&record.saved);
+                return Ok(Self::Save(saved.with_inheritance(inheritance)));
             }
             (Edit::Update(_), None) => {
                 return saved.map(Self::Save).ok_or(Refusal::UnknownId);
@@ -99,13 +104,8 @@ impl Plan {
                 (patch.applied_to(body.pose), data)
             }
             (Edit::Create(pose, data) | Edit::Login(pose, data), _) => {
-                let mut data = data.clone();
-                data.edit_extras(|extras| {
-                    extras.is_avatar = matches!(edit, Edit::Login(..));
-                    extras.settings.layers = record.saved.spare(&extras.settings.layers);
-                });
-                saved = Some(saved_after_birth(attempt, forest, land));
-                (*pose, Some(data))
+                saved = Some(saved_after_birth(attempt, forest, land)?);
+                (*pose, Some(first_data(edit, data, record)))
             }
         };
         let version = version_after(record, attempt);
@@ -125,16 +125,51 @@ impl Plan {
     }
 }
 
+/// What is saved for the next login of an avatar that is logged out, once a service has updated it.
+fn inheritance_after(
+    attempt: Attempt,
+    patch: &Patch,
+    record: &Record,
+    now: Stamp,
+) -> Result<Inheritance, Refusal> {
+    let inheritance = Inheritance::after(record, patch, record.saved.next_date(now))?;
+    // An import puts back what its file has, whatever that is.
+    let movement = patch.extras.as_ref().and_then(|it| it.rules.movement);
+    if !attempt.is_an_imports()
+        && movement.is_some_and(|it| it.is_halted())
+        && inheritance.place().is_none()
+    {
+        // The next login could name any place.
+        return Err(Refusal::UnknownId);
+    }
+    Ok(inheritance)
+}
+
+/// The `data` of a creation or a login, as its object is to have it.
+fn first_data(edit: &Edit, data: &Data, record: &Record) -> Data {
+    let mut data = data.clone();
+    data.edit_extras(|extras| {
+        extras.is_avatar = matches!(edit, Edit::Login(..));
+        extras.settings.layers = record.saved.spare(&extras.settings.layers);
+        extras.rules.edit(|rules| rules.private = Properties::NONE);
+    });
+    data
+}
+
 /// What stays saved once an object has been created, or an avatar has logged in.
-fn saved_after_birth(attempt: Attempt, forest: &Forest, land: &Land) -> Saved {
+fn saved_after_birth(attempt: Attempt, forest: &Forest, land: &Land) -> Result<Saved, Refusal> {
     let record = &forest[attempt.id()];
     let is_login = matches!(attempt.edit(), Edit::Login(..));
-    match attempt.player().filter(|_| is_login) {
+    let saved = match attempt.player().filter(|_| is_login) {
         Some(player) => record.saved.after_login_of(player.account.clone()),
         None if !is_login => record.saved.revocations_alone(),
         None => record
             .saved
             .with_inheritance(Inheritance::at_login(attempt, forest, land).for_its_player()),
+    };
+    match attempt.edit().private() {
+        Some(private) => saved.with_private(private),
+        None => Ok(saved),
     }
 }
 
@@ -265,11 +300,7 @@ pub(crate) fn admits(record: &Record, attempt: Attempt) -> Result<(), Refusal> {
             Err(Refusal::DuplicateId)
         }
         // The id is still its avatar's.
-        (Edit::Create(..), None)
-            if record.saved.inheritance().is_some_and(Inheritance::gives_anything) =>
-        {
-            Err(Refusal::WrongKind)
-        }
+        (Edit::Create(..), None) if record.awaits_a_login() => Err(Refusal::WrongKind),
         _ => Ok(()),
     }
 }

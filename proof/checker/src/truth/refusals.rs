@@ -15,6 +15,7 @@ use super::{
     rights::CAMERA,
     rulings::Certainty,
     skips::may_skip,
+    values::Values,
 };
 use crate::{
     Promise, Terms,
@@ -197,7 +198,11 @@ impl Request<'_> {
             (Refusal::OverLimit, Some(player)) => player.cap_passed(id, change, caps).is_some(),
             _ => false,
         };
-        if is_earned_alone || flaws(id, change, self.terms).any(|flaw| flaw == refusal) {
+        let values = Values { changes: self.changes, terms: self.terms };
+        if is_earned_alone
+            || values.have_cause(change, refusal)
+            || flaws(id, change, self.terms).any(|flaw| flaw == refusal)
+        {
             return true;
         }
         let (span, case) = (self.under_way(), self.case(self.under_way(), true));
@@ -251,7 +256,9 @@ impl Request<'_> {
                 && it.place.is_some()
                 && it.version().is_some_and(|it| it <= version)
         };
+        // A forced recovery may have lost that.
         self.change.needs_no_login()
+            && !self.track.is_rolled_back
             && (self.track.births.iter().any(|it| it.2 <= version && is_login(it.0))
                 || self.changes.iter().any(saves_one))
     }
