@@ -100,3 +100,9 @@ That is 2 of 50 machines that played bots, and a third was exactly at the limit.
 ### Not known
 
 The rig has run on at most 21 real machines, and 40 namespaces. In b a dead server's 1,200 bots were behind for 0.8% of the time, over a kill and a cut that both happened to hit that server. The busiest server has three times as many on twice the cores, so killing that one may be too much.
+
+## Work that grows with the land
+
+A mirror walks over all regions several times in a step, and `confirm_around` does for each denied sight. We measured that before changing it: six servers with 300 viewers in all, on 64 regions and on 1,024.
+A thread of views was 2.0% busy and then 2.6%, and a front 3.4% and then 3.9%. Each is one run on a busy machine. So at the full size those walks cost about a hundredth of a core a server, and we left them.
+That a teleport waits for about 85 servers is another matter, and is still so.
