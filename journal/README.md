@@ -83,6 +83,8 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The shell around the views](the-shell.md) | Local views are polled on news, and step when their feeds have come. | measured, one run each |
 | [Landing the crowd](landing-the-crowd.md) | Which of the crowd's prototypes went in, and where the concert's time goes. | measured, mostly in single runs |
 | [The engine's cost](the-engines-cost.md) | Nine small changes take a tenth off a crowd's frame. The rest is spread thin. | measured, on a busy machine |
+| [A second look at the engine](the-engines-second-look.md) | Where a frame goes, stage by stage. Another 5 to 7% comes off, and no cut halves it. | measured, on a busy machine |
+| [The start of motion](the-start-of-motion.md) | The promise has a crowd sent every change until it has made 15,000. The rest of the leap is smaller. | measured, on a busy machine |
 | [No cliff](no-cliff.md) | Pools borrow threads only from spare cores, and late steps stay short. | argued; the choice is measured |
 | [Handing frames over](hand-over.md) | Frames go to the front as they are written. | simulated |
 | [One planner](one-planner.md) | A crowd's team and patches follow from counted seats, and from no measure of time. | simulated, and measured in single runs |
