@@ -224,7 +224,7 @@ fn a_near_list_of_thousands_is_emptied_at_once_when_its_viewer_becomes_crowded()
     assert_eq!(crowd.play_ticks(1, crowd.size).nearest_age, 0);
     let written = crowd.client.written;
     assert!(
-        crowd.client.viewer.is_throttled() && written.bytes < 14 * written.updates,
+        crowd.client.viewer.is_throttled() && written.bytes < 10 * written.updates,
         "{written:?}"
     );
 }
