@@ -190,6 +190,12 @@ The redesign was to remove eight of the 33. **It removed three and added nine, s
 Stand-ins and the relief of slow voters react to load too, and were in neither count.
 No loop was deleted at this count. The likeliest to be needless are still the three that act only in a full concert: passing on a waiting view, ceding, and the followers' paces. They can't be judged while that concert fails with them.
 
+## With the planner from counts
+
+[One planner](one-planner.md) replaced five of the 39: naming helpers, retiring them, shedding viewers, drawing a new view's server by its room, and cutting patches again. It reads no measure of time, so it is not one itself.
+A crowd's writers go by counts too, though other servers still shed theirs by time. One loop is new: a team doubles if logins queue while its crowd hardly grows. **That makes four fewer.**
+A member that is behind is still passed over, which has the row of passing on a waiting view.
+
 ## What is left
 
 Reaching 14 needs another design, and not deletions. Five loops decide who leads a region: the coordinator's moves, a slow server's rest, its handover, ceding, and the followers' paces. One measure of how fast each server is might serve them all.

@@ -30,7 +30,7 @@ Figures marked *Zen 3* are from those prototypes. The others are from a virtual 
 | Freed memory is kept for 10 s, and not 2 | On Zen 3 it was measured only together with huge pages | in |
 | Huge pages | 0.6 cores for 31% more memory on Zen 3. Nothing here | **out** |
 | [Frames go to the front as they are written](hand-over.md) | 0.6 cores, and 23 ms of lag at p99, on Zen 3 | in, but only after the runs below |
-| [One planner from counts](one-planner.md) | Not measured | **out**, until it is whole |
+| [One planner from counts](one-planner.md) | See its entry | It came in later |
 
 **Huge pages.** With all the prototypes, `--threads=2` and 17,000 fans, on one seed for 15 s, in turn:
 

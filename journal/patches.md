@@ -1,5 +1,7 @@
 # Patches of a crowd, and who gets helpers
 
+[One planner](one-planner.md) has since replaced these rules.
+
 ## Problem
 
 Three things were wrong with how servers shared their viewers.

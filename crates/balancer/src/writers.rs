@@ -1,4 +1,5 @@
 //! Sending a client that only writes to another server, when writers have filled this one's front.
+//! A crowd's servers have [a rule of their own](crate::crowd_writers).
 
 use meridian_mesh::{Health, Load, Presence};
 use meridian_world::{Moment, ServerId, timing};
@@ -11,8 +12,9 @@ use crate::{
 /// Writers are why a front is busy if they bring at least one part in so many of its work.
 const WORK_OVER_WRITERS: u64 = 3;
 
-/// Patches are cut by the changes of about so many reviews, so that a burst moves no view.
-const REVIEWS_REMEMBERED: f32 = 30.0;
+/// Changes are averaged over so many reviews. Writers move by the first average, and have evened out before the second,
+/// by which patches are cut, has followed a leap.
+const REVIEWS_REMEMBERED: [f32; 2] = [3.0, 200.0];
 /// A front that is this busy is as good as full.
 const FULL_FRONT: Load = Load(85);
 
@@ -21,8 +23,8 @@ pub(crate) struct Writers {
     /// The changes that all clients bring: as last counted, and being counted.
     changes: u64,
     tally: u64,
-    /// Their average of late.
-    usual_changes: f32,
+    /// Their two averages.
+    averages: [f32; 2],
     /// The changes that would be as much work as its viewers are.
     for_viewers: u64,
     /// The share of the front's time that has been sent away since this moment, and still shows as busy.
@@ -37,15 +39,17 @@ impl Writers {
         self.tally += changes;
     }
 
-    /// Ends the count, and returns the changes that clients have lately brought in a tick. The server has so
+    /// Ends the count, and returns the two averages of the changes that clients bring in a tick. The server has so
     /// many `views`, and says `own` of itself.
-    pub fn review(&mut self, now: Moment, views: u32, own: &Presence) -> f32 {
+    pub fn review(&mut self, now: Moment, views: u32, own: &Presence) -> [f32; 2] {
         self.changes = std::mem::take(&mut self.tally);
         self.for_viewers = CHANGES_FOR_A_VIEWER as u64 * u64::from(views);
         let is_full = own.load >= Load::FULL || own.front_busy >= FULL_FRONT;
         self.full_since = is_full.then(|| self.full_since.unwrap_or(now));
-        self.usual_changes += (self.changes as f32 - self.usual_changes) / REVIEWS_REMEMBERED;
-        self.usual_changes
+        for (average, reviews) in self.averages.iter_mut().zip(REVIEWS_REMEMBERED) {
+            *average += (self.changes as f32 - *average) / reviews;
+        }
+        self.averages
     }
 
     /// Whether the server has been full for longer than a busy neighbour's hiccup lasts. Beside a

@@ -32,6 +32,8 @@ pub struct Occupancy {
     pub mirror: Seats,
     /// The changes that its clients bring, and those that it commits for a crowd.
     pub changes: Seats,
+    /// The changes that its clients bring just now. The last figure has their average over a longer time.
+    pub brought: Seats,
 }
 
 impl Occupancy {
