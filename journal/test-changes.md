@@ -1265,6 +1265,18 @@ Since that reading, the gateway's test asserts that no change is sent back twice
 | `a_member_that_is_behind_is_sent_no_views` | It compared counts, and now demands that each view was there before. | A member that is behind may now give views to an emptier one. |
 | `a_viewer_that_is_shed_and_slow_to_go…` | Its servers also get few seats. | Time no longer makes a server shed. |
 
+## With rounds
+
+[Rounds](rounds.md) changed the rules that these tests were about. No fault test's limit, load or seed has changed.
+
+| test | change | why |
+| --- | --- | --- |
+| `a_welcome_in_an_overload_asks_for_patience…` | It demands 6 s, where it demanded 12. | The silence is now three rounds, so that a failure meanwhile is noticed sooner. |
+| `a_server_that_falls_behind…`, and the levels' tests in `balancer/src/overload.rs` | A login must be refused as soon as a viewer is throttled, and not 1 s later. The test that logins were taken while rationing was enough is gone. | The order is now the one that the guarantees give. |
+| The two tests of `host/src/pace.rs` | Replaced by one of a follower that defers, in `leaders.rs`. | The measure is gone. |
+| The story of an eighth, and `17 --overload` | They must pass. | |
+| The simulator's CPU and front | A starved server's host runs before its other threads, and callers wait in a lobby. A caller that has hung up costs 18 µs, as measured, and not a connection's 75. | The real server does both. It gives way between pieces of work, and the simulated one at once, which is a little kinder. |
+
 ## A halt after a forced recovery
 
 The checker believed `UNKNOWN_ID` for a speed of 0 with no place only if the avatar had never logged in. In `2000075 --rules --economy` a recovery with no copy had lost the avatar with its last place, so the refusal was true.
