@@ -1252,9 +1252,11 @@ A model tester that had not written them read these again.
 
 Since that reading, the gateway's test asserts that no change is sent back twice, and what is left of S15 has an expected failure. The simulator's front hears its peers again in a late step, as the real one now does. Nobody else has read those three.
 
-## A halt after a forced recovery
+## Two true answers after a forced recovery
 
 The checker believed `UNKNOWN_ID` for a speed of 0 with no place only if the avatar had never logged in. In `2000075 --rules --economy` a recovery with no copy had lost the avatar with its last place, so the refusal was true.
 It is now also believed for an id that a recovery has lost or restored. Nothing else is excused.
+
+In `3000474 --rules --economy` a census lost an object, and a stale copy of its creation made it again. The first pass after a recovery guessed losses from the answers to creations, and so called the leave a flicker. It now also goes by the history's `lost` line.
 
 `backup/src/file.rs` names format 5 as the unknown one, since 4 is now written.

@@ -39,8 +39,11 @@ pub(super) fn track(
                 matches!(it.verb, Verb::Create | Verb::Login)
                     && it.version().map_or(it.is_open(), |it| version < it && it <= next)
             };
+            // A stale copy of its first creation may then be made, whose answer names no new version.
+            let mut losses = reports.rollbacks_of(id).into_iter().flat_map(|it| &it.lost_at);
+            let is_known_lost = losses.any(|&at| state.from < at && Some(at) <= after.committed);
             let is_used_again = next >> 32 > version >> 32
-                && (after.body.is_none() || changes.iter().any(is_birth));
+                && (is_known_lost || after.body.is_none() || changes.iter().any(is_birth));
             let spans_the_first = state.from < forced.start && after.committed > Some(forced.start);
             let restored = if spans_the_first { highest } else { next };
             is_used_again || forced.start < forced.end && restored >> 32 > version >> 32
