@@ -1252,11 +1252,26 @@ A model tester that had not written them read these again.
 
 Since that reading, the gateway's test asserts that no change is sent back twice, and what is left of S15 has an expected failure. The simulator's front hears its peers again in a late step, as the real one now does. Nobody else has read those three.
 
+## With the planner from counts
+
+[The planner](one-planner.md) replaced the rules that these tests were about. Nobody else has read these changes yet.
+
+| test | change | why |
+| --- | --- | --- |
+| The stories of crowds | The views' batch of 128 neighbours is scaled down with the crowd, as a snapshot's slices already were. No limit, load or seed has changed. | A thinned patch has 35 views in two or three cells, so they all fell in two steps of five, and those overran. A real patch fills all five evenly. The reference concert then counted as full, and refused 24 logins though nothing was late. |
+| The same | Each server is given the seats that its speed warrants. | A real one times a probe. |
+| `teams/tests.rs` | Rewritten, from rooms to counts. | |
+| `a_front_that_is_just_full_keeps_most_of_its_views…` | It demanded that 850 of 1,300 views stay, and under 450 moves. Now the two servers must end within a tenth of even, with one helper, and no view may move twice. **It allows about 100 more moves, and its viewers come over 100 s.** In 10 s they are a rush, and get four helpers. | A hot spot is now shared evenly. What the test guards against is the same: that a front which gets busier as views leave gives them all away. |
+| `a_member_that_is_behind_is_sent_no_views` | It compared counts, and now demands that each view was there before. | A member that is behind may now give views to an emptier one. |
+| `a_viewer_that_is_shed_and_slow_to_go…` | Its servers also get few seats. | Time no longer makes a server shed. |
+
 ## Two true answers after a forced recovery
 
 The checker believed `UNKNOWN_ID` for a speed of 0 with no place only if the avatar had never logged in. In `2000075 --rules --economy` a recovery with no copy had lost the avatar with its last place, so the refusal was true.
 It is now also believed for an id that a recovery has lost or restored. Nothing else is excused.
 
 In `3000474 --rules --economy` a census lost an object, and a stale copy of its creation made it again. The first pass after a recovery guessed losses from the answers to creations, and so called the leave a flicker. It now also goes by the history's `lost` line.
+
+A vehicle may go back from a parcel in the version of a player's detachment, as it could in that of a change of layer. A rider must still have been left behind with cause, which a lock now gives (`4000365`).
 
 `backup/src/file.rs` names format 5 as the unknown one, since 4 is now written.

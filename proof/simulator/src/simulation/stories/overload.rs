@@ -77,10 +77,9 @@ fn near_objects_keep_moving_while_two_servers_of_a_region_are_very_slow() {
 }
 
 #[test]
-#[should_panic(expected = "known issue D3")]
 fn near_objects_keep_moving_while_all_servers_have_an_eighth_of_their_cpu() {
     let pause_ms = longest_pause_ms(throttled_cities(&[0, 1, 2, 3], 12));
-    assert!(pause_ms <= 5000.0, "known issue D3: near objects paused for {pause_ms} ms");
+    assert!(pause_ms <= 5000.0, "near objects paused for {pause_ms} ms");
 }
 
 #[test]
@@ -130,6 +129,18 @@ fn a_server_with_a_hundredth_of_its_cpu_has_given_its_work_away_within_five_seco
     let cities = (0..SERVERS).into_par_iter().flat_map(|server| throttled_cities(&[server], 1));
     let on_time = Vec::from_par_iter(cities.map(is_in_time));
     assert!(!on_time.contains(&false), "on time in {on_time:?}");
+}
+
+/// Steps that serve every missed beat make it about 750 ms.
+#[test]
+fn servers_that_lack_a_tenth_of_their_cpu_are_only_a_little_late() {
+    let age_ms = |mut city: Scenario| {
+        city.overload.as_mut().unwrap().excuses.clear();
+        city.run().report.unwrap().state_age_ms.p999
+    };
+    let cities = Vec::from_iter(cities_of_size(SERVERS, &[0, 1, 2, 3], 90).take(6));
+    let ages_ms = Vec::from_par_iter(cities.into_par_iter().map(age_ms));
+    assert!(ages_ms.iter().sum::<f64>() / 6.0 <= 500.0, "states were {ages_ms:?} ms old");
 }
 
 #[test]
