@@ -1265,7 +1265,7 @@ Since that reading, the gateway's test asserts that no change is sent back twice
 | `a_member_that_is_behind_is_sent_no_views` | It compared counts, and now demands that each view was there before. | A member that is behind may now give views to an emptier one. |
 | `a_viewer_that_is_shed_and_slow_to_go…` | Its servers also get few seats. | Time no longer makes a server shed. |
 
-## Two true answers after a forced recovery
+## True answers after a forced recovery
 
 The checker believed `UNKNOWN_ID` for a speed of 0 with no place only if the avatar had never logged in. In `2000075 --rules --economy` a recovery with no copy had lost the avatar with its last place, so the refusal was true.
 It is now also believed for an id that a recovery has lost or restored. Nothing else is excused.
@@ -1273,5 +1273,11 @@ It is now also believed for an id that a recovery has lost or restored. Nothing 
 In `3000474 --rules --economy` a census lost an object, and a stale copy of its creation made it again. The first pass after a recovery guessed losses from the answers to creations, and so called the leave a flicker. It now also goes by the history's `lost` line.
 
 A vehicle may go back from a parcel in the version of a player's detachment, as it could in that of a change of layer. A rider must still have been left behind with cause, which a lock now gives (`4000365`).
+
+When two states of an object share the low half of a version, the one that a census restored is now told by its fingerprint. It used to be the later one (`4001236`).
+
+A record with nothing but private properties is at version 0, and leaps like any other when a census restores it. So `WRONG_VERSION` for a change that expects 0 is believed if the id may have had private properties by the end of a forced recovery (`4002271`).
+
+A refused change that was under way during a forced recovery may have written its private values, as the checker already allowed for its others (`310000003 --hostile --economy`).
 
 `backup/src/file.rs` names format 5 as the unknown one, since 4 is now written.

@@ -107,17 +107,21 @@ pub(super) fn blur_leapt_answers(changes: &mut [Submission], commits: &Versions,
     }
 }
 
-/// The first attempts at those `changes` that were under way during the recoveries. Each may have been
-/// made in a part of a log that was lost, whatever its retry was answered.
+/// A change that was under way during the recoveries may have been made in a part of a log that was lost,
+/// whatever its retry was answered.
+pub(super) fn may_have_lost_an_attempt(change: &Submission, forced: &Span) -> bool {
+    change.scheduled <= forced.end && change.answered >= forced.start
+}
+
+/// The first attempts at such `changes`.
 pub(super) fn lost_attempts(changes: &[Submission], forced: &Span) -> Vec<Submission> {
-    let is_in_doubt = |it: &&Submission| it.scheduled <= forced.end && it.answered >= forced.start;
     let attempt = |change: &Submission| {
         let mut attempt = change.clone();
         let refused_at = matches!(change.answer, Answer::Refused(_)).then_some(change.answered);
         (attempt.answer, attempt.answered) = (Answer::Undone { refused_at }, NEVER);
         attempt
     };
-    changes.iter().filter(is_in_doubt).map(attempt).collect()
+    changes.iter().filter(|it| may_have_lost_an_attempt(it, forced)).map(attempt).collect()
 }
 
 /// The copies that a server may still hold of those `changes` that a recovery has undone. With its

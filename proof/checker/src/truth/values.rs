@@ -15,6 +15,7 @@ use super::{
     Player, Track,
     ledger::{Answer, Submission, Verb},
     properties::Properties,
+    rollbacks::may_have_lost_an_attempt,
 };
 use crate::{
     Promise, Terms,
@@ -169,13 +170,32 @@ impl Values<'_> {
                         self.may_find(Register::Private(it[0]), &span, None, |it| it != NOTHING)
                     })
             }
+            // A census restores a record of nothing but private properties too, and its version leaps from 0.
+            Refusal::WrongVersion => {
+                let is_saved =
+                    |it: &Submission| it.asked().values.private.bytes() > 0 && self.may_be_made(it);
+                change.expected == Some(0)
+                    && self.terms.forced.as_ref().is_some_and(|forced| {
+                        change.answered >= forced.start
+                            && self
+                                .changes
+                                .iter()
+                                .any(|it| it.scheduled <= forced.end && is_saved(it))
+                    })
+            }
             _ => false,
         }
     }
 
+    fn may_be_made(&self, change: &Submission) -> bool {
+        change.answer.is_open()
+            || matches!(change.answer, Answer::Accepted(_))
+            || self.terms.forced.as_ref().is_some_and(|it| may_have_lost_an_attempt(change, it))
+    }
+
     fn is_for_an_avatar(&self) -> bool {
         let is_so = |it: &Submission| it.verb == Verb::Login || it.asked().rules.is_for_avatar;
-        self.changes.iter().any(|it| is_so(it) && may_be_made(it))
+        self.changes.iter().any(|it| is_so(it) && self.may_be_made(it))
     }
 
     /// Those of a change's that can be judged.
@@ -214,7 +234,7 @@ impl Values<'_> {
         };
         [first]
             .into_iter()
-            .chain(self.changes.iter().filter(|it| may_be_made(it)).filter_map(write))
+            .chain(self.changes.iter().filter(|it| self.may_be_made(it)).filter_map(write))
             .collect()
     }
 
@@ -262,10 +282,6 @@ impl Values<'_> {
             .find(|it| is_only_source && it.is_sure && it.replaces == Some(replaced))?
             .change
     }
-}
-
-fn may_be_made(change: &Submission) -> bool {
-    change.answer.is_open() || matches!(change.answer, Answer::Accepted(_))
 }
 
 /// One writer's changes to an object take effect in the order written.

@@ -97,9 +97,13 @@ fn undone_deletions(id: ObjectId, reports: &Reports, skips: &Skips) -> Vec<(u64,
         let Some((&reported, _)) = commits.range(restored..=restored + 1).next() else { continue };
         let deletions = commits.range(..restored).filter(|(_, it)| it.body.is_none());
         // A recovery in between may have lost the object, and begun that half again.
-        let original = commits
+        let namesakes = commits
             .range(..restored)
-            .rfind(|&(&version, it)| version as u32 == restored as u32 && it.body.is_some());
+            .filter(|&(&version, it)| version as u32 == restored as u32 && it.body.is_some());
+        let fingerprint = |it: &Reported| it.body.map(|it| it.fingerprint);
+        let is_alike =
+            |(_, it): &(_, &Reported)| fingerprint(it) == fingerprint(&commits[&reported]);
+        let original = namesakes.clone().rfind(is_alike).or(namesakes.clone().next_back());
         // A child that comes back without its parent takes the very number that its deletion had.
         let is_alive = commits.get(&restored).is_some_and(|it| it.body.is_some());
         let later = deletions.filter(|&(version, _)| {
