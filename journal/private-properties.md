@@ -74,3 +74,17 @@ No avatar has a lock. A logout is a deletion, and a login names a place and a la
 | A private change takes a version | The test of secrecy, at its first turn |
 | A logged-out player meets any condition | The checker |
 | A locked object is carried | The checker |
+
+## What it costs a world that uses none of it
+
+A feed's details and a view's polls have one more byte, and a view's turn asks whether a table is empty. `bench city --side 2 --scale 0.5 --servers 3 --seconds 15` ran with and without the change, side by side on two cores each, which were swapped between pairs.
+The builds were of the dev profile, and the machine was busy.
+
+| seed | servers' cores before | after |
+| --- | --- | --- |
+| 1 | 0.754 | 0.752 |
+| 2 | 0.811, and invalid | 0.781 |
+| 3 | 0.701 | 0.681 |
+| 4 | 0.604 | 0.605 |
+
+So any cost is below the noise of about 3%. A crowd in which every fan has private properties has not been measured.
