@@ -12,7 +12,7 @@ use meridian_world::{
 };
 
 use crate::{
-    Export, ExportError, Item, Revoked, Rules, TempFileError, item::FIRST_LIFE, sorter::Sorter,
+    Export, ExportError, Item, Revoked, Rules, TempFileError, deals::OpenDeals, item::FIRST_LIFE, sorter::Sorter,
 };
 
 pub(crate) struct Assembly {
@@ -32,6 +32,7 @@ struct Groups {
     items: Sorter<Item>,
     revoked: Revoked,
     rules: Rules,
+    deals: OpenDeals,
     /// The children that have left their parents, each followed by all that hangs from it.
     travellers: Vec<Holdings>,
     /// Each parent that awaits such a child, with the child.
@@ -42,9 +43,9 @@ struct Groups {
 
 impl Assembly {
     pub fn new(land: Land) -> Self {
-        let (revoked, rules, travellers, awaited, ancestors) = Default::default();
+        let (revoked, rules, deals, travellers, awaited, ancestors) = Default::default();
         let groups =
-            Groups { land, items: Sorter::new(), revoked, rules, travellers, awaited, ancestors };
+            Groups { land, items: Sorter::new(), revoked, rules, deals, travellers, awaited, ancestors };
         Self {
             handoffs: Sorter::new(),
             admitted: Sorter::new(),
@@ -105,7 +106,7 @@ fn channel(source: RegionId, target: RegionId) -> u64 {
 
 impl Groups {
     fn add(&mut self, mut holdings: Holdings) -> Result<(), TempFileError> {
-        let Holdings { objects, lives, revoked, absent_children, rules, .. } = &mut holdings;
+        let Holdings { objects, lives, revoked, absent_children, rules, pledges, .. } = &mut holdings;
         lives.iter_mut().filter(|life| life.0 == 0).for_each(|life| *life = FIRST_LIFE);
         let mut wanted = HashSet::from_iter(absent_children.iter().map(|&(parent, _)| parent));
         for object in objects.iter().rev() {
@@ -116,7 +117,9 @@ impl Groups {
         }
         self.awaited.extend(absent_children.drain(..));
         self.revoked.extend(revoked.drain(..));
-        for rule in rules.drain(..) {
+        self.deals.add_pledges(pledges.drain(..));
+        for mut rule in rules.drain(..) {
+            self.deals.note(&mut rule);
             self.rules.insert(rule);
         }
         if objects.first().is_some_and(|top| top.data.parent().is_some()) {
@@ -124,6 +127,7 @@ impl Groups {
             return Ok(());
         }
         Item::of_groups(&holdings, &self.land)
+            .filter_map(|item| self.deals.sift(item))
             .inspect(|item| self.rules.note(item))
             .try_for_each(|item| self.items.push(item.object.id.0, &item))
     }
@@ -137,9 +141,14 @@ impl Groups {
             let find = |id| objects.iter().find(|it| it.id == id).or(self.ancestors.get(&id));
             for item in Item::each_of(holdings, &self.land, find) {
                 let Some(item) = item else { return Ok(None) };
+                let Some(item) = self.deals.sift(item) else { continue };
                 self.rules.note(&item);
                 self.items.push(item.object.id.0, &item)?;
             }
+        }
+        for item in self.deals.finish(&mut self.rules) {
+            self.rules.note(&item);
+            self.items.push(item.object.id.0, &item)?;
         }
         Ok(Some(Export { revoked: self.revoked, rules: self.rules, ..Export::of(self.items) }))
     }

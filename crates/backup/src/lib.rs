@@ -5,6 +5,7 @@ mod assembly;
 mod backup;
 mod baseline;
 mod cut;
+mod deals;
 mod demolition;
 mod depths;
 mod export;

@@ -24,7 +24,7 @@ use self::rules::{MovementFields, OutfitFields, ReservedFields};
 use crate::Item;
 
 /// The format that this release writes, and the newest that it reads. Format 1 has no outfits and no rules,
-/// format 2 has no `created`, `lasting`, `put_back`, `fell_from` or `by_player`, and format 3 no private properties and no locks.
+/// format 2 has no `created`, `lasting`, `put_back`, `fell_from` or `by_player`, and format 3 no private properties, locks or deals.
 pub const FORMAT: u32 = 4;
 
 /// What a line says, once it has been checked.
@@ -78,7 +78,7 @@ fn parse<'a, T: Deserialize<'a>>(text: &'a str) -> Result<T, String> {
 struct Kind {
     format: Option<Whole<u32>>,
     revoked: Option<IgnoredAny>,
-    #[serde(rename = "parcel", alias = "ban", alias = "avatar_rules", alias = "avatar_private")]
+    #[serde(rename = "parcel", alias = "ban", alias = "avatar_rules", alias = "avatar_private", alias = "deal")]
     rule: Option<IgnoredAny>,
 }
 

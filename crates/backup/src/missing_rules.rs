@@ -6,7 +6,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use meridian_client::Client;
 use meridian_world::{
     Edit, ExtrasPatch, Garment, Lasting, MAX_GARMENTS, MAX_PROPERTIES, Object, ObjectId, Patch,
-    Properties, Proviso, RulesPatch, Ruling, SavedAvatar, SavedRule, Stamp,
+    Properties, Proviso, RulesPatch, Ruling, SavedAvatar, SavedRule, Stamp, Verdict,
 };
 
 use crate::{
@@ -15,6 +15,7 @@ use crate::{
 };
 
 const RULINGS_AT_ONCE: usize = 256;
+const VERDICTS_AT_ONCE: usize = 4096;
 
 type Avatars = BTreeMap<ObjectId, SavedAvatar>;
 
@@ -23,6 +24,7 @@ pub(crate) struct MissingRules {
     rulings: Vec<Ruling>,
     avatars: Avatars,
     private: Vec<(ObjectId, Properties)>,
+    verdicts: Vec<Verdict>,
     undelivered: Vec<ObjectId>,
 }
 
@@ -45,6 +47,9 @@ impl MissingRules {
                 (SavedRule::Ruling(ruling), rival) => missing
                     .rulings
                     .extend(rival.is_none_or(|it| it == rule).then(|| ruling.clone())),
+                (SavedRule::Verdict(verdict), rival) => {
+                    missing.verdicts.extend(rival.is_none().then(|| verdict.clone()))
+                }
                 (SavedRule::Private(id, private), rival) => missing.private.extend(
                     (rival.is_none() && !private.is_empty()).then(|| (*id, private.clone())),
                 ),
@@ -74,7 +79,10 @@ impl MissingRules {
 
     /// Sets each, unless its subject has had a rule since the `world` was read.
     pub async fn set(self, client: &Client, world: &Export) -> Result<Exceptions, ImportError> {
-        let Self { rulings, avatars, private, undelivered } = self;
+        let Self { rulings, avatars, private, verdicts, undelivered } = self;
+        // These come first, or a deal that is sent again could be made a second time.
+        let answers = stream::iter(verdicts).map(|it| client.restore_verdict(it));
+        answers.buffered(VERDICTS_AT_ONCE).try_collect::<()>().await.map_err(ImportError::Ruling)?;
         let Outcome { mut crowded, overtaken: mut taken, .. } =
             update(client, &avatars, world).await?;
         taken.retain(|id| avatars[id].gives_anything());

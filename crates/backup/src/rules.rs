@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use meridian_world::{Account, Area, ObjectId, Ruling, SavedAvatar, SavedRule};
+use meridian_world::{Account, Area, DealId, ObjectId, Ruling, SavedAvatar, SavedRule};
 
 use crate::Item;
 
@@ -17,6 +17,7 @@ pub(crate) enum Subject {
     Ban(Account),
     Avatar(ObjectId),
     Private(ObjectId),
+    Deal(DealId),
 }
 
 impl From<&SavedRule> for Subject {
@@ -26,6 +27,7 @@ impl From<&SavedRule> for Subject {
             SavedRule::Ruling(Ruling::Ban(ban)) => Self::Ban(ban.account.clone()),
             SavedRule::Avatar(id, _) => Self::Avatar(*id),
             SavedRule::Private(id, _) => Self::Private(*id),
+            SavedRule::Verdict(it) => Self::Deal(it.deal.clone()),
         }
     }
 }
@@ -36,7 +38,12 @@ impl Rules {
         self.0.insert((&rule).into(), rule)
     }
 
-    /// The parcels, then the bans, the avatars, and their private properties.
+    /// Takes out the rule for the same area, account or avatar as `rule`.
+    pub(crate) fn remove(&mut self, rule: &SavedRule) -> Option<SavedRule> {
+        self.0.remove(&rule.into())
+    }
+
+    /// The parcels, then the bans, the avatars, their private properties, and the verdicts of deals.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &SavedRule> {
         self.0.values()
     }

@@ -2,7 +2,7 @@
 
 pub use meridian_protocol::wire::close::Reason as CloseReason;
 use meridian_protocol::{Malformed, wire::Failure};
-use meridian_world::Refusal;
+use meridian_world::{DealRefusal, Refusal};
 
 /// Why a request failed, or why a session ended.
 ///
@@ -12,6 +12,9 @@ pub enum Error {
     /// The cluster refused this one request. The session goes on.
     #[error("refused: {0}")]
     Refused(Refusal),
+    /// This one deal changed nothing. The session goes on.
+    #[error("the deal was refused: {0}")]
+    Deal(DealRefusal),
     /// This one call or message failed. The session goes on.
     #[error("{0}")]
     Talk(Failure),
@@ -50,6 +53,12 @@ pub enum Error {
 impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
         Self::Refused(refusal)
+    }
+}
+
+impl From<DealRefusal> for Error {
+    fn from(why: DealRefusal) -> Self {
+        Self::Deal(why)
     }
 }
 

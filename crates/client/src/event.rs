@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meridian_protocol::wire;
 use meridian_world::{
-    CutAnswer, Layers, Object, ObjectId, Outcome, Properties, Refusal, RegionId, SavedRule,
+    CutAnswer, DealRefusal, Layers, Object, ObjectId, Outcome, Properties, Refusal, RegionId, SavedRule,
 };
 
 use crate::{Call, CloseReason, Error, Failure};
@@ -54,6 +54,13 @@ pub enum Event {
         request: u64,
         /// What the region stores.
         result: Result<Box<Scan>, Refusal>,
+    },
+    /// A deal has its one outcome.
+    Dealt {
+        /// What [`Session::transact`](crate::Session::transact) returned.
+        request: u64,
+        /// Whether all its parts have been made, or else why none will be.
+        outcome: Result<(), DealRefusal>,
     },
     /// A call or a send has its outcome.
     Talked {

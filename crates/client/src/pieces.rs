@@ -32,6 +32,7 @@ impl Pieces {
             rules,
             more_follow,
             cut,
+            part,
         } = page;
         let mut all =
             Scanned { request, refusal, cut, ..self.scans.remove(&request).unwrap_or_default() };

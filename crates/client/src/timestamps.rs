@@ -26,6 +26,10 @@ impl Timestamps {
         self.0.drain(..outdated);
     }
 
+    pub fn newest(&self) -> &[u8] {
+        self.0.last().map_or(&[], |(_, it)| it)
+    }
+
     /// The timestamp of a change, and the first later sequence number that has another.
     pub fn of(&self, sequence: u64) -> (&[u8], u64) {
         let next = self.0.partition_point(|(first, _)| *first <= sequence);

@@ -1,6 +1,7 @@
 //! Between the world's types and the schema's.
 
 mod cut;
+mod deal;
 mod proviso;
 mod rights;
 mod rules;
@@ -280,7 +281,8 @@ refusal_codes! {
     BadLayer, TooManyLayers, BadThreshold, WrongKind, NotInControl,
     BadProperty, PropertiesTooLong, BadArea,
     BadOutfit, BadRule, NotOwner, Reserved, TooFast, Moved, OnParcel,
-    WrongValue, BadCondition
+    WrongValue, BadCondition,
+    BadDeal, InDeal, DuplicateDeal
 }
 
 impl wire::Notice {

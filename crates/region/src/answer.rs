@@ -58,6 +58,8 @@ pub enum Answer {
     /// Nothing was done, since the batch was too much work for now. This request would take so much. Only a host
     /// gives it, to all of a batch's requests at once, and ahead of its answers to earlier batches.
     Quote(u32),
+    /// What has come of one step of a deal.
+    Dealt(Box<crate::DealAnswer>),
 }
 
 /// What a service's read has found.
@@ -134,6 +136,7 @@ impl Answer {
     pub fn fits(&self, land: &Land) -> bool {
         match self {
             Self::Decided(Decision::Spread(copy)) => copy.ruling.validate(land).is_ok(),
+            Self::Dealt(it) => it.fits(),
             Self::Decided(_) | Self::Quote(_) => true,
             Self::Changed(_, region) | Self::Elsewhere(region) | Self::Forwarded(region) => {
                 land.has(*region)

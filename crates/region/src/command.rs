@@ -114,6 +114,8 @@ pub enum Command {
     Cut(CutId, CutStep),
     /// Note the [pause](crate::Pauses) before this entry. A new owner begins with it.
     TakeOver,
+    /// Go on with a deal that its server has left unfinished.
+    CheckDeal(crate::DealCheck),
 }
 
 impl Command {
@@ -172,6 +174,7 @@ impl Command {
             Self::Recover { lineage } => *lineage < MAX_HANDOFFS,
             Self::CheckHolder(check) => land.has(check.origin()),
             Self::Report | Self::Collect | Self::RollCall { .. } => true,
+            Self::CheckDeal(check) => check.fits(),
             Self::CheckAbsence(_) | Self::AgeBans(_) => true,
             // No server sends these to another.
             Self::Elapse { .. } | Self::Cut(..) | Self::TakeOver => false,

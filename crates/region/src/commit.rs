@@ -7,7 +7,7 @@ use meridian_world::{
 };
 
 use crate::{
-    Effects, InGroup, Transition, absence,
+    DealCheck, Effects, InGroup, Transition, absence,
     exchange::Exchange,
     expiry::{Passers, Uptime},
     forest::Forest,
@@ -142,11 +142,22 @@ impl<E: Effects> Commit<'_, E> {
         self.forest[id].residence(id, &self.land).unwrap_or(self.here)
     }
 
+    /// No id that has no record here has had a higher version.
+    #[inline]
+    fn version_floor(&self) -> Version {
+        self.horizon.version().max(self.exchange.version_floor())
+    }
+
+    /// The record of an id on which this region has the last word. If there is none, one is begun.
+    pub fn open(&mut self, id: ObjectId) -> &mut Record {
+        self.forest.open(id, self.version_floor())
+    }
+
     /// The answer to a change that must not be made now, or `None` for a new one. If the id has no
     /// record, one is begun: even a refusal needs a receipt, since a late copy must be refused too.
     #[inline]
     pub fn recall(&mut self, attempt: Attempt) -> Option<Outcome> {
-        let floor = self.horizon.version().max(self.exchange.version_floor());
+        let floor = self.version_floor();
         let record = self.forest.open(attempt.id(), floor);
         #[cfg(feature = "planted-bugs")]
         if self.bug == Some(crate::Bug::ForgetRevocations) && !record.is_avatar() {
@@ -174,7 +185,7 @@ impl<E: Effects> Commit<'_, E> {
         if let Some(proviso) = &attempt.submission.proviso {
             proviso::check(attempt, proviso, forest)?;
         }
-        Permit::grant(attempt, forest, site)
+        Permit::grant(attempt, forest, site).inspect_err(|_| DealCheck::start_for(self, attempt.id()))
     }
 
     /// An update of a logged-out avatar may pin it to where it last was.

@@ -51,6 +51,7 @@ impl Operation {
             Self::Rule(_) | Self::StepRuling(_) => {
                 write(self.ruling().map_or(0, Ruling::size_bytes), WALK)
             }
+            Self::Deal(step) => write(step.carried_bytes(), 0),
             Self::Touch(_) => Cost::default(),
             Self::Read(_)
             | Self::ReadWithRevocations(_)

@@ -12,7 +12,7 @@
 use std::{num::NonZeroU32, ops::Range, time::Duration};
 
 use meridian_world::{
-    CutId, CutPage, HashMap, Holdings, Layers, Object, ObjectId, Provenance, PutBack, RegionId,
+    CutId, CutPage, HashMap, Holdings, Layers, Object, ObjectId, Pledge, Provenance, PutBack, RegionId,
     SavedRule, Stamp, UnconfirmedHandoff, Version,
 };
 
@@ -62,6 +62,7 @@ struct Saved {
     provenance: Provenance,
     revoked: Option<Layers>,
     rules: Box<[SavedRule]>,
+    pledge: Option<Box<Pledge>>,
     children: Box<[ObjectId]>,
     absent_children: Box<[ObjectId]>,
 }
@@ -181,6 +182,7 @@ impl Mark {
             to.put_back.extend(self.put_back.get(&member.id).map(|&it| (member.id, it)));
             other_bytes += member.rules.iter().map(SavedRule::size_bytes).sum::<usize>();
             other_bytes += member.provenance.fell_from.as_ref().map_or(0, |it| it.as_str().len());
+            other_bytes += member.pledge.as_ref().map_or(0, |it| it.part.size_bytes());
             member.add_to(to);
             next = stack.pop();
         }
@@ -212,6 +214,7 @@ impl Saved {
             provenance: record.provenance(id),
             revoked: record.saved.layers().cloned(),
             rules: record.backed_up_rules(id).collect(),
+            pledge: record.saved.dealings().pledge.clone(),
             children: record.children().into(),
             absent_children: absent_children.collect(),
         }
@@ -225,6 +228,7 @@ impl Saved {
         holdings.objects.extend(self.object);
         holdings.revoked.extend(self.revoked.map(|layers| (self.id, layers)));
         holdings.rules.extend(self.rules);
+        holdings.pledges.extend(self.pledge.map(|it| *it));
         holdings.absent_children.extend(self.absent_children.iter().map(|&child| (self.id, child)));
     }
 }

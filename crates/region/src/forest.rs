@@ -450,8 +450,8 @@ impl Forest {
         }
     }
 
-    /// Deletes an object, and in the same way those of its children that `is_doomed` picks. Avatars
-    /// and all others are detached. Returns the deletion's version.
+    /// Deletes an object, and in the same way those of its children that `is_doomed` picks. Avatars,
+    /// pledged objects and all others are detached. Returns the deletion's version.
     pub fn delete(
         &mut self,
         id: ObjectId,
@@ -459,7 +459,8 @@ impl Forest {
         ground: Ground,
     ) -> Version {
         for child in self[id].children().to_vec() {
-            if is_doomed(child, &self[child]) && !self[child].is_avatar() {
+            let record = &self[child];
+            if is_doomed(child, record) && !record.is_avatar() && record.saved.pledge().is_none() {
                 self.delete(child, is_doomed, ground);
             }
         }

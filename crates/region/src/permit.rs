@@ -10,6 +10,7 @@ use crate::{
     forest::Forest,
     gait::{self, Limit},
     plan::{self, Plan, State},
+    pledge,
     record::{Body, Links, Login, Record},
     request::Attempt,
     rights::{self, Rights},
@@ -43,6 +44,7 @@ impl<'a> Permit<'a> {
         let rights = attempt.player().map(|player| Rights { player, attempt, forest, site });
         rights.iter().try_for_each(Rights::check_names)?;
         let mut plan = Plan::of(attempt, record, forest, site)?;
+        pledge::guard(attempt, record, &plan)?;
         let charges = match (rights, &mut plan) {
             (Some(rights), Plan::Put(state)) => rights.check_effects(state)?,
             (None, Plan::Put(state)) => {

@@ -52,6 +52,7 @@ impl Request {
                 RulingStep::Decide(_, ruling, _) => ruling.validate(land).is_ok(),
                 RulingStep::Announce | RulingStep::Settle(..) => true,
             },
+            (Operation::Deal(step), None) => step.fits(),
             (_, replaced) => replaced.is_none(),
         }
     }
@@ -90,6 +91,8 @@ pub enum Operation {
     ReadBans(Stamp),
     /// Take one of the other steps in the making of a parcel or a ban.
     StepRuling(Box<RulingStep>),
+    /// Take one step of a deal.
+    Deal(Box<crate::DealStep>),
 }
 
 impl Operation {
@@ -112,6 +115,7 @@ impl Operation {
             Self::Change(it) => Some(it.change.id),
             Self::Touch(id) | Self::Read(id) | Self::ReadWithRevocations(id) => Some(*id),
             Self::Locate(id) | Self::Summon { id, .. } => Some(*id),
+            Self::Deal(step) => Some(step.subject()),
             Self::Scan | Self::ContinueScan(_) | Self::Cut(_) => None,
             Self::Rule(..) | Self::StepRuling(_) | Self::ReadBans(_) => None,
         }

@@ -1,15 +1,16 @@
 //! What belongs to an avatar's record and not to its object, and so is sent to no viewer: the layers that it may
 //! not see whatever its token says, its player's account, what that player's next login inherits, and what its logins have had.
-//! Any object's private properties are here too.
+//! Any object's private properties are here too, and what its record has to do with deals.
 
 use std::sync::Arc;
 
 use meridian_world::{
-    Access, Account, Layers, MAX_REVOCATIONS, Private, Properties, Refusal, Stamp,
+    Access, Account, Layers, MAX_REVOCATIONS, Pledge, Private, Properties, Refusal, Stamp,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    dealings::Dealings,
     inheritance::Inheritance,
     repeals::{Repeals, Restriction},
 };
@@ -29,6 +30,8 @@ struct Parts {
     /// Absent unless it has ever had any.
     #[serde(skip)]
     private: Option<Arc<Private>>,
+    #[serde(skip)]
+    dealings: Dealings,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -46,6 +49,7 @@ enum Stored {
     LoggedIn(Layers, Account),
     WithAPast(Parts),
     WithPrivate(Parts, Arc<Private>),
+    WithDealings(Parts, Option<Arc<Private>>, Dealings),
 }
 
 impl Saved {
@@ -92,6 +96,22 @@ impl Saved {
         Self::new(Parts { private: None, ..self.parts() })
     }
 
+    #[inline]
+    pub fn dealings(&self) -> &Dealings {
+        self.0.as_ref().map_or(const { &Dealings::NONE }, |it| &it.dealings)
+    }
+
+    #[inline]
+    pub fn pledge(&self) -> Option<&Pledge> {
+        self.dealings().pledge.as_deref()
+    }
+
+    pub fn edit_dealings<T>(&mut self, edit: impl FnOnce(&mut Dealings) -> T) -> T {
+        let result = edit(&mut self.0.get_or_insert_default().dealings);
+        self.0.take_if(|parts| **parts == Parts::default());
+        result
+    }
+
     /// The date of the newest saved update that the avatar's player has had.
     pub fn delivered(&self) -> Stamp {
         self.0.as_ref().map_or(Stamp(0), |it| it.delivered)
@@ -122,7 +142,8 @@ impl Saved {
 
     /// What is left once the id is no longer an avatar's.
     pub fn revocations_alone(&self) -> Self {
-        Self::new(Parts { revoked: self.layers().cloned().unwrap_or_default(), ..Parts::default() })
+        let (revoked, dealings) = (self.layers().cloned().unwrap_or_default(), self.dealings().clone());
+        Self::new(Parts { revoked, dealings, ..Parts::default() })
     }
 
     fn with_presence(&self, presence: Option<Presence>) -> Self {
@@ -145,6 +166,9 @@ impl Saved {
     pub fn forget_before(&mut self, horizon: Stamp) {
         if let Some(parts) = &mut self.0 {
             parts.repeals.forget_before(horizon);
+        }
+        if self.dealings().verdicts().next().is_some() {
+            self.edit_dealings(Dealings::age);
         }
     }
 
@@ -173,6 +197,9 @@ impl From<Stored> for Saved {
             Stored::WithPrivate(parts, it) => {
                 return Self::new(Parts { private: Some(it), ..parts });
             }
+            Stored::WithDealings(parts, private, dealings) => {
+                return Self::new(Parts { private, dealings, ..parts });
+            }
             Stored::Revocations(revoked) => (revoked, None),
             Stored::LoggedOut(revoked, it) => (revoked, Some(Presence::LoggedOut(it))),
             Stored::LoggedIn(revoked, it) => (revoked, Some(Presence::LoggedIn(it))),
@@ -185,7 +212,10 @@ impl From<Saved> for Stored {
     #[inline]
     fn from(saved: Saved) -> Self {
         let Some(mut parts) = saved.0 else { return Self::Nothing };
-        if let Some(private) = parts.private.take() {
+        if parts.dealings != Dealings::NONE {
+            let (private, dealings) = (parts.private.take(), std::mem::take(&mut parts.dealings));
+            return Self::WithDealings(*parts, private, dealings);
+        } else if let Some(private) = parts.private.take() {
             return Self::WithPrivate(*parts, private);
         }
         match parts.presence {

@@ -1,6 +1,6 @@
 //! Serving one gateway's batch of requests.
 
-use meridian_world::{Edit, Emission, ObjectId, Outcome, Refusal};
+use meridian_world::{Edit, Emission, ObjectId, Outcome, Refusal, ServerId};
 
 use crate::{
     Answer, Asker, Batch, Command, Dossier, Effects, Emitted, Emitter, Merged, Operation, Player,
@@ -40,6 +40,15 @@ pub(crate) fn serve_packed(commit: &mut Commit<impl Effects>, batch: &mut BatchR
         serving.answer_all(&requests, batch.most_left());
     }
     serving.finish();
+}
+
+/// Makes a change that no gateway has sent, and publishes it.
+pub(crate) fn serve_own(commit: &mut Commit<impl Effects>, attempt: Attempt) -> Answer {
+    let heading = Heading { gateway: ServerId(0), number: 0, sent: commit.stamp };
+    let mut serving = Serving::new(commit, heading);
+    let answer = serving.change(attempt);
+    serving.publish();
+    answer
 }
 
 struct Serving<'a, 'b, E> {
@@ -122,6 +131,14 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         let Commit { forest, exchange, land, rulebook, here, .. } = &*self.commit;
         match &request.operation {
             Operation::Change(submission) => self.change_with_replaced(request, submission),
+            Operation::Deal(step) => {
+                // Its last moves may be about to take it away.
+                self.publish();
+                match self.commit.whereto(step.subject()) {
+                    Some(next) => Answer::Elsewhere(next),
+                    None => Answer::Dealt(Box::new(step.take(self.commit))),
+                }
+            }
             Operation::Touch(id) => self.touch(writer, *id),
             Operation::Read(id) | Operation::Locate(id) | Operation::Summon { id, .. } => {
                 Answer::Read(forest.read(*id, land).map(Box::new))

@@ -12,6 +12,7 @@ mod ban_list;
 mod connection;
 mod context;
 mod counters;
+mod dealer;
 mod farewell;
 mod greeter;
 mod held_changes;

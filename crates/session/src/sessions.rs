@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, mem, time::Duration};
 
 use meridian_access::{Accounts, TokenKey};
 use meridian_balancer::OverloadLevel;
-use meridian_gateway::{ConnectionId, Gateway, Pending};
-use meridian_region::{Answer, Operation, Takeover, WriterId};
+use meridian_gateway::{ConnectionId, Gateway, Pending, Subject};
+use meridian_region::{Answer, DealStep, Operation, Takeover, WriterId};
 use meridian_relay::{FromView, ToView, ViewId};
 use meridian_world::{HashMap, Moment, RegionId, ServerId, World, limits, timing};
 
@@ -66,6 +66,9 @@ impl<O: Outlet> Sessions<O> {
             && self.table.get(id).is_some_and(|it| it.session().is_some())
         {
             self.strangers.remove(&id);
+        }
+        if self.has_deals_to_send() {
+            self.send_deals_on(cx);
         }
         if cx.is_slow_to_read {
             self.handle_wait(id);
@@ -138,6 +141,10 @@ impl<O: Outlet> Sessions<O> {
             self.shared.bans.handle_answer(reply.0.number, reply.1);
             return 0;
         }
+        if let Operation::Deal(step) = reply.0.operation {
+            self.hear_of_deal(at.0, (reply.0.number, *step), reply.1);
+            return 0;
+        }
         // An answer that nobody was sent is never read.
         let Some((session, line)) = self.table.get_mut(to).and_then(Connection::session_mut) else {
             return u64::MAX;
@@ -148,6 +155,37 @@ impl<O: Outlet> Sessions<O> {
         }
         self.scanning.extend(session.is_scanning().then_some(to));
         ordinal
+    }
+
+    fn hear_of_deal(&mut self, now: Moment, question: (u64, DealStep), answer: Option<Answer>) {
+        let answer = if let Some(Answer::Dealt(it)) = answer { Some(*it) } else { None };
+        if let Some(((to, request), outcome)) = self.shared.dealer.handle_answer(now, question, answer)
+            && let Some((session, line)) = self.table.get_mut(to).and_then(Connection::session_mut)
+        {
+            session.answer_deal(request, outcome, &mut line.notice, &mut self.shared.counters);
+        }
+    }
+
+    /// Whether [`Self::send_deals_on`] has anything to do that can't wait for the next step.
+    pub fn has_deals_to_send(&self) -> bool {
+        self.shared.dealer.has_questions()
+    }
+
+    /// Gives the gateway the next steps of deals.
+    pub fn send_deals_on(&mut self, cx: &mut Context) {
+        if self.shared.dealer.is_idle() {
+            return;
+        }
+        let can_decide = |keeper| cx.gateway.has_owner(cx.map.world.land.home_of(keeper));
+        let is_open = |id| self.table.get(id).is_some();
+        for (number, step) in self.shared.dealer.take_questions(cx.now, is_open, can_decide) {
+            let (id, is_awaited) = (step.subject(), !matches!(step, DealStep::Close(_)));
+            let operation = Operation::Deal(Box::new(step));
+            cx.ask((ConnectionId::SERVER, Subject::Object(id)), (number, operation), None);
+            if is_awaited {
+                cx.gateway.hasten(ConnectionId::SERVER, id);
+            }
+        }
     }
 
     /// A change of this client waits for a region that has stopped.
@@ -181,6 +219,7 @@ impl<O: Outlet> Sessions<O> {
     pub fn make_rounds(&mut self, cx: &mut Context, (turn, of): (usize, usize), missed: usize) {
         self.shared.spare_redirects = limits::REDIRECTS_PER_STEP * of.min(1 + missed);
         self.shared.poll_bans(cx);
+        self.send_deals_on(cx);
         for id in self.strangers.clone() {
             self.act(cx, id, |connection, cx, shared| connection.await_hello(cx, shared));
         }

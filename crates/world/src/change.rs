@@ -456,4 +456,13 @@ pub enum Refusal {
         "a version says nothing of private properties; name the values that you expect instead"
     )]
     BadCondition,
+    #[error(
+        "a deal has an id of 1 to 64 bytes and 1 to 16 different objects; it sets only their data, properties, private \
+         properties and owners, or detaches them, and names only what is private or reserved of an avatar"
+    )]
+    BadDeal,
+    #[error("a deal that is under way has the object; read it and try again")]
+    InDeal,
+    #[error("a deal between other objects has been made with this id; choose another")]
+    DuplicateDeal,
 }

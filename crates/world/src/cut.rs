@@ -88,6 +88,8 @@ pub struct Holdings {
     pub absent_children: Vec<(ObjectId, ObjectId)>,
     /// The rules that belong to no live object.
     pub rules: Vec<SavedRule>,
+    /// What has been promised to deals that are under way.
+    pub pledges: Vec<crate::Pledge>,
 }
 
 /// Where an object goes, with no parent, if the player that has it on another's parcel leaves it there.

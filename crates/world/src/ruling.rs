@@ -151,6 +151,8 @@ pub enum SavedRule {
     Avatar(ObjectId, SavedAvatar),
     /// The [private properties](crate::Private) of an avatar that is logged out, or in a cut of any avatar.
     Private(ObjectId, Properties),
+    /// The outcome of a recent deal. Only cuts and exports list these.
+    Verdict(crate::Verdict),
 }
 
 impl SavedRule {
@@ -164,6 +166,7 @@ impl SavedRule {
         match self {
             Self::Ruling(it) => it.size_bytes(),
             Self::Avatar(_, it) => FIXED_BYTES + it.carried_bytes(),
+            Self::Verdict(it) => FIXED_BYTES + it.deal.as_str().len() + size_of_val(&it.owed[..]),
             Self::Private(_, it) => FIXED_BYTES + it.carried_bytes(),
         }
     }

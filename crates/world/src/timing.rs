@@ -203,6 +203,13 @@ pub const VIEW_ABANDONED_AFTER: Duration = ms(10_000);
 /// hear of a newer login within 2 s.
 pub const MAX_TOUCH_INTERVAL: Duration = ms(1700);
 
+// Deals.
+
+/// A deal that has no verdict this long after a pledge is given up by the first region that notices.
+pub const PLEDGE_PATIENCE: Duration = Duration::from_secs(3);
+/// A deal's outcome is remembered for at least so much of its keeper's running time.
+pub const VERDICT_KEPT_FOR: Duration = Duration::from_secs(60 * 60);
+
 const _: () = {
     // A change makes four hops between its slot and a mirror, and they leave time for an fsync.
     rising(&[SLOT_PHASE, SLOT, SLOT_PHASE.saturating_add(times(4, HOP)), STEP]);

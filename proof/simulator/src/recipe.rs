@@ -31,6 +31,9 @@ pub struct Recipe {
     /// With `--rules` or `--hostile`: add two services that keep private properties, set conditions and lock things.
     #[arg(long, requires = "with_players")]
     pub economy: bool,
+    /// Have services trade gold for items, and audit the market in place of the usual checks.
+    #[arg(long, conflicts_with_all = ["hostile", "overload", "tumble", "rules"])]
+    pub deals: bool,
     /// How far away the players are: `local`, `internet`, or a round trip in milliseconds.
     #[arg(long, value_name = "PROFILE", default_value_t = Links::Local)]
     pub links: Links,
@@ -46,6 +49,7 @@ impl Recipe {
             tumble: false,
             restarts: false,
             rules: false,
+            deals: false,
             economy: false,
             links: Links::Local,
         }
@@ -62,6 +66,7 @@ impl Recipe {
             (true, _) => Scenario::hostile,
             (_, true) => Scenario::with_overload,
             _ if self.rules => Scenario::with_rules,
+            _ if self.deals => Scenario::with_deals,
             _ if self.tumble => Scenario::tumble,
             _ => Scenario::new,
         };
@@ -88,6 +93,7 @@ impl fmt::Display for Recipe {
             (self.tumble, "tumble"),
             (self.restarts, "restarts"),
             (self.rules, "rules"),
+            (self.deals, "deals"),
             (self.economy, "economy"),
         ] {
             if is_set {

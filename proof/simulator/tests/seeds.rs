@@ -81,6 +81,11 @@ fn the_first_seeds_with_hostile_players_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_with_deals_make_and_lose_nothing() {
+    check_first(60, "0 --deals");
+}
+
+#[test]
 fn the_first_seeds_with_a_revocation_in_a_split_keep_every_promise() {
     let first = Recipe { hostile: true, ..Recipe::plain(FIRST_SEED_WITH_REVOCATION) };
     check_recipes(first.onward().filter(|it| it.scenario().has_long_split()).take(8).collect());

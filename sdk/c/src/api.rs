@@ -21,7 +21,7 @@ use crate::{
     glide::DrawPose,
     network::{Command, Network, Request},
     options::Options,
-    pointers::{one, put, text},
+    pointers::{many, one, put, text},
     rules::{self, Garment, Rules},
     status::{Problem, Status},
     values::{Area, Bytes, Object, Place, Pose, Rotation, World},
@@ -161,6 +161,24 @@ pub unsafe extern "C" fn meridian_scan(
     request: *mut u64,
 ) -> Status {
     unsafe { ask(client, request, |_| Ok(Request::Scan(RegionId(region)))) }
+}
+
+/// For a service: makes all these updates, or none. One `deal` has one outcome, which any later call for it
+/// is given too. A deal doesn't wait for earlier changes, so await those that it depends on.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_transact(
+    client: *mut Client,
+    deal: *const c_char,
+    parts: *const Change,
+    part_count: usize,
+    request: *mut u64,
+) -> Status {
+    unsafe {
+        ask(client, request, |client| {
+            let parts = many(parts, part_count)?.iter().map(|it| it.part(client.avatar()));
+            Ok(Request::Transact(text(deal)?.to_owned(), parts.collect::<Result<_, _>>()?))
+        })
+    }
 }
 
 /// For a service: reserves an area for these accounts, in place of any that the same area had.

@@ -3,7 +3,7 @@
 use std::ffi::c_char;
 
 use meridian_world::{
-    self as world, Access, Account, Attachment, Control, ControlChange, Data, Edit, Emission,
+    self as world, Access, Account, Attachment, Control, ControlChange, Data, DealPart, Edit, Emission,
     Expected, Extras, ExtrasPatch, Layer, ObjectId, ObjectRules, Patch, Properties, RulesPatch,
     Tenure, Threshold, Version, ViewSettings,
 };
@@ -203,6 +203,19 @@ impl Change {
             }
         };
         Ok(Some(expected).filter(|it| *it != Expected::default()))
+    }
+
+    /// Copies it as one part of a deal.
+    ///
+    /// # Safety
+    /// Its pointers are null or valid.
+    pub unsafe fn part(&self, avatar: ObjectId) -> Result<DealPart, Problem> {
+        // SAFETY: the caller's promise.
+        let (change, expected) = unsafe { (self.copy(self.verb()?, avatar)?, self.expected()?) };
+        let world::Change { id, edit: Edit::Update(patch), expected: None } = change else {
+            return Err(Problem::invalid(c"a deal's part is an update with no expected_version"));
+        };
+        Ok(DealPart { id, expected: expected.unwrap_or_default(), patch })
     }
 
     pub fn verb(&self) -> Result<Verb, Problem> {

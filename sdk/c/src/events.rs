@@ -39,7 +39,7 @@ pub enum EventKind {
     Skipped = 7,
     /// `request` has its final answer, which is `status`, explained by `text`. If that is OK, a
     /// change made the version `value`, a read found `object`, a scan found `scan`, or a call was
-    /// answered with `payload`.
+    /// answered with `payload`. If a deal was refused for one part, `value` is that part's id.
     Answer = 8,
     /// The server at the address `text` has taken the session.
     Connected = 9,
@@ -226,6 +226,9 @@ impl Events {
         let text = self.text(cap.unwrap_or_else(|| error.to_string()));
         let event = self.add(kind);
         (event.status, event.text) = (error.into(), text);
+        if let Error::Deal(why) = error {
+            event.value = why.part.unwrap_or_default().0;
+        }
     }
 
     fn add_numbers(&mut self, kind: EventKind, numbers: impl Iterator<Item = u32>) -> &mut Event {

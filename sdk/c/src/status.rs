@@ -44,6 +44,9 @@ pub enum Status {
     OnParcel = 36,
     WrongValue = 37,
     BadCondition = 38,
+    BadDeal = 50,
+    InDeal = 51,
+    DuplicateDeal = 52,
     /// For a reason that is newer than this library.
     Closed = 100,
     ClosedMalformed = 101,
@@ -113,7 +116,7 @@ impl From<Refusal> for Status {
             WrongVersion, Superseded, Unavailable, Forbidden, OverLimit, Forgotten, UnknownParent,
             WrongParent, Cycle, GroupTooLarge, BadLayer, TooManyLayers, BadThreshold, WrongKind,
             NotInControl, BadProperty, PropertiesTooLong, BadArea, BadOutfit, BadRule, NotOwner,
-            Reserved, TooFast, Moved, OnParcel, WrongValue, BadCondition)
+            Reserved, TooFast, Moved, OnParcel, WrongValue, BadCondition, BadDeal, InDeal, DuplicateDeal)
     }
 }
 
@@ -142,6 +145,7 @@ impl From<&Error> for Status {
     fn from(error: &Error) -> Self {
         match *error {
             Error::Refused(refusal) => refusal.into(),
+            Error::Deal(why) => why.refusal.into(),
             Error::Talk(Failure::NoListener) => Self::NoListener,
             Error::Talk(Failure::Interrupted | Failure::Delivered) => Self::Interrupted,
             Error::Talk(Failure::Congested) => Self::Congested,

@@ -13,6 +13,8 @@ namespace Meridian
         public string Message;
         /// <summary>The version that a change made, which is on a majority of disks.</summary>
         public ulong Version;
+        /// <summary>If a deal was refused for one part: that part's id.</summary>
+        public ulong Part;
         /// <summary>What a read found.</summary>
         public WorldObject Object;
         /// <summary>What a scan found.</summary>
@@ -25,7 +27,8 @@ namespace Meridian
             Request = native->request;
             Status = native->status;
             Message = *native->text == 0 ? null : Marshaller.Text(native->text);
-            Version = native->value;
+            Version = Status == Status.Ok ? native->value : 0;
+            Part = Status == Status.Ok ? 0 : native->value;
             Payload = Marshaller.Span(native->payload).ToArray();
             Object = new WorldObject(&native->@object, lender);
             Scan = native->scan == null ? null : new Scan(native->scan, lender);

@@ -186,6 +186,19 @@ namespace Meridian
             return Await(request, then);
         }
 
+        /// <summary>
+        /// For a service: makes all these updates, or none. One id has one outcome, which any later call for it
+        /// is given too. A deal doesn't wait for earlier changes, so await those that it depends on.
+        /// </summary>
+        public ulong Transact(string dealId, Change[] parts, Action<Answer> then = null)
+        {
+            if (parts == null) throw new ArgumentNullException(nameof(parts));
+            ulong request;
+            try { handle.Check(Native.meridian_transact(handle.Pointer, marshaller.Copy(dealId, "the deal's id"), marshaller.Copy(parts), (UIntPtr)parts.Length, &request)); }
+            finally { marshaller.Free(); }
+            return Await(request, then);
+        }
+
         /// <summary>For a service: reserves an area for these accounts, in place of any that the same area had.</summary>
         public ulong SetParcel(Area area, string[] accounts, Action<Answer> then = null)
         {

@@ -94,6 +94,13 @@ namespace Meridian
             return native;
         }
 
+        public NativeChange* Copy(Change[] updates)
+        {
+            var copies = (NativeChange*)Allocate(updates.Length * sizeof(NativeChange));
+            for (int i = 0; i < updates.Length; i++) copies[i] = Copy(Verb.Update, updates[i]);
+            return copies;
+        }
+
         public byte** Copy(string[] texts, string name)
         {
             var copies = (byte**)Allocate(texts.Length * sizeof(byte*));

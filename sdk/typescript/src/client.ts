@@ -9,6 +9,7 @@ import {
   normalised,
   PATCH_FIELDS,
 } from "./changes.js";
+import { type DealPart, updatesOf } from "./deals.js";
 import { RefusedError, StoppedError } from "./errors.js";
 import type { ClientEvents } from "./events.js";
 import { Moves } from "./moves.js";
@@ -253,6 +254,15 @@ export class Client {
     if (!isWhole(region) || region >= columns * rows)
       throw new RefusedError("OFF_LAND", `region ${region}`);
     return (await this.#query(`region ${region}`, (n) => requests.scan(n, region))) as Scan;
+  }
+
+  /**
+   * For a service: makes all the `parts`, or none. One `dealId` has one outcome, which any later call
+   * for it is given too. A deal doesn't wait for earlier writes, so await those that it depends on.
+   */
+  async transact(dealId: string, parts: readonly DealPart[]): Promise<void> {
+    const updates = updatesOf(dealId, parts);
+    await this.#rule(`deal ${dealId}`, (n) => requests.transact(n, dealId, updates));
   }
 
   /** For a service: reserves an area for these accounts, in place of any that the same area had. */

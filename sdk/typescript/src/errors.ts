@@ -60,6 +60,12 @@ const REFUSALS = {
     38,
     "a version says nothing of private properties; name the values that you expect instead",
   ],
+  BAD_DEAL: [
+    50,
+    "a deal has an id of 1 to 64 bytes and 1 to 16 different objects; it sets only their data, properties, private properties and owners, or detaches them, and names only what is private or reserved of an avatar",
+  ],
+  IN_DEAL: [51, "a deal that is under way has the object; read it and try again"],
+  DUPLICATE_DEAL: [52, "a deal between other objects has been made with this id; choose another"],
 } as const;
 
 const CLOSE_REASONS = {
@@ -121,8 +127,10 @@ export class RefusedError extends MeridianError {
     readonly refusal: Refusal,
     subject: string,
     explanation: string = REFUSALS[refusal][1],
+    /** For a deal: the id of the part that the servers refused, if it was one part. */
+    readonly part?: number,
   ) {
-    super(`${subject}: ${explanation}`);
+    super(`${subject}${part === undefined ? "" : `, object ${part}`}: ${explanation}`);
   }
 }
 

@@ -1,6 +1,7 @@
 export type { Area, Subscription } from "./areas.js";
 export { Client } from "./client.js";
 export type { Socket } from "./connection.js";
+export type { DealPart } from "./deals.js";
 export {
   ArgumentError,
   type CloseReason,

@@ -56,6 +56,8 @@ export interface Answer<T> {
   explanation?: string;
   /** For a service's read of an id that has no object: the avatar that is logged out, with all that is saved for it. */
   saved?: T;
+  /** For a deal: the object that its refusal is about. */
+  part?: number;
 }
 
 export interface ScanPage extends Answer<Scan> {
@@ -229,6 +231,7 @@ function readScanned(message: Reader): ScanPage {
     6: (field) => (scan.avatars = field.varints()),
     9: (field) => (answer.moreFollow = field.varint() !== 0),
     11: (field) => readRuleInto(scan, field),
+    80: (field) => (answer.part = field.varint()),
     8: (field) => {
       const revoked = { avatar: 0, layers: [] as number[] };
       field.fields({

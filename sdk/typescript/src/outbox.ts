@@ -125,14 +125,14 @@ export class Outbox<T> {
     return this.#inFlight.has(number);
   }
 
-  answer({ number, outcome, explanation, saved }: Answer<T>): void {
+  answer({ number, outcome, explanation, saved, part }: Answer<T>): void {
     const waiting = this.#inFlight.get(number) ?? this.#replaced.get(number);
     if (!waiting) throw new MalformedError("an answer names a request that is not waiting for one");
     this.#inFlight.delete(number);
     if (this.#replaced.delete(number)) this.#replacedInFlight--;
     if (saved && waiting.takesSaved) waiting.resolve(saved);
     else if (isRefusal(outcome))
-      waiting.reject(new RefusedError(outcome, waiting.subject, explanation));
+      waiting.reject(new RefusedError(outcome, waiting.subject, explanation, part));
     else waiting.resolve(outcome);
   }
 

@@ -24,10 +24,10 @@ export class Pieces {
   }
 
   /** Returns the whole answer, with its last page. */
-  addPage({ number, outcome, moreFollow }: ScanPage): Answer<Scan> | undefined {
+  addPage({ number, outcome, moreFollow, part }: ScanPage): Answer<Scan> | undefined {
     const pages = this.#pages.get(number) ?? [];
     this.#pages.delete(number);
-    if (typeof outcome === "string") return { number, outcome };
+    if (typeof outcome === "string") return { number, outcome, part };
     pages.push(outcome);
     if (moreFollow) return void this.#pages.set(number, pages);
     const scan = {

@@ -10,6 +10,7 @@ import type { Change, Place } from "./world.js";
 
 const PROTOCOL = 2;
 const FIXED_64 = 1;
+const DEAL_TAG = varint((80 << 3) | 2);
 const VERBS = { update: 0, create: 1, login: 2, delete: 3, deleteWithChildren: 4, emit: 10 };
 const ACCESS_VERBS = { grant: 0, revoke: 1, withdraw: 2 };
 const CONTROL_VERBS = { set: 0, claim: 1, use: 2, release: 3 };
@@ -72,8 +73,12 @@ export function watch(it: Watch): Encoded {
 
 /** One change, as a field of a Submit. */
 export function change(sequence: number, it: Change): Encoded {
+  return changeAs(2, sequence, it);
+}
+
+function changeAs(field: number, sequence: number, it: Change): Encoded {
   const { place, sizeMm, rotation, data, expectedVersion, parent, offset } = it;
-  return message(2, [
+  return message(field, [
     ...number(1, sequence),
     ...number(2, it.id),
     ...number(3, VERBS[it.verb]),
@@ -216,6 +221,21 @@ function setRule(request: number, rule: Encoded): Encoded {
 /** Adds its `attempt` to a query that is a SetRule. A Protobuf reader joins the two parts. */
 export function withAttempt(query: Encoded, attempt: number): Encoded {
   return attempt > 0 ? query.concat(message(30, number(3, attempt))) : query;
+}
+
+export function transact(request: number, deal: string, parts: readonly Change[]): Encoded {
+  const head = number(1, request).concat(bytes(2, utf8.encode(deal)));
+  return message(80, head.concat(...parts.map((it) => changeAs(3, 0, it))));
+}
+
+/** Adds its `timestamp` to a Transact, in the same way. */
+export function withTimestamp(deal: Encoded, timestamp: Uint8Array | undefined): Encoded {
+  return deal.concat(message(80, bytes(4, timestamp ?? [])));
+}
+
+/** Whether a query is a Transact. */
+export function isDeal([low, high]: Encoded): boolean {
+  return low === DEAL_TAG[0] && high === DEAL_TAG[1];
 }
 
 export function setBudget(bytesPerS: number, spendAll: boolean, lessDetail: boolean): Encoded {

@@ -72,8 +72,13 @@ export class Sender {
     if (this.reports.isDue || this.answersRead - this.#answersReported >= REPORT_EVERY_ANSWERS) {
       this.#submit({ changes: [], timestamp: this.#namedTimestamp, isResent: false });
     }
-    for (const { encoded, isResent } of this.#rulings.take(this.#rulingWindow)) {
-      this.#connection.send(requests.withAttempt(encoded, isResent ? this.#rulings.attempts : 0));
+    this.#rulings.timestamp = this.#changes.timestamp;
+    for (const { encoded, timestamp, isResent } of this.#rulings.take(this.#rulingWindow)) {
+      this.#connection.send(
+        requests.isDeal(encoded)
+          ? requests.withTimestamp(encoded, timestamp)
+          : requests.withAttempt(encoded, isResent ? this.#rulings.attempts : 0),
+      );
     }
     for (const { encoded } of this.#queries.take(QUERY_WINDOW)) this.#connection.send(encoded);
   }

@@ -59,7 +59,7 @@ export class Session {
   readonly ownPrivate = new OwnPrivate();
   readonly changes = new Outbox<number>();
   readonly queries = new Outbox<WorldObject | Scan>();
-  /** A parcel or a ban may wait as long as a region has stopped, so none takes a read's place. */
+  /** A parcel, a ban or a deal may wait as long as a region has stopped, so none takes a read's place. */
   readonly rulings = new Outbox(this.queries);
   readonly talk = new Talk<Redirect>();
   readonly avatar: number;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use meridian_world::{
-    Account, Area, Ban, Change, Edit, Garment, Land, Lasting, Movement, ObjectId, Offset, Outfit,
+    Account, Area, Ban, Change, DealId, DealRefusal, Verdict, Edit, Garment, Land, Lasting, Movement, ObjectId, Offset, Outfit,
     Parcel, Place, Refusal, Reserved, Ruling, SavedAvatar, SavedRule, Stamp,
 };
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,7 @@ use super::{
     is_default, or_default, rotation,
 };
 
-/// A line for a parcel, a ban, or an avatar's rules or private properties.
+/// A line for a parcel, a ban, an avatar's rules or private properties, or a deal's outcome.
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub(crate) enum RuleLine {
@@ -22,6 +22,20 @@ pub(crate) enum RuleLine {
     Ban(BanFields),
     AvatarRules(AvatarFields),
     AvatarPrivate(PrivateFields),
+    Deal(DealFields),
+}
+
+/// It has either `parties` or `refused`.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct DealFields {
+    id: DealId,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    parties: Option<Whole<u32>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    refused: Option<Refusal>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    part: Option<Whole<u64>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,6 +94,12 @@ impl From<&SavedRule> for RuleLine {
             SavedRule::Ruling(Ruling::Ban(Ban { account, until_s, reason })) => {
                 Self::Ban(BanFields { account, until_s: Whole(until_s), reason })
             }
+            SavedRule::Verdict(Verdict { deal, outcome, .. }) => Self::Deal(DealFields {
+                id: deal,
+                parties: outcome.ok().map(Whole),
+                refused: outcome.err().map(|it| it.refusal),
+                part: outcome.err().and_then(|it| it.part).map(|id| Whole(id.0)),
+            }),
             SavedRule::Private(id, private) => Self::AvatarPrivate(PrivateFields {
                 id: Whole(id.0),
                 private: encode_properties(&private),
@@ -109,6 +129,14 @@ impl RuleLine {
             Self::Ban(BanFields { account, until_s: Whole(until_s), reason }) => {
                 SavedRule::Ruling(Ruling::Ban(Ban { account, until_s, reason }))
             }
+            Self::Deal(DealFields { id, parties, refused, part }) => {
+                let outcome = match (parties, refused) {
+                    (Some(Whole(parties)), None) => Ok(parties),
+                    (None, Some(refusal)) => Err(DealRefusal { refusal, part: part.map(|id| ObjectId(id.0)) }),
+                    _ => return Err("a deal has either `parties` or `refused`".to_owned()),
+                };
+                SavedRule::Verdict(Verdict { deal: id, outcome, owed: Vec::new() })
+            }
             Self::AvatarPrivate(it) => {
                 SavedRule::Private(ObjectId(it.id.0), decode_private(it.private)?)
             }
@@ -128,6 +156,7 @@ impl RuleLine {
         };
         let verdict = match &rule {
             SavedRule::Ruling(ruling) => ruling.validate(land),
+            SavedRule::Verdict(verdict) => verdict.validate(),
             SavedRule::Private(id, _) if !id.is_legal() => Err(Refusal::BadId),
             SavedRule::Private(_, private) => private.validate(),
             &SavedRule::Avatar(id, ref saved) => {

@@ -518,11 +518,11 @@ impl Client {
         self.write(Change { id, edit, expected: None })
     }
 
-    fn ask<T>(
+    pub(super) fn ask<T, E>(
         &self,
         request: impl FnOnce(&mut State) -> Result<u64, Error>,
-        waiting: fn(&mut State) -> &mut Waiting<T>,
-    ) -> Asked<T> {
+        waiting: fn(&mut State) -> &mut Waiting<T, E>,
+    ) -> Asked<T, E> {
         self.shared.act(|state| {
             let number = request(state)?;
             let (caller, answer) = oneshot::channel();
@@ -544,9 +544,12 @@ fn check_size(edit: &Edit) -> Result<(), Refusal> {
     edit.properties().into_iter().chain(edit.private()).try_for_each(Properties::validate)
 }
 
-type Asked<T> = Result<oneshot::Receiver<Result<T, Refusal>>, Error>;
+type Asked<T, E> = Result<oneshot::Receiver<Result<T, E>>, Error>;
 
-async fn answer<T>(shared: Arc<Shared>, asked: Asked<T>) -> Result<T, Error> {
+pub(super) async fn answer<T, E>(shared: Arc<Shared>, asked: Asked<T, E>) -> Result<T, Error>
+where
+    Error: From<E>,
+{
     shared.answer(asked?).await
 }
 

@@ -8,7 +8,7 @@ use std::{
 
 use futures_util::FutureExt;
 use meridian_world::{
-    HashMap, Layers, Moment, Object, ObjectId, Place, Refusal, SavedRule, Version,
+    DealRefusal, HashMap, Layers, Moment, Object, ObjectId, Place, Refusal, SavedRule, Version,
 };
 use tokio::{
     sync::{Notify, oneshot, watch},
@@ -44,6 +44,7 @@ pub(super) struct State {
     pub displacement: Displacement,
     pub reads: Waiting<Reading>,
     pub scans: Waiting<Box<Scan>>,
+    pub deals: Waiting<(), DealRefusal>,
     pub talks: Waiting<Vec<u8>, Failure>,
     welcome: Option<oneshot::Sender<Result<(), Refusal>>>,
     sockets: HashMap<ConnectionId, (JoinHandle<()>, Arc<Pipe>)>,
@@ -76,6 +77,7 @@ impl Shared {
             moves: Moves::default(),
             reads: Waiting::default(),
             scans: Waiting::default(),
+            deals: Waiting::default(),
             talks: Waiting::default(),
             welcome: Some(welcome),
             sockets: HashMap::default(),
@@ -225,6 +227,7 @@ impl State {
                     resolve(&mut self.reads, request, Ok(Reading { result, revoked, saved }))
                 }
                 Event::Scanned { request, result } => resolve(&mut self.scans, request, result),
+                Event::Dealt { request, outcome } => resolve(&mut self.deals, request, outcome),
                 Event::Talked { request, result } => resolve(&mut self.talks, request, result),
                 Event::Called(call) => self.audience.tell_or_keep(News::Called(call)),
                 Event::Message(payload) => self.audience.tell_or_keep(News::Message(payload)),
@@ -245,6 +248,7 @@ impl State {
                     self.audience.end(&error);
                     self.moves = Moves::default();
                     self.talks.clear();
+                    self.deals.clear();
                     (self.welcome, self.writes, self.reads, self.scans) = Default::default();
                 }
             }

@@ -1,11 +1,13 @@
-//! A client's calls for private properties, conditions on values, and players who may be logged out.
+//! A client's calls for private properties, conditions on values, deals, and players who may be logged out.
 
-use meridian_world::{
+use std::sync::Arc;
+
+use meridian_world::{Deal, DealPart, Verdict,
     Change, Data, Edit, Expected, Object, ObjectId, Patch, Pose, Properties, Proviso, Refusal,
     SavedRule, Version,
 };
 
-use super::driver::Reading;
+use super::{client::answer, driver::Reading};
 use crate::{Client, Error};
 
 impl Client {
@@ -31,6 +33,23 @@ impl Client {
         expected: Expected,
     ) -> impl Future<Output = Result<Version, Error>> + use<> {
         self.write_with(change, Proviso::Expected(expected))
+    }
+
+    /// For a service: makes all the `parts`, or none. It is refused as [`Error::Deal`].
+    ///
+    /// One `deal` has one outcome, which any later call for it is given too. A deal doesn't wait for this
+    /// client's earlier changes, so await those that it depends on.
+    pub fn transact(&self, deal: &str, parts: Vec<DealPart>) -> impl Future<Output = Result<(), Error>> + use<> {
+        let deal = Deal { id: deal.into(), parts };
+        let asked = self.ask(|state| state.session.transact(&deal), |state| &mut state.deals);
+        answer(Arc::clone(&self.shared), asked)
+    }
+
+    /// For an import: gives a deal the outcome that a backup has for it, unless it has one.
+    pub fn restore_verdict(&self, verdict: Verdict) -> impl Future<Output = Result<(), Error>> + use<> {
+        let asked = self.ask(|state| state.session.restore_verdict(verdict), |state| &mut state.scans);
+        let answer = answer(Arc::clone(&self.shared), asked);
+        async move { answer.await.map(drop) }
     }
 
     /// For a service or an operator: reads an avatar, logged in or not.

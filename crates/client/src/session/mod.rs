@@ -11,7 +11,7 @@ use meridian_protocol::{
     wire::{self, request::Kind},
 };
 use meridian_world::{
-    Change, CutRequest, Moment, ObjectId, Properties, Proviso, Refusal, RegionId, Ruling,
+    Change, CutRequest, Deal, Verdict, Moment, ObjectId, Properties, Proviso, Refusal, RegionId, Ruling,
     SavedRule, Stamp, World,
 };
 use prost::Message;
@@ -205,7 +205,25 @@ impl<S: Holder> Session<S> {
     ) -> Result<u64, Error> {
         self.check_room()?;
         ruling.validate_length()?;
-        let rule = Some((&SavedRule::Ruling(ruling)).into());
+        self.set_rule(&SavedRule::Ruling(ruling), ruled_after)
+    }
+
+    /// Queues a deal, and returns its request number.
+    pub fn transact(&mut self, deal: &Deal) -> Result<u64, Error> {
+        self.check_room()?;
+        deal.validate()?;
+        Ok(self.outbox.push_query(|request| Kind::Transact(wire::Transact::new(request, deal))))
+    }
+
+    /// Queues a deal's outcome from a backup, and returns its number. It is answered as a scan is.
+    pub fn restore_verdict(&mut self, verdict: Verdict) -> Result<u64, Error> {
+        self.check_room()?;
+        verdict.validate()?;
+        self.set_rule(&SavedRule::Verdict(verdict), None)
+    }
+
+    fn set_rule(&mut self, rule: &SavedRule, ruled_after: Option<Stamp>) -> Result<u64, Error> {
+        let rule = Some(rule.into());
         let unless_ruled_after = ruled_after.map(|it| it.0);
         let query = |request| wire::SetRule { request, rule, attempt: 0, unless_ruled_after };
         Ok(self.outbox.push_query(|request| Kind::SetRule(query(request))))

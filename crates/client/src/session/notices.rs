@@ -280,8 +280,11 @@ impl<S: Holder> Session<S> {
         }
         for page in notice.scans.drain(..) {
             if let Some(scanned) = self.current.as_mut().and_then(|it| it.pieces.add_page(page)) {
-                self.outbox.answer_query(scanned.request)?;
-                self.events.push_back(scanned.into());
+                let request = scanned.request;
+                self.events.push_back(match self.outbox.answer_query(request)? {
+                    Kind::Transact(_) => Event::Dealt { request, outcome: scanned.outcome_of_deal() },
+                    _ => scanned.into(),
+                });
             }
         }
         if notice.private_properties.as_ref().is_some_and(|it| self.private.take(it)) {

@@ -102,7 +102,7 @@ impl From<wire::CutPage> for CutPage {
 
 impl From<Holdings> for wire::Holdings {
     fn from(
-        Holdings { objects, lives, put_back, provenances, revoked, absent_children, rules }: Holdings,
+        Holdings { objects, lives, put_back, provenances, revoked, absent_children, rules, pledges }: Holdings,
     ) -> Self {
         let absent = |(ObjectId(parent), ObjectId(child))| wire::AbsentChild { parent, child };
         let spot = |(ObjectId(id), PutBack { place, rotation })| wire::PutBack {
@@ -119,6 +119,7 @@ impl From<Holdings> for wire::Holdings {
                 .map(|(id, it)| wire::Provenance { id: id.0, ..it.into() })
                 .collect(),
             rules: rules.iter().map(Into::into).collect(),
+            pledges: pledges.iter().map(Into::into).collect(),
             revoked: revoked.iter().map(Into::into).collect(),
             absent_children: absent_children.into_iter().map(absent).collect(),
         }
@@ -127,7 +128,7 @@ impl From<Holdings> for wire::Holdings {
 
 impl From<wire::Holdings> for Holdings {
     fn from(
-        wire::Holdings { objects, lives, put_back, provenances, revoked, absent_children, rules }: wire::Holdings,
+        wire::Holdings { objects, lives, put_back, provenances, revoked, absent_children, rules, pledges }: wire::Holdings,
     ) -> Self {
         let absent = |wire::AbsentChild { parent, child }| (ObjectId(parent), ObjectId(child));
         let spot = |wire::PutBack { id, place, rotation }| {
@@ -140,6 +141,7 @@ impl From<wire::Holdings> for Holdings {
             put_back: put_back.into_iter().map(spot).collect(),
             provenances: provenances.into_iter().map(|it| (ObjectId(it.id), it.into())).collect(),
             rules: wire::Rule::known(rules),
+            pledges: pledges.into_iter().filter_map(|it| it.try_into().ok()).collect(),
             revoked: revoked.into_iter().map(Into::into).collect(),
             absent_children: absent_children.into_iter().map(absent).collect(),
         }

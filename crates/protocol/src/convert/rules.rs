@@ -209,6 +209,7 @@ impl From<&SavedRule> for wire::Rule {
                     ..Default::default()
                 })
             }
+            SavedRule::Verdict(it) => Kind::Verdict(it.into()),
             SavedRule::Avatar(id, saved) => Kind::Avatar(wire::SavedAvatar {
                 id: id.0,
                 reserved: Some(saved.reserved.into()),
@@ -241,6 +242,7 @@ impl TryFrom<wire::Rule> for SavedRule {
                 Self::Ruling(Ruling::Ban(Ban { account: account[..].into(), until_s, reason }))
             }
             Kind::PrivateProperties(it) => Self::Private(ObjectId(it.id), gather(&it.properties)),
+            Kind::Verdict(it) => Self::Verdict(it.into()),
             Kind::Avatar(it) => {
                 let saved = SavedAvatar {
                     reserved: it.reserved.unwrap_or_default().into(),

@@ -7,6 +7,7 @@ mod chatter;
 pub(crate) mod faults;
 mod groups;
 pub(crate) mod hostile;
+mod market;
 pub(crate) mod overload;
 pub(crate) mod players;
 pub(crate) mod rights;
@@ -89,6 +90,8 @@ pub struct Scenario {
     /// The seed of the test of secrecy that goes with it, if any does.
     pub(crate) secrecy: Option<u64>,
     pub(crate) long_stop: Option<LongStop>,
+    /// How many players its market has, if its services trade.
+    pub(crate) market: Option<u64>,
 }
 
 /// How bad things get, which decides what is promised.
@@ -215,6 +218,7 @@ impl Scenario {
             overload: None,
             caps: Caps::NONE,
             secrecy: None,
+            market: None,
             long_stop,
         };
         scenario.add_features(&mut dice, seed, features);

@@ -101,6 +101,7 @@ impl Scenario {
             overload: Some(overload),
             caps: meridian_access::Caps::NONE,
             secrecy: None,
+            market: None,
             long_stop: None,
             link_bytes_per_s: None,
             stops_in_order: false,

@@ -81,6 +81,7 @@ impl Scenario {
             overload: None,
             caps: Caps::NONE,
             secrecy: None,
+            market: None,
             long_stop: None,
         }
     }

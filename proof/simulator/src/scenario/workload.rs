@@ -52,6 +52,8 @@ pub(crate) enum Cue {
     Read(ObjectId),
     /// Does whatever a hostile player, or its service, would with this luck.
     Improvise(Stage, u64),
+    /// Sends a deal, new or old, by this luck.
+    Trade(u64),
     SetBudget(u32),
     SetLessDetail(bool),
     /// Goes without logging out.

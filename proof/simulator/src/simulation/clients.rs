@@ -173,6 +173,15 @@ impl<'a> Clients<'a> {
         }
     }
 
+    pub fn session_mut(&mut self, client: usize) -> Option<&mut Session> {
+        self.all[client].session.as_mut()
+    }
+
+    /// What each region was last found to store.
+    pub fn scans(&self) -> impl Iterator<Item = &Scan> {
+        self.scanned.values().map(|it| &**it)
+    }
+
     pub fn record_scans(&self, recorder: &Recorder) {
         self.scanned
             .iter()
@@ -327,6 +336,7 @@ impl Simulation<'_> {
                 };
                 improviser.deeds().into_iter().for_each(|deed| self.do_deed(index, role, deed));
             }
+            &Cue::Trade(luck) => self.trade(index, luck),
             Cue::SetBudget(bytes_per_s) => {
                 let client = &mut clients.all[index];
                 client.session.iter_mut().for_each(|session| session.set_budget(*bytes_per_s));
@@ -517,6 +527,7 @@ impl Simulation<'_> {
                     _ => {}
                 }
             }
+            News::Dealt { request, outcome } => self.take_outcome(index, request, outcome),
             News::Talked { .. } | News::Called(_) | News::Message(_) => {
                 unreachable!("no client talks")
             }

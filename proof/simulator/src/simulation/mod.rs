@@ -24,6 +24,7 @@ mod servers;
 #[cfg(test)]
 mod stories;
 mod threads;
+mod trading;
 mod visits;
 
 use std::{
@@ -45,6 +46,7 @@ use self::{
     operator::Operator,
     pipes::Pipes,
     servers::Server,
+    trading::Trading,
 };
 use crate::{
     Coverage, Scenario, Verdict,
@@ -66,6 +68,7 @@ pub(crate) struct Simulation<'a> {
     mischief: Mischief,
     operator: Operator,
     usage: Usage,
+    trading: Option<Trading>,
     recorder: Recorder,
     complaints: Vec<String>,
     coverage: Coverage,
@@ -90,6 +93,7 @@ impl<'a> Simulation<'a> {
             mischief: Mischief::default(),
             operator: Operator::default(),
             usage: Usage::default(),
+            trading: scenario.market.map(Trading::new),
             recorder,
             complaints: Vec::new(),
             coverage: Coverage::new(),
@@ -123,6 +127,7 @@ impl<'a> Simulation<'a> {
         self.play_until(self.scenario.quiet);
         self.settle();
         self.read_back();
+        self.audit_market();
 
         for region in self.commits.divergent_regions() {
             self.complaints.push(format!("a follower of region {region} differs from its owner"));
@@ -134,7 +139,7 @@ impl<'a> Simulation<'a> {
         let recovered = self.operator.forced.clone().map(|at| (at, self.take_stock()));
         drop((self.clients, self.commits));
         Verdict {
-            history: Some(self.recorder.into_history(run)),
+            history: self.trading.is_none().then(|| self.recorder.into_history(run)),
             report: None,
             giveaway: None,
             recovered,

@@ -95,6 +95,7 @@ impl Scenario {
             overload: None,
             caps: meridian_access::Caps::NONE,
             secrecy: None,
+            market: None,
             long_stop: None,
         }
     }
