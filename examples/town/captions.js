@@ -1,7 +1,7 @@
 // The words on the picture: why each thing is seen, who the players are, and what they say.
 
 import { kindOf } from "./looks.js";
-import { countOf, GOLD } from "./purse.js";
+import { countOf, GEMS, GOLD } from "./purse.js";
 import { inMetres, IS_OPEN, NAME, toText } from "./town.js";
 
 /** One thing of each of these kinds gets a label. */
@@ -41,7 +41,8 @@ export class Captions {
 
   draw(things, scene) {
     this.#notePlace();
-    element("purse").textContent = `${countOf(GOLD, this.#player.client.privateProperties)} gold`;
+    const [gold, gems] = [GOLD, GEMS].map((it) => countOf(it, this.#player.client.privateProperties));
+    element("purse").textContent = `${gold} gold, ${gems} ${gems === 1 ? "gem" : "gems"}`;
     element("count").textContent = things.length;
     element("threshold").textContent = this.#player.client.world.threshold;
     const pixelOf = ({ x, y, z, size, object }) =>

@@ -2,6 +2,8 @@
 
 import { Client, Interpolator } from "../../sdk/typescript/bundle/meridian.js";
 import { kindOf } from "./looks.js";
+import { countOf, GEMS } from "./purse.js";
+import { BUY, GEM_PRICE, OFFER } from "./trade.js";
 import { HAT, HEAD, IS_OPEN, LEASE, NAME, PRICES, START } from "./town.js";
 import { beside, distance, inMetres, toBytes, toPlace, toRotation, toText } from "./town.js";
 
@@ -12,7 +14,7 @@ const MIDDLE = 1;
 const HAND = { x: 0.45, y: -0.35, z: 0 };
 const IN_VIEW = { x: 1.7, y: -0.6, z: 0.4 };
 /** How near something must be to be used. */
-const REACH = { cup: 4, tram: 10, shop: 6 };
+const REACH = { cup: 4, tram: 10, shop: 6, player: 4 };
 
 /**
  * This tab's avatar id, which outlives a reload. A real world's login service would choose it, and
@@ -48,6 +50,8 @@ export class Player {
   #cup;
   /** While a claim is unanswered: the pose in which it was made, as JSON. */
   #claimedFrom;
+  /** The avatars that have offered it a gem. */
+  #sellers = new Set();
   /** A closing page may still hear from its server, but can ask nothing more. */
   #hasLeft = false;
 
@@ -67,6 +71,7 @@ export class Player {
       if (parent === id) this.#cup = { id: cup, term: control.term };
       else this.client.release(cup, control.term).catch(console.warn);
     });
+    this.client.on("message", (seller) => this.#sellers.add(Number(toText(seller))));
     // Only a frame shows that cup, so the spot is kept through any reload before one.
     this.client.on("frame", () => {
       if (!this.#hasLeft && !this.#claimedFrom) delete sessionStorage.spot;
@@ -138,11 +143,22 @@ export class Player {
     if (tram) return { text: "board the tram", act: () => this.#board(tram) };
     if (this.#cup) return { text: "put the cup down", act: () => this.#putDown() };
     if (cup) return { text: "pick up the cup", act: () => this.#pickUp(cup.object.id) };
-    if (!nearest("shop")) return;
     const order = (word) => async () => toText(await this.client.call(toBytes(word)));
+    if (!nearest("shop")) return this.#trade(nearest("player")?.object, order);
     return this.client.objects.get(this.id)?.outfit?.has(HEAD)
       ? { text: `rent the plot for ${PRICES[LEASE]} gold`, act: order(LEASE) }
       : { text: `get a hat for ${PRICES[HAT]} gold`, act: order(HAT) };
+  }
+
+  #trade(other, order) {
+    if (!other) return;
+    const [id, name] = [other.id, toText(other.properties.get(NAME))];
+    if (this.#sellers.has(id)) {
+      const act = () => order(`${BUY} ${id}`)().finally(() => this.#sellers.delete(id));
+      return { text: `buy ${name}'s gem for ${GEM_PRICE} gold`, act };
+    }
+    if (countOf(GEMS, this.client.privateProperties) < 1) return;
+    return { text: `offer ${name} a gem for ${GEM_PRICE} gold`, act: order(`${OFFER} ${id}`) };
   }
 
   #walk(ahead, left, things) {

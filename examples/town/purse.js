@@ -2,10 +2,10 @@
 
 /** @import { Avatar, Client, Patch, Properties } from "../../sdk/typescript/dist/index.js" */
 
-/** The number of a private property. */
-export const GOLD = 0;
+/** The numbers of private properties. */
+export const [GOLD, GEMS] = [0, 1];
 /** What a player has until the service first writes it. @type {Record<number, number>} */
-const AT_FIRST = { [GOLD]: 100 };
+const AT_FIRST = { [GOLD]: 100, [GEMS]: 3 };
 
 /** @param {number} what @param {Properties} values */
 export const countOf = (what, values) =>

@@ -5,6 +5,7 @@
 
 import { Client } from "../../sdk/typescript/bundle/meridian.js";
 import { charge } from "./purse.js";
+import { BUY, buyGem, OFFER, offerGem } from "./trade.js";
 import { DOORWAY, GARDEN, GARDEN_LAYER, IS_OPEN, NAME, START, TRACK } from "./town.js";
 import { HAT, HEAD, LEASE, PLOT, PRICES, SHOP } from "./town.js";
 import { distance, inMetres, toBytes, toPlace, toRotation, toText } from "./town.js";
@@ -75,7 +76,10 @@ function drive(client, id, lead) {
 
 /** Answers a player's call, in words for that player. */
 async function keepShop(client, { account, avatar, payload }) {
-  if (toText(payload) === HAT) {
+  const [word, other] = toText(payload).split(" ");
+  if (word === OFFER) return offerGem(client, avatar, Number(other));
+  if (word === BUY) return buyGem(client, avatar, Number(other));
+  if (word === HAT) {
     const buyer = await client.readAvatar(avatar);
     if (buyer.outfit?.has(HEAD)) return "You wear a hat already.";
     const hat = { data: toBytes("hat"), sizeMm: 700, offset: toPlace({ x: 0, y: 0, z: 0.8 }) };
@@ -84,7 +88,7 @@ async function keepShop(client, { account, avatar, payload }) {
     const problem = await charge(client, buyer, PRICES[HAT], goods);
     return problem ?? "You wear a hat. It is a part of your avatar, so it comes and goes with you.";
   }
-  if (toText(payload) !== LEASE) return "The shop has no such thing.";
+  if (word !== LEASE) return "The shop has no such thing.";
   // Of two who ask at once, the second must find the plot let.
   lastLease = lastLease.catch(() => {}).then(() => lease(client, account, avatar));
   return lastLease;

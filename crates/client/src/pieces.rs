@@ -35,7 +35,7 @@ impl Pieces {
             part,
         } = page;
         let mut all =
-            Scanned { request, refusal, cut, ..self.scans.remove(&request).unwrap_or_default() };
+            Scanned { request, refusal, cut, part, ..self.scans.remove(&request).unwrap_or_default() };
         all.owned.extend(owned);
         all.departed.extend(departed);
         all.away.extend(away);

@@ -9,7 +9,7 @@ use meridian_protocol::{
     wire::{self, Notice, request::Kind},
 };
 use meridian_world::{
-    Access, Change, Control, ControlChange, Data, Edit, Emission, Expected, Extras, ExtrasPatch,
+    Access, Change, Control, ControlChange, Data, Deal, DealPart, DealRefusal, Edit, Emission, Expected, Extras, ExtrasPatch,
     Layer, Layers, Object, ObjectId, Offset, Patch, Place, Pose, Private, Properties, Proviso,
     Refusal, Reserved, Rotation, RulesPatch, SavedAvatar, SavedRule, Tenure, Version, ViewSettings,
     World,
@@ -230,6 +230,24 @@ fn private_properties_conditions_and_locks_are_encoded_as_the_vectors_say() {
     let mut message = Vec::new();
     join_notice(&notice, &mut message);
     check("notice_economy", &message);
+}
+
+#[test]
+fn a_deal_and_its_refusal_are_encoded_as_the_vectors_say() {
+    let expected = Expected { owner: Some(Some("ada".into())), ..Expected::default() };
+    let parts = vec![
+        DealPart { id: ObjectId(7), expected, patch: Patch::detach() },
+        DealPart { id: ObjectId(8), expected: Expected::default(), patch: Patch::of_private([(63, [1])]) },
+    ];
+    let deal = Deal { id: "vente à 3".into(), parts };
+    let transact = wire::Transact::new(1, &deal);
+    assert_eq!(transact.clone().try_into(), Ok(deal));
+    check("transact", &wire::Request { kind: Some(Kind::Transact(transact)) }.encode_to_vec());
+
+    let why = DealRefusal { refusal: Refusal::InDeal, part: Some(ObjectId(8)) };
+    let mut message = Vec::new();
+    join_notice(&Notice { scans: vec![wire::Scanned::of_deal(1, Err(why))], ..Notice::default() }, &mut message);
+    check("refused_deal", &message);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-// Private properties, conditions on values, and players who are logged out.
+// Private properties, conditions on values, deals, and players who are logged out.
 #include "game.h"
 
 #define UPDATE(game, ...) make(game, (MeridianChange){__VA_ARGS__})
@@ -88,12 +88,40 @@ static void an_owner_and_a_lock(Game *service, Game *ada) {
   CHECK(meridian_submit(service->client, &deletion, NULL) == MERIDIAN_STATUS_INVALID_ARGUMENT);
 }
 
+static Answer transact(Game *game, const char *deal, const MeridianChange *parts) {
+  uint64_t request;
+  OK(meridian_transact(game->client, deal, parts, 3, &request));
+  return await(game, request);
+}
+
+static void a_trade(Game *service, Game *ada, Game *bob) {
+  MeridianChange parts[] = {
+      {FOR_AVATAR(ADA), GOLD_WAS("15"), GOLD_IS("20")},
+      {FOR_AVATAR(BOB), GOLD_WAS(""), GOLD_IS("-5")},
+      {.id = SWORD, .fields = MERIDIAN_FIELD_OWNER | MERIDIAN_FIELD_EXPECTED_OWNER, .expected_owner = "eve", .owner = "bob"},
+  };
+  Answer refused = transact(service, "first", parts);
+  CHECK(refused.status == MERIDIAN_STATUS_WRONG_VALUE && refused.version == SWORD);
+  parts[2].expected_owner = "ada";
+  CHECK(transact(service, "first", parts).status == MERIDIAN_STATUS_WRONG_VALUE);
+  CHECK(transact(bob, "second", parts).status == MERIDIAN_STATUS_FORBIDDEN);
+  OK(transact(service, "second", parts).status);
+  OK(transact(service, "second", parts).status);
+  UNTIL(ada, has_gold(ada, "20"));
+  UNTIL(bob, has_gold(bob, "-5"));
+  OK(ask(meridian_read, service, SWORD));
+  CHECK(!strcmp(last.owner, "bob"));
+  parts[2] = (MeridianChange){.verb = MERIDIAN_VERB_DELETE, .id = SWORD};
+  CHECK(meridian_transact(service->client, "third", parts, 3, NULL) == MERIDIAN_STATUS_INVALID_ARGUMENT);
+}
+
 int main(void) {
   Game *service = open_with((MeridianOptions){0}, "SERVICE");
   a_player_that_is_logged_out(service);
   Game *ada = log_in("ADA", ADA, HERE), *bob = log_in("BOB", BOB, HERE);
   a_purchase(service, ada, bob);
   an_owner_and_a_lock(service, ada);
+  a_trade(service, ada, bob);
   close_game(service);
   close_game(ada);
   close_game(bob);

@@ -12,6 +12,7 @@ static MeridianStatus status_named(const char *text) {
   NAMED(BAD_OUTFIT);
   NAMED(TOO_MANY_LAYERS);
   NAMED(BAD_RULE);
+  NAMED(BAD_DEAL);
   NAMED(TOO_LONG);
   NAMED(OFF_LAND);
   CHECK(!"the refusal is known");
@@ -39,6 +40,11 @@ static MeridianStatus ask(MeridianClient *client, const char *kind, size_t size,
   MeridianProperty property = {.value = bytes};
   MeridianGarment garment = {.size_mm = 1, .data = bytes};
   MeridianChange change = {.id = CUP};
+  static MeridianChange parts[5000];
+  for (size_t i = 0; i < 5000; i++) parts[i] = (MeridianChange){.id = CUP + i};
+  if (IS("part")) parts->private_properties = &property, parts->private_property_count = 1;
+  if (IS("deal") || IS("parts") || IS("part"))
+    return meridian_transact(client, IS("deal") ? text : "sale", parts, IS("parts") ? size : 1, request);
   if (IS("data") || IS("layers") || IS("first-owner"))
     change = (MeridianChange){.verb = MERIDIAN_VERB_CREATE, .id = 3, .fields = PLACED, .size_mm = 1};
   if (IS("event")) change.verb = MERIDIAN_VERB_EMIT;

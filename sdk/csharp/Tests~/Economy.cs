@@ -1,4 +1,4 @@
-// Private properties, conditions on values, and players who are logged out.
+// Private properties, conditions on values, deals, and players who are logged out.
 
 using System;
 using Meridian;
@@ -19,6 +19,7 @@ static class Economy
         bob = Open(new Change { Id = Bob, Place = Here, SizeMm = 1800 }, "BOB");
         APurchase();
         AnOwnerAndALock();
+        ATrade();
     }
 
     /// <summary>What an answer says, taken while its object is still lent.</summary>
@@ -53,12 +54,25 @@ static class Economy
         Until(() => Text(ada.PrivateProperty(Gold)) == "20" && bob.Sees(Ada));
         ulong changed = 0;
         ada.PrivatePropertiesChanged += bits => changed = bits;
-        bob.PrivatePropertiesChanged += bits => Check(false);
         Check(StatusOf(then => service.Update(Payment(Ada, "20", "15"), then)) == Status.Ok);
         Until(() => changed == 1ul << Gold);
         Check(Text(ada.PrivateProperty(Gold)) == "15" && GoldOf(Ada) == "15");
+        Check(bob.PrivateProperty(Gold).IsEmpty);
         Check(Await(then => bob.Read(Ada, then), it => it.Object.Rules.PrivatePropertyMask) == 0);
         Check(StatusOf(then => ada.Update(new Change { Id = Ada, PrivateProperties = Purse("99") }, then)) == Status.Forbidden);
+    }
+
+    static void ATrade()
+    {
+        Change[] parts = { Payment(Ada, "15", "20"), Payment(Bob, "", "-5"), new Change { Id = Sword, Owner = "bob", Expected = { Owner = "eve" } } };
+        Check(Await(then => service.Transact("first", parts, then), it => it.Status == Status.WrongValue && it.Part == Sword));
+        parts[2].Expected.Owner = "ada";
+        Check(StatusOf(then => service.Transact("first", parts, then)) == Status.WrongValue);
+        Check(StatusOf(then => bob.Transact("second", parts, then)) == Status.Forbidden);
+        Check(StatusOf(then => service.Transact("second", parts, then)) == Status.Ok);
+        Check(StatusOf(then => service.Transact("second", parts, then)) == Status.Ok);
+        Check(GoldOf(Ada) == "20" && GoldOf(Bob) == "-5");
+        Check(Await(then => service.Read(Sword, then), it => it.Object.Rules.Owner) == "bob");
     }
 
     static void AnOwnerAndALock()

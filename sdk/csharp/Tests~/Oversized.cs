@@ -64,6 +64,9 @@ static class Oversized
             case "reason": return client.Ban("eve", DateTimeOffset.MinValue, text, then);
             case "tenant": return client.SetParcel(area, new[] { text }, then);
             case "tenants": return client.SetParcel(area, Enumerable.Repeat("ada", size).ToArray(), then);
+            case "deal": return client.Transact(text, new[] { new Change { Id = Cup } }, then);
+            case "parts": return client.Transact("sale", Enumerable.Range(1, size).Select(it => new Change { Id = (ulong)it }).ToArray(), then);
+            case "part": return client.Transact("sale", new[] { new Change { Id = Cup, PrivateProperties = new[] { new Property(0, bytes) } } }, then);
             case "call": return client.Call(bytes, then);
             case "message": return client.Send("ada", bytes, then);
             case "addressee": return client.Send(text, new byte[0], then);

@@ -1,4 +1,4 @@
-// Private properties, conditions on values and players who are logged out, against real servers.
+// Private properties, conditions on values, deals and players who are logged out, against real servers.
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
@@ -120,4 +120,57 @@ test("a condition that is wrong or misspelt is refused by name", PATIENCE, async
   const { version, owner, privateProperties } = await ada.read(SWORD);
   assert.deepEqual([version, owner, privateProperties?.get(GOLD)?.[0]], [1, "ada", 7]);
   await service.delete(SWORD, { expected: { owner: "ada", ...purse(7) } });
+});
+
+const payment = (id: number, before: number, after: number) => ({
+  id,
+  expected: purse(before),
+  patch: { isForAvatar: true, ...purse(after) },
+});
+
+test("deals that are under way when their server dies are each made once", PATIENCE, async (t) => {
+  const { cluster, service, goldOf } = await openGame(t, 3);
+  const buyers = Array.from({ length: 100 }, (_, nth) => 2 * nth + 1);
+  const everyone = buyers.flatMap((it) => [it, it + 1]);
+  await Promise.all(everyone.map((id) => service.update(id, { isForAvatar: true, ...purse(10) })));
+
+  const deals = [];
+  for (const buyer of buyers) {
+    const deal = service.transact(`sale ${buyer}`, [payment(buyer, 10, 7), payment(buyer + 1, 10, 13)]);
+    // A deal is given up if the failover takes a busy machine too long.
+    deals.push(deal.then(() => [7, 13], (error) => (assert.equal(error.refusal, "UNAVAILABLE"), [10, 10])));
+    await sleep(1, 0, t);
+    if (buyer === 101) cluster.kill(service.server!);
+  }
+  const told = (await Promise.all(deals)).flat();
+  assert.ok(told.includes(7));
+  assert.deepEqual(await Promise.all(everyone.map(goldOf)), told);
+});
+
+test("a deal that is wrong is refused by name, and changes nothing", PATIENCE, async (t) => {
+  const { service, logIn, goldOf } = await openGame(t, 1);
+  const ada = await logIn("ada", ADA);
+  await service.update(ADA, purse(10));
+  await service.transact("made", [{ id: BOB, patch: { isForAvatar: true, ...purse(1) } }]);
+  const pay = payment(ADA, 10, 7);
+  let count = 0;
+  const beside = (part: object) => () => service.transact(`${++count}`, [pay, part as typeof pay]);
+  for (const [request, expected] of [
+    [beside(payment(BOB, 2, 5)), { ...refusal("WRONG_VALUE"), part: BOB, message: /^deal 1, object 2: / }],
+    [beside({ id: SWORD }), { ...refusal("UNKNOWN_ID"), part: SWORD }],
+    [beside(pay), { ...refusal("BAD_DEAL"), part: ADA }],
+    [beside({ id: BOB, patch: { isForAvatar: true, properties: { 1: Uint8Array.of(1) } } }), refusal("BAD_DEAL")],
+    [beside({ id: SWORD, patch: { parent: ADA } }), refusal("BAD_DEAL")],
+    [beside({ id: SWORD, patch: { place: HERE } }), /parts\[1\].patch has no field place/],
+    [beside({ id: SWORD, expect: {} }), /parts\[1\] has no field expect/],
+    [() => service.transact("", [pay]), refusal("BAD_DEAL")],
+    [() => service.transact(7 as never, [pay]), /the deal's id must be a string/],
+    [() => service.transact("empty", []), refusal("BAD_DEAL")],
+    [() => service.transact("made", [pay]), refusal("DUPLICATE_DEAL")],
+    [() => ada.transact("theft", [pay]), refusal("FORBIDDEN")],
+  ] as const) {
+    await assert.rejects(request, expected, `${request}`);
+  }
+  assert.deepEqual([await goldOf(ADA), await goldOf(BOB)], [10, 1]);
+  await service.transact("theft", [pay]);
 });

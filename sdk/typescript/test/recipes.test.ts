@@ -32,6 +32,7 @@ const RULES = {
 const ECONOMY = {
   "economy/gold": "The game reads 100\nAda has 100\nBob reads undefined\n",
   "economy/purchase": "WRONG_VALUE\nAda has 70 left\n",
+  "economy/trade": "It is bob's, who has 70 left\n",
   "economy/lock": "RESERVED\nRESERVED\n",
 };
 

@@ -197,6 +197,15 @@ test("a visitor does all that the town offers", PATIENCE, async (t) => {
     await says(page, "purse", /^70 gold/);
   });
 
+  await t.test("one player sells the other a gem", async () => {
+    for (const it of [page, other]) await it.getByRole("button", { name: "the towers" }).click();
+    await pressE("a gem for 15 gold");
+    await says(other, "choice", `buy ${name}'s gem for 15 gold`);
+    await other.keyboard.press("e");
+    await says(other, "purse", "5 gold, 4 gems");
+    await says(page, "purse", "85 gold, 2 gems");
+  });
+
   await t.test("a double E claims a cup once", async () => {
     await goTo("a cup");
     await says(page, "choice", "pick up the cup");

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { updatesOf } from "../src/deals.js";
 import { MalformedError } from "../src/errors.js";
 import { readNotice } from "../src/notices.js";
 import { OwnPrivate } from "../src/properties.js";
@@ -299,6 +300,17 @@ test("private properties, conditions and locks are as the vectors say", () => {
     [saved.place, saved.properties, saved.privateProperties],
     [POSE.place, purse(2), purse(1)],
   );
+});
+
+test("a deal and its refusal are as the vectors say", () => {
+  const parts = updatesOf("vente à 3", [
+    { id: 7, expected: { owner: "ada" }, patch: { parent: null } },
+    { id: 8, patch: { privateProperties: { 63: bytes(1) } } },
+  ]);
+  assert.equal(hex(requests.transact(1, "vente à 3", parts)), vector("transact"));
+  assert.deepEqual(readNotice(unhex(vector("refused_deal"))).scans, [
+    { number: 1, outcome: "IN_DEAL", part: 8 },
+  ]);
 });
 
 test("private properties are news only if they are newer, and differ", () => {

@@ -1,39 +1,39 @@
-//! Private properties, conditions on values, and players who are logged out.
+//! Private properties, conditions on values, deals, and players who are logged out.
 
 use std::time::Duration;
 
 use meridian_client::{
-    Change, Client, Config, Edit, Emission, Expected, News, ObjectId, Patch, Place, Properties,
+    Change, Client, Config, DealPart, DealRefusal, Error, Edit, Emission, Expected, News, ObjectId, Patch, Place, Properties,
     Refusal, Version,
 };
 
 use crate::town::*;
 
-pub const ADA: ObjectId = ObjectId(1);
-pub const BOB: ObjectId = ObjectId(2);
-pub const SWORD: ObjectId = ObjectId(10);
+const ADA: ObjectId = ObjectId(1);
+const BOB: ObjectId = ObjectId(2);
+const SWORD: ObjectId = ObjectId(10);
 const GOLD: u8 = 63;
 
 fn purse(gold: u8) -> Properties {
     [(GOLD, [gold])].into_iter().collect()
 }
 
-pub fn having(gold: u8) -> Expected {
+fn having(gold: u8) -> Expected {
     Expected { private: purse(gold), ..Expected::default() }
 }
 
-pub fn giving(gold: u8) -> Patch {
+fn giving(gold: u8) -> Patch {
     let mut patch = Patch::of_private([(GOLD, [gold])]);
     patch.extras.get_or_insert_default().rules.is_for_avatar = true;
     patch
 }
 
-pub async fn gold_of(service: &Client, avatar: ObjectId) -> Option<u8> {
+async fn gold_of(service: &Client, avatar: ObjectId) -> Option<u8> {
     let avatar = service.read_avatar(avatar).await.unwrap();
     avatar.data.extras().rules.private.get(GOLD).first().copied()
 }
 
-pub fn player(town: &Town, name: &str, ObjectId(id): ObjectId) -> Config {
+fn player(town: &Town, name: &str, ObjectId(id): ObjectId) -> Config {
     Config {
         token: format!(r#"{{"sub":"{name}","role":"player","avatar":{id}}}"#),
         ..town.config()
@@ -108,4 +108,36 @@ async fn a_request_that_makes_no_sense_is_refused_by_name_and_the_session_goes_o
         assert_eq!(outcome, Some(refusal.into()));
     }
     assert_eq!(service.read(SWORD).await.unwrap().version, Version(1));
+}
+
+#[tokio::test]
+async fn a_sword_is_sold_out_of_a_players_hand_to_one_who_is_logged_out() {
+    let town = Town::start(3);
+    let service = town.connect().await;
+    let (_ada, mut news) = town.log_in_with(player(&town, "ada", ADA), ADA, FAR).await;
+    service.create_child(SWORD, ADA, person(Place::new(0, 0, 500)), b"").await.unwrap();
+    for id in [ADA, BOB] {
+        service.update(id, giving(10)).await.unwrap();
+    }
+    let mut patch = Patch::detach();
+    patch.extras.get_or_insert_default().rules.owner = Some(Some("bob".into()));
+    let parts = |bobs_gold| {
+        vec![
+            DealPart { id: ADA, expected: having(10), patch: giving(13) },
+            DealPart { id: BOB, expected: having(bobs_gold), patch: giving(7) },
+            DealPart { id: SWORD, expected: Expected::default(), patch: patch.clone() },
+        ]
+    };
+    let why = DealRefusal { refusal: Refusal::WrongValue, part: Some(BOB) };
+    assert_eq!(service.transact("first", parts(9)).await, Err(Error::Deal(why)));
+    assert_eq!(gold_of(&service, ADA).await, Some(10));
+
+    let other = town.connect().await;
+    let both = tokio::join!(service.transact("second", parts(10)), other.transact("second", parts(10)));
+    assert_eq!(both, (Ok(()), Ok(())));
+    assert_eq!([gold_of(&service, ADA).await, gold_of(&service, BOB).await], [Some(13), Some(7)]);
+    let sword = service.read(SWORD).await.unwrap();
+    assert_eq!((sword.version, sword.data.parent()), (Version(2), None));
+    assert_eq!(sword.data.extras().rules.owner, Some("bob".into()));
+    until(&mut news, |it| *it == News::PrivateProperties(purse(13))).await;
 }

@@ -1,7 +1,7 @@
 //! The cases of `sdk/oversized.txt`, which the tests of every SDK read, and those that only Rust can write.
 
 use meridian_client::{
-    Account, Area, Change, Client, Data, Edit, Error, Expected, Extras, Garment, Layer, ObjectId,
+    Account, Area, Change, Client, Data, DealPart, Edit, Error, Expected, Extras, Garment, Layer, ObjectId,
     Patch, Refusal, RegionId, RulesPatch,
 };
 
@@ -19,6 +19,7 @@ async fn ask(client: &Client, kind: &str, size: usize) -> Result<(), Error> {
     let text = "x".repeat(size);
     let (bytes, name) = (text.as_bytes(), Some(Account::from(&*text)));
     let area = Area { min: [0, 0], max: [1000, 1000] };
+    let part = |id| DealPart { id: ObjectId(id), ..DealPart::default() };
     match kind {
         "data" => client.create(ObjectId(3), person(HERE), bytes).await.map(drop),
         "event" => client.emit(CUP, bytes, None).await.map(drop),
@@ -54,6 +55,12 @@ async fn ask(client: &Client, kind: &str, size: usize) -> Result<(), Error> {
         "reason" => client.ban("eve", 0, &text).await,
         "tenant" => client.set_parcel(area, &[&text]).await,
         "tenants" => client.set_parcel(area, &vec!["ada"; size]).await,
+        "deal" => client.transact(&text, vec![part(CUP.0)]).await,
+        "parts" => client.transact("sale", (1..=size as u64).map(part).collect()).await,
+        "part" => {
+            let patch = Patch::of_private([(0, bytes)]);
+            client.transact("sale", vec![DealPart { patch, ..part(CUP.0) }]).await
+        }
         "call" => client.call(bytes).await.map(drop),
         "message" => client.send("ada", bytes).await,
         "addressee" => client.send(&*text, b"").await,
@@ -72,6 +79,7 @@ async fn an_oversized_request_is_refused_by_name_and_the_session_goes_on() {
         let [kind, size, refusal] = Vec::from_iter(case.split(' '))[..] else { panic!("{case}") };
         let name = match soon(ask(&client, kind, size.parse().unwrap())).await {
             Err(Error::Refused(it)) => format!("{it:?}"),
+            Err(Error::Deal(it)) => format!("{:?}", it.refusal),
             Err(Error::Talk(it)) => format!("{it:?}"),
             other => panic!("{case}: {other:?}"),
         };

@@ -1,0 +1,204 @@
+//! The steps of a deal, taken late, twice, or not at all.
+
+mod kit;
+
+use kit::{town::*, *};
+use meridian_region::{Answer, Command, DealAnswer, DealStep, Operation, Roll};
+use meridian_world::{
+    DealId, DealPart, Edit, Expected, Extras, ObjectId, Patch, Refusal, Reserved, Stamp, Verdict,
+};
+
+const GOLD: u8 = 0;
+/// One of Ada's ids.
+const SWORD: u64 = ADA + 1;
+
+fn deal() -> DealId {
+    "sale".into()
+}
+
+fn giving(gold: u8) -> Patch {
+    let mut patch = Patch::of_private([(GOLD, [gold])]);
+    patch.extras.get_or_insert_default().rules.is_for_avatar = true;
+    patch
+}
+
+fn payment(id: u64, before: u8, after: u8) -> DealPart {
+    let expected = Expected { private: [(GOLD, [before])].into_iter().collect(), ..Expected::default() };
+    DealPart { id: ObjectId(id), expected, patch: giving(after) }
+}
+
+fn part(id: u64, edit: Edit) -> DealPart {
+    let Edit::Update(patch) = edit else { unreachable!() };
+    DealPart { id: ObjectId(id), expected: Expected::default(), patch }
+}
+
+/// Ada and Bob have 10 gold each.
+fn market() -> Town {
+    let mut town = Town { has_caps: false, ..Town::new() };
+    [ADA, BOB].into_iter().for_each(|it| town.service(it, Edit::Update(giving(10))));
+    town
+}
+
+fn take(town: &mut Town, step: DealStep) -> DealAnswer {
+    match serve(&mut town.stage.regions, 0, Operation::Deal(step.into())) {
+        Answer::Dealt(it) => *it,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn pledge(town: &mut Town, part: DealPart) -> Result<(ObjectId, Stamp), Refusal> {
+    let id = part.id;
+    let DealAnswer::Pledged(given) = take(town, DealStep::Pledge(deal(), part)) else { unreachable!() };
+    Ok((id, given?))
+}
+
+/// Proposes to make the deal.
+fn decide(town: &mut Town, owed: &[(ObjectId, Stamp)]) -> Verdict {
+    let proposal = Verdict { deal: deal(), outcome: Ok(0), owed: owed.into() };
+    let DealAnswer::Decided(verdict) = take(town, DealStep::Decide(proposal, Stamp(0))) else { unreachable!() };
+    verdict
+}
+
+fn finish(town: &mut Town, pledges: &[(ObjectId, Stamp)]) -> Result<(), Refusal> {
+    let verdict = decide(town, pledges);
+    for step in DealStep::settling(&verdict, pledges) {
+        assert_eq!(take(town, step), DealAnswer::Done);
+    }
+    verdict.outcome.map(drop).map_err(|it| it.refusal)
+}
+
+/// Ada pays Bob 3.
+fn pledge_both(town: &mut Town) -> [(ObjectId, Stamp); 2] {
+    [payment(ADA, 10, 7), payment(BOB, 10, 13)].map(|it| pledge(town, it).unwrap())
+}
+
+fn gold(town: &mut Town) -> [u8; 2] {
+    [ADA, BOB].map(|id| {
+        let read = Operation::ReadWithRevocations(ObjectId(id));
+        let Answer::ReadWithRevocations(it) = serve(&mut town.stage.regions, 0, read) else { unreachable!() };
+        it.object.unwrap().data.extras().rules.private.get(GOLD)[0]
+    })
+}
+
+/// Lets a minute pass, and carries the checks of one roll call to their ends.
+fn sweep(town: &mut Town) {
+    let regions = &mut town.stage.regions;
+    regions.iter_mut().for_each(|it| wait(it, 1));
+    let roll_call = Command::RollCall { roll: Roll::new(Vec::new(), GRACE_MS), checks_holders: true };
+    let mut commands = Vec::from_iter(WIDE.regions().map(|it| (it, roll_call.clone())));
+    while let Some((to, command)) = commands.pop() {
+        commands.extend(commit(&mut regions[to.index()], &command).passed_on);
+    }
+}
+
+#[test]
+fn a_pledge_goes_with_its_player_over_a_border_and_through_a_logout() {
+    let mut town = market();
+    let pledges = pledge_both(&mut town);
+    town.by(ADA, ADA, go(1500)).unwrap();
+    town.by(BOB, BOB, Edit::Delete).unwrap();
+    assert_eq!(finish(&mut town, &pledges), Ok(()));
+    town.by(BOB, BOB, login(100)).unwrap();
+    assert_eq!(gold(&mut town), [7, 13]);
+}
+
+#[test]
+fn a_deal_that_is_sent_again_is_not_made_again_even_if_its_values_have_recurred() {
+    let mut town = market();
+    let first = pledge_both(&mut town);
+    assert_eq!(pledge_both(&mut town), first);
+    finish(&mut town, &first).unwrap();
+    [ADA, BOB].into_iter().for_each(|it| town.service(it, Edit::Update(giving(10))));
+
+    let late = pledge_both(&mut town);
+    assert_eq!(finish(&mut town, &late), Ok(()));
+    assert_eq!(gold(&mut town), [10, 10]);
+    town.service(ADA, Edit::Update(giving(1)));
+}
+
+#[test]
+fn regions_give_up_a_deal_that_has_no_verdict_and_its_thawed_server_is_told_so() {
+    let mut town = market();
+    let pledges = pledge_both(&mut town);
+    sweep(&mut town);
+    town.service(ADA, Edit::Update(giving(1)));
+    assert_eq!(finish(&mut town, &pledges), Err(Refusal::Unavailable));
+    assert_eq!(gold(&mut town), [1, 10]);
+}
+
+#[test]
+fn regions_finish_a_deal_that_has_a_verdict() {
+    let mut town = market();
+    town.by(BOB, BOB, go(1500)).unwrap();
+    let pledges = pledge_both(&mut town);
+    decide(&mut town, &pledges);
+    sweep(&mut town);
+    assert_eq!(gold(&mut town), [7, 13]);
+    assert_eq!(decide(&mut town, &[]).owed, []);
+}
+
+#[test]
+fn a_verdict_outlasts_its_hour_while_it_is_owed_and_is_then_forgotten_and_never_made_afresh() {
+    let mut town = market();
+    let pledges = pledge_both(&mut town);
+    let verdict = decide(&mut town, &pledges);
+    let pass = |town: &mut Town, minutes| town.stage.regions.iter_mut().for_each(|it| wait(it, minutes));
+    pass(&mut town, 120);
+    assert_eq!(finish(&mut town, &pledges), Ok(()));
+    take(&mut town, DealStep::Close(verdict));
+    pass(&mut town, 1);
+    assert_eq!(finish(&mut town, &[]), Err(Refusal::Forgotten));
+    pass(&mut town, 60);
+    assert_eq!(finish(&mut town, &[]), Err(Refusal::Forgotten));
+}
+
+#[test]
+fn a_closed_verdict_is_kept_for_an_hour_and_then_costs_nothing() {
+    let mut town = market();
+    let ids = |town: &Town| town.stage.regions.iter().map(|it| it.id_count()).sum::<usize>();
+    let before = ids(&town);
+    decide(&mut town, &[]);
+    for (minutes, more) in [(60, 1), (1, 0)] {
+        town.stage.regions.iter_mut().for_each(|it| wait(it, minutes));
+        assert_eq!(ids(&town), before + more);
+    }
+}
+
+#[test]
+fn only_what_a_pledge_names_is_kept_from_other_changes() {
+    let mut town = market();
+    town.by(ADA, SWORD, create(100)).unwrap();
+    town.by(ADA, SWORD + 1, create(100)).unwrap();
+    town.by(ADA, SWORD, hang(SWORD + 1, 1)).unwrap();
+    let pledges = [payment(ADA, 10, 7), part(SWORD, sell_to(Some("bob")))].map(|it| pledge(&mut town, it).unwrap());
+
+    assert_eq!(town.edit(ADA, Edit::Update(giving(1))), Err(Refusal::InDeal));
+    assert_eq!(town.edit(SWORD, sell_to(None)), Err(Refusal::InDeal));
+    assert_eq!(town.edit(SWORD, Edit::Delete), Err(Refusal::InDeal));
+    assert_eq!(town.by(ADA, SWORD, Edit::Delete), Err(Refusal::Reserved));
+    let other = DealStep::Pledge("other".into(), payment(ADA, 10, 9));
+    assert_eq!(take(&mut town, other), DealAnswer::Pledged(Err(Refusal::InDeal)));
+    town.service(ADA, Edit::Update(Patch::of_private([(GOLD + 1, [1])])));
+    town.by(ADA, ADA, property(GOLD, b"public")).unwrap();
+    town.by(ADA, SWORD + 1, Edit::DeleteWithChildren).unwrap();
+
+    finish(&mut town, &pledges).unwrap();
+    assert_eq!(town.read(SWORD).data.extras().rules.owner, Some("bob".into()));
+}
+
+#[test]
+fn a_player_cannot_take_the_room_that_a_pledge_needs_nor_undo_it_by_a_login() {
+    let mut town = market();
+    assert_eq!(pledge(&mut town, part(ADA, property(1, &[1; 2000]))), Err(Refusal::BadDeal));
+    let reserve = |properties| extras(move |it| it.rules.reserved = Some(Reserved { properties, ..Reserved::NONE }));
+    town.service(ADA, reserve(1 << 1));
+    let pledges = [pledge(&mut town, part(ADA, property(1, &[1; 2000]))).unwrap()];
+
+    let full = Extras { properties: [(2, [2; 3000])].into_iter().collect(), ..Extras::NONE };
+    assert_eq!(town.by(ADA, ADA, property(2, &[2; 3000])), Err(Refusal::Reserved));
+    assert_eq!(town.by(ADA, ADA, login_with(full)), Err(Refusal::Reserved));
+    assert_eq!(town.edit(ADA, reserve(0)), Err(Refusal::InDeal));
+    town.by(ADA, ADA, login(100)).unwrap();
+    finish(&mut town, &pledges).unwrap();
+    assert_eq!(town.read(ADA).data.extras().properties.get(1), [1; 2000]);
+}
