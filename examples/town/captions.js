@@ -41,7 +41,9 @@ export class Captions {
 
   draw(things, scene) {
     this.#notePlace();
-    const [gold, gems] = [GOLD, GEMS].map((it) => countOf(it, this.#player.client.privateProperties));
+    const [gold, gems] = [GOLD, GEMS].map((it) =>
+      countOf(it, this.#player.client.privateProperties),
+    );
     element("purse").textContent = `${gold} gold, ${gems} ${gems === 1 ? "gem" : "gems"}`;
     element("count").textContent = things.length;
     element("threshold").textContent = this.#player.client.world.threshold;

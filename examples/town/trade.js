@@ -22,8 +22,11 @@ export async function buyGem(service, buyerId, sellerId) {
   const offer = offers.get(sellerId);
   if (offer?.buyer !== buyerId) return "That offer has lapsed.";
   offers.delete(sellerId);
-  const [buyer, seller] = await Promise.all([buyerId, sellerId].map((it) => service.readAvatar(it)));
-  if (countOf(GOLD, buyer.privateProperties) < GEM_PRICE) return `You need ${GEM_PRICE} gold for that.`;
+  const [buyer, seller] = await Promise.all(
+    [buyerId, sellerId].map((it) => service.readAvatar(it)),
+  );
+  if (countOf(GOLD, buyer.privateProperties) < GEM_PRICE)
+    return `You need ${GEM_PRICE} gold for that.`;
   if (countOf(GEMS, seller.privateProperties) < 1) return "The seller has no gem left.";
   const parts = [
     adding(buyer, { [GOLD]: -GEM_PRICE, [GEMS]: 1 }),
@@ -31,6 +34,7 @@ export async function buyGem(service, buyerId, sellerId) {
   ];
   return service.transact(offer.dealId, parts).then(
     () => "The gem and the gold changed hands in one deal. No failure could have parted them.",
-    (error) => (error.refusal ? "The deal fell through, and changed nothing." : Promise.reject(error)),
+    (error) =>
+      error.refusal ? "The deal fell through, and changed nothing." : Promise.reject(error),
   );
 }

@@ -15,7 +15,10 @@ export interface DealPart {
   readonly id: number;
   readonly expected?: Expected;
   /** Of an avatar, a deal may name only what is private or reserved. */
-  readonly patch?: Pick<Patch, "data" | "properties" | "privateProperties" | "owner" | "isForAvatar"> & {
+  readonly patch?: Pick<
+    Patch,
+    "data" | "properties" | "privateProperties" | "owner" | "isForAvatar"
+  > & {
     /** Takes an object off its parent, such as out of its seller's hand. */
     readonly parent?: null;
   };
@@ -30,7 +33,11 @@ export function updatesOf(deal: string, parts: readonly DealPart[]): Change[] {
     throw new RefusedError("BAD_DEAL", `the parts of deal ${deal}`);
   }
   return Array.from(parts, (part, at) => {
-    const { id, expected, patch = {} } = fieldsOf(`parts[${at}]`, part, ["id", "expected", "patch"]);
+    const {
+      id,
+      expected,
+      patch = {},
+    } = fieldsOf(`parts[${at}]`, part, ["id", "expected", "patch"]);
     const fields = fieldsOf(`parts[${at}].patch`, patch, PATCH_FIELDS);
     return normalised({ ...fields, expected, verb: "update", id });
   });

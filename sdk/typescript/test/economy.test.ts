@@ -136,9 +136,17 @@ test("deals that are under way when their server dies are each made once", PATIE
 
   const deals = [];
   for (const buyer of buyers) {
-    const deal = service.transact(`sale ${buyer}`, [payment(buyer, 10, 7), payment(buyer + 1, 10, 13)]);
+    const deal = service.transact(`sale ${buyer}`, [
+      payment(buyer, 10, 7),
+      payment(buyer + 1, 10, 13),
+    ]);
     // A deal is given up if the failover takes a busy machine too long.
-    deals.push(deal.then(() => [7, 13], (error) => (assert.equal(error.refusal, "UNAVAILABLE"), [10, 10])));
+    deals.push(
+      deal.then(
+        () => [7, 13],
+        (error) => (assert.equal(error.refusal, "UNAVAILABLE"), [10, 10]),
+      ),
+    );
     await sleep(1, 0, t);
     if (buyer === 101) cluster.kill(service.server!);
   }
@@ -156,10 +164,16 @@ test("a deal that is wrong is refused by name, and changes nothing", PATIENCE, a
   let count = 0;
   const beside = (part: object) => () => service.transact(`${++count}`, [pay, part as typeof pay]);
   for (const [request, expected] of [
-    [beside(payment(BOB, 2, 5)), { ...refusal("WRONG_VALUE"), part: BOB, message: /^deal 1, object 2: / }],
+    [
+      beside(payment(BOB, 2, 5)),
+      { ...refusal("WRONG_VALUE"), part: BOB, message: /^deal 1, object 2: / },
+    ],
     [beside({ id: SWORD }), { ...refusal("UNKNOWN_ID"), part: SWORD }],
     [beside(pay), { ...refusal("BAD_DEAL"), part: ADA }],
-    [beside({ id: BOB, patch: { isForAvatar: true, properties: { 1: Uint8Array.of(1) } } }), refusal("BAD_DEAL")],
+    [
+      beside({ id: BOB, patch: { isForAvatar: true, properties: { 1: Uint8Array.of(1) } } }),
+      refusal("BAD_DEAL"),
+    ],
     [beside({ id: SWORD, patch: { parent: ADA } }), refusal("BAD_DEAL")],
     [beside({ id: SWORD, patch: { place: HERE } }), /parts\[1\].patch has no field place/],
     [beside({ id: SWORD, expect: {} }), /parts\[1\] has no field expect/],

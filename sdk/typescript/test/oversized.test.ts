@@ -29,7 +29,11 @@ function ask(client: Client, kind: string, size: number): Promise<unknown> {
     tenant: () => client.setParcel(AREA, [text]),
     tenants: () => client.setParcel(AREA, Array(size).fill("ada")),
     deal: () => client.transact(text, [{ id: CUP }]),
-    parts: () => client.transact("sale", Array.from(data, (_, at) => ({ id: at + 1 }))),
+    parts: () =>
+      client.transact(
+        "sale",
+        Array.from(data, (_, at) => ({ id: at + 1 })),
+      ),
     part: () => client.transact("sale", [{ id: CUP, patch: { privateProperties: { 0: data } } }]),
     call: () => client.call(data),
     message: () => client.send({ account: "ada" }, data),

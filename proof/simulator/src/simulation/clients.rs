@@ -177,11 +177,6 @@ impl<'a> Clients<'a> {
         self.all[client].session.as_mut()
     }
 
-    /// What each region was last found to store.
-    pub fn scans(&self) -> impl Iterator<Item = &Scan> {
-        self.scanned.values().map(|it| &**it)
-    }
-
     pub fn record_scans(&self, recorder: &Recorder) {
         self.scanned
             .iter()

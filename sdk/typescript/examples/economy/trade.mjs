@@ -4,7 +4,10 @@ import { adding, goldIn } from "./purse.mjs";
 
 /** @param {string} dealId @param {{ id: number, account: string }[]} parties @param {number} item @param {number} price */
 async function trade(dealId, [from, to], item, price) {
-  const [seller, buyer] = await Promise.all([service.readAvatar(from.id), service.readAvatar(to.id)]);
+  const [seller, buyer] = await Promise.all([
+    service.readAvatar(from.id),
+    service.readAvatar(to.id),
+  ]);
   if (goldIn(buyer.privateProperties) < price) throw new Error("too little gold");
   await service.transact(dealId, [
     adding(buyer, -price),
@@ -13,7 +16,10 @@ async function trade(dealId, [from, to], item, price) {
   ]);
 }
 
-const [ada, bob] = [{ id: 9_000_240, account: "ada" }, { id: 9_000_245, account: "bob" }];
+const [ada, bob] = [
+  { id: 9_000_240, account: "ada" },
+  { id: 9_000_245, account: "bob" },
+];
 const [player, sword] = [await logIn("ada", ada.id), 9_000_241];
 await service.create({ id: sword, place, sizeMm: 900, owner: "ada" });
 await service.update(bob.id, adding(await service.readAvatar(bob.id), 100).patch);
