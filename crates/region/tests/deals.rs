@@ -140,6 +140,8 @@ fn regions_finish_a_deal_that_has_a_verdict() {
 #[test]
 fn a_verdict_outlasts_its_hour_while_it_is_owed_and_is_then_forgotten_and_never_made_afresh() {
     let mut town = market();
+    // No region can finish it alone, and the checks that they pass on are lost.
+    town.by(BOB, BOB, go(1500)).unwrap();
     let pledges = pledge_both(&mut town);
     let verdict = decide(&mut town, &pledges);
     let pass = |town: &mut Town, minutes| town.stage.regions.iter_mut().for_each(|it| wait(it, minutes));

@@ -68,6 +68,9 @@ enum MeridianStatus
   MERIDIAN_STATUS_ON_PARCEL = 36,
   MERIDIAN_STATUS_WRONG_VALUE = 37,
   MERIDIAN_STATUS_BAD_CONDITION = 38,
+  MERIDIAN_STATUS_BAD_DEAL = 50,
+  MERIDIAN_STATUS_IN_DEAL = 51,
+  MERIDIAN_STATUS_DUPLICATE_DEAL = 52,
   // For a reason that is newer than this library.
   MERIDIAN_STATUS_CLOSED = 100,
   MERIDIAN_STATUS_CLOSED_MALFORMED = 101,
@@ -148,7 +151,7 @@ enum MeridianEventKind
   MERIDIAN_EVENT_KIND_SKIPPED = 7,
   // `request` has its final answer, which is `status`, explained by `text`. If that is OK, a
   // change made the version `value`, a read found `object`, a scan found `scan`, or a call was
-  // answered with `payload`.
+  // answered with `payload`. If a deal was refused for one part, `value` is that part's id.
   MERIDIAN_EVENT_KIND_ANSWER = 8,
   // The server at the address `text` has taken the session.
   MERIDIAN_EVENT_KIND_CONNECTED = 9,
@@ -668,6 +671,14 @@ MeridianStatus meridian_read_avatar(struct MeridianClient *client,
 
 // Asks for all that one region stores. Regions are counted row by row from 0.
 MeridianStatus meridian_scan(struct MeridianClient *client, uint32_t region, uint64_t *request);
+
+// For a service: makes all these updates, or none. One `deal` has one outcome, which any later call for it
+// is given too. A deal doesn't wait for earlier changes, so await those that it depends on.
+MeridianStatus meridian_transact(struct MeridianClient *client,
+                                 const char *deal,
+                                 const struct MeridianChange *parts,
+                                 size_t part_count,
+                                 uint64_t *request);
 
 // For a service: reserves an area for these accounts, in place of any that the same area had.
 MeridianStatus meridian_set_parcel(struct MeridianClient *client,

@@ -109,6 +109,13 @@ namespace Meridian
         internal static extern Status meridian_scan(void* client, uint region, ulong* request);
 
         /// <summary>
+        ///  For a service: makes all these updates, or none. One `deal` has one outcome, which any later call for it
+        ///  is given too. A deal doesn't wait for earlier changes, so await those that it depends on.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "meridian_transact", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status meridian_transact(void* client, byte* deal, NativeChange* parts, System.UIntPtr part_count, ulong* request);
+
+        /// <summary>
         ///  For a service: reserves an area for these accounts, in place of any that the same area had.
         /// </summary>
         [DllImport(__DllName, EntryPoint = "meridian_set_parcel", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
@@ -822,7 +829,7 @@ namespace Meridian
         /// <summary>
         ///  `request` has its final answer, which is `status`, explained by `text`. If that is OK, a
         ///  change made the version `value`, a read found `object`, a scan found `scan`, or a call was
-        ///  answered with `payload`.
+        ///  answered with `payload`. If a deal was refused for one part, `value` is that part's id.
         /// </summary>
         Answer = 8,
         /// <summary>
@@ -947,6 +954,9 @@ namespace Meridian
         OnParcel = 36,
         WrongValue = 37,
         BadCondition = 38,
+        BadDeal = 50,
+        InDeal = 51,
+        DuplicateDeal = 52,
         /// <summary>
         ///  For a reason that is newer than this library.
         /// </summary>

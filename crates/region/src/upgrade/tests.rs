@@ -20,8 +20,12 @@ const DROPPED: [&str; 9] = [
     "cargo",
 ];
 /// Those that only the current format has, as a conversion leaves them.
-const ADDED: [&str; 3] =
-    [", has_lost_nothing: false", ", recovery: [Stamp(0), Stamp(0)]", ", private: None"];
+const ADDED: [&str; 4] = [
+    ", has_lost_nothing: false",
+    ", recovery: [Stamp(0), Stamp(0)]",
+    ", private: None",
+    ", dealings: Dealings { pledge: None, verdicts: [] }",
+];
 
 /// Each is a snapshot, an entry, and the snapshot after that.
 #[expect(clippy::disallowed_methods, reason = "the recorded files are another crate's")]
