@@ -4,7 +4,7 @@ use meridian_protocol::wire::{self, close::Reason};
 use meridian_world::Refusal;
 
 /// More than any of the protocol's codes.
-const CODES: usize = 40;
+const CODES: usize = 64;
 
 #[derive(Clone, Copy, Debug)]
 struct ByCode([u64; CODES]);
@@ -70,4 +70,15 @@ fn by_name<Code: TryFrom<i32>>(
 ) -> impl Iterator<Item = (&'static str, u64)> {
     let named = move |(code, count)| Some((name(&Code::try_from(code).ok()?), count));
     (0..).zip(counts).skip(1).filter_map(named)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_code_has_a_counter() {
+        let is_known = |code| wire::Refusal::try_from(code).is_ok() || Reason::try_from(code).is_ok();
+        assert_eq!((CODES as i32..10_000).find(|&code| is_known(code)), None);
+    }
 }
