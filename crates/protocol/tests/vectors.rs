@@ -201,7 +201,7 @@ fn private_properties_conditions_and_locks_are_encoded_as_the_vectors_say() {
     let edit = Edit::Update(ExtrasPatch { rules, ..ExtrasPatch::default() }.into());
     let expected = Expected { properties: values(&[2]), private: values(&[3]), owner: Some(None) };
     let change = wire::Change {
-        proviso: Some(wire::Proviso::from(&Proviso::Expected(expected)).into()),
+        proviso: Some(wire::Proviso::from(&Proviso::Expected(expected))),
         ..wire::Change::new(1, &Change { id: ObjectId(7), edit, expected: None })
     };
     let submit = Kind::Submit(wire::Submit { changes: vec![change], ..Default::default() });
@@ -222,11 +222,8 @@ fn private_properties_conditions_and_locks_are_encoded_as_the_vectors_say() {
         saved: saved.iter().map(Into::into).collect(),
     };
     let own = wire::PrivateProperties::new(ObjectId(7), Version(2), &private);
-    let notice = Notice {
-        readings: vec![reading],
-        private_properties: Some(own.into()),
-        ..Notice::default()
-    };
+    let notice =
+        Notice { readings: vec![reading], private_properties: Some(own), ..Notice::default() };
     let mut message = Vec::new();
     join_notice(&notice, &mut message);
     check("notice_economy", &message);
