@@ -12,7 +12,8 @@ use meridian_world::{
 };
 
 use crate::{
-    Export, ExportError, Item, Revoked, Rules, TempFileError, deals::OpenDeals, item::FIRST_LIFE, sorter::Sorter,
+    Export, ExportError, Item, Revoked, Rules, TempFileError, deals::OpenDeals, item::FIRST_LIFE,
+    sorter::Sorter,
 };
 
 pub(crate) struct Assembly {
@@ -44,8 +45,16 @@ struct Groups {
 impl Assembly {
     pub fn new(land: Land) -> Self {
         let (revoked, rules, deals, travellers, awaited, ancestors) = Default::default();
-        let groups =
-            Groups { land, items: Sorter::new(), revoked, rules, deals, travellers, awaited, ancestors };
+        let groups = Groups {
+            land,
+            items: Sorter::new(),
+            revoked,
+            rules,
+            deals,
+            travellers,
+            awaited,
+            ancestors,
+        };
         Self {
             handoffs: Sorter::new(),
             admitted: Sorter::new(),
@@ -106,7 +115,8 @@ fn channel(source: RegionId, target: RegionId) -> u64 {
 
 impl Groups {
     fn add(&mut self, mut holdings: Holdings) -> Result<(), TempFileError> {
-        let Holdings { objects, lives, revoked, absent_children, rules, pledges, .. } = &mut holdings;
+        let Holdings { objects, lives, revoked, absent_children, rules, pledges, .. } =
+            &mut holdings;
         lives.iter_mut().filter(|life| life.0 == 0).for_each(|life| *life = FIRST_LIFE);
         let mut wanted = HashSet::from_iter(absent_children.iter().map(|&(parent, _)| parent));
         for object in objects.iter().rev() {

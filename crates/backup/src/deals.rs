@@ -74,7 +74,9 @@ fn make(part: &DealPart, item: &mut Item) {
 }
 
 fn make_for_avatar(DealPart { id, patch, .. }: &DealPart, rules: &mut Rules) {
-    if let Some(SavedRule::Avatar(_, saved)) = rules.remove(&SavedRule::Avatar(*id, SavedAvatar::default())) {
+    if let Some(SavedRule::Avatar(_, saved)) =
+        rules.remove(&SavedRule::Avatar(*id, SavedAvatar::default()))
+    {
         rules.insert(SavedRule::Avatar(*id, saved.after(patch)));
     }
     let mut private = match rules.remove(&SavedRule::Private(*id, Properties::NONE)) {

@@ -50,7 +50,9 @@ pub enum ImportError {
     Incomplete { taken: Vec<ObjectId>, crowded: Vec<ObjectId>, imported: Box<Imported> },
     #[error("stopped at object {0} ({1}); the same command goes on from here")]
     Interrupted(ObjectId, Error),
-    #[error("stopped at a parcel, a ban or a deal's outcome ({0}); the same command goes on from here")]
+    #[error(
+        "stopped at a parcel, a ban or a deal's outcome ({0}); the same command goes on from here"
+    )]
     Ruling(Error),
     #[error(
         "stopped at {0}, before any object was created: so much has happened since the import began \

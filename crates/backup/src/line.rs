@@ -78,7 +78,13 @@ fn parse<'a, T: Deserialize<'a>>(text: &'a str) -> Result<T, String> {
 struct Kind {
     format: Option<Whole<u32>>,
     revoked: Option<IgnoredAny>,
-    #[serde(rename = "parcel", alias = "ban", alias = "avatar_rules", alias = "avatar_private", alias = "deal")]
+    #[serde(
+        rename = "parcel",
+        alias = "ban",
+        alias = "avatar_rules",
+        alias = "avatar_private",
+        alias = "deal"
+    )]
     rule: Option<IgnoredAny>,
 }
 

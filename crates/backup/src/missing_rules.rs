@@ -82,7 +82,11 @@ impl MissingRules {
         let Self { rulings, avatars, private, verdicts, undelivered } = self;
         // These come first, or a deal that is sent again could be made a second time.
         let answers = stream::iter(verdicts).map(|it| client.restore_verdict(it));
-        answers.buffered(VERDICTS_AT_ONCE).try_collect::<()>().await.map_err(ImportError::Ruling)?;
+        answers
+            .buffered(VERDICTS_AT_ONCE)
+            .try_collect::<()>()
+            .await
+            .map_err(ImportError::Ruling)?;
         let Outcome { mut crowded, overtaken: mut taken, .. } =
             update(client, &avatars, world).await?;
         taken.retain(|id| avatars[id].gives_anything());

@@ -144,7 +144,9 @@ impl<'a> Pipeline<'a> {
                 self.outcome.fallbacks += 1;
                 self.send(Step { change: *fallback, fallback: None }, None);
             }
-            (Err(Error::Refused(Refusal::Unavailable | Refusal::InDeal)), fallback) if is_patient() => {
+            (Err(Error::Refused(Refusal::Unavailable | Refusal::InDeal)), fallback)
+                if is_patient() =>
+            {
                 if let Some(Refusals { last, .. }) = refusals
                     && last.elapsed() < REPEAT_EVERY
                 {

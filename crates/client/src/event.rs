@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use meridian_protocol::wire;
 use meridian_world::{
-    CutAnswer, DealRefusal, Layers, Object, ObjectId, Outcome, Properties, Refusal, RegionId, SavedRule,
+    CutAnswer, DealRefusal, Layers, Object, ObjectId, Outcome, Properties, Refusal, RegionId,
+    SavedRule,
 };
 
 use crate::{Call, CloseReason, Error, Failure};

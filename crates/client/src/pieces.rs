@@ -34,8 +34,13 @@ impl Pieces {
             cut,
             part,
         } = page;
-        let mut all =
-            Scanned { request, refusal, cut, part, ..self.scans.remove(&request).unwrap_or_default() };
+        let mut all = Scanned {
+            request,
+            refusal,
+            cut,
+            part,
+            ..self.scans.remove(&request).unwrap_or_default()
+        };
         all.owned.extend(owned);
         all.departed.extend(departed);
         all.away.extend(away);

@@ -9,10 +9,10 @@ use meridian_protocol::{
     wire::{self, Notice, request::Kind},
 };
 use meridian_world::{
-    Access, Change, Control, ControlChange, Data, Deal, DealPart, DealRefusal, Edit, Emission, Expected, Extras, ExtrasPatch,
-    Layer, Layers, Object, ObjectId, Offset, Patch, Place, Pose, Private, Properties, Proviso,
-    Refusal, Reserved, Rotation, RulesPatch, SavedAvatar, SavedRule, Tenure, Version, ViewSettings,
-    World,
+    Access, Change, Control, ControlChange, Data, Deal, DealPart, DealRefusal, Edit, Emission,
+    Expected, Extras, ExtrasPatch, Layer, Layers, Object, ObjectId, Offset, Patch, Place, Pose,
+    Private, Properties, Proviso, Refusal, Reserved, Rotation, RulesPatch, SavedAvatar, SavedRule,
+    Tenure, Version, ViewSettings, World,
 };
 use prost::Message;
 
@@ -234,7 +234,11 @@ fn a_deal_and_its_refusal_are_encoded_as_the_vectors_say() {
     let expected = Expected { owner: Some(Some("ada".into())), ..Expected::default() };
     let parts = vec![
         DealPart { id: ObjectId(7), expected, patch: Patch::detach() },
-        DealPart { id: ObjectId(8), expected: Expected::default(), patch: Patch::of_private([(63, [1])]) },
+        DealPart {
+            id: ObjectId(8),
+            expected: Expected::default(),
+            patch: Patch::of_private([(63, [1])]),
+        },
     ];
     let deal = Deal { id: "vente à 3".into(), parts };
     let transact = wire::Transact::new(1, &deal);
@@ -243,7 +247,10 @@ fn a_deal_and_its_refusal_are_encoded_as_the_vectors_say() {
 
     let why = DealRefusal { refusal: Refusal::InDeal, part: Some(ObjectId(8)) };
     let mut message = Vec::new();
-    join_notice(&Notice { scans: vec![wire::Scanned::of_deal(1, Err(why))], ..Notice::default() }, &mut message);
+    join_notice(
+        &Notice { scans: vec![wire::Scanned::of_deal(1, Err(why))], ..Notice::default() },
+        &mut message,
+    );
     check("refused_deal", &message);
 }
 

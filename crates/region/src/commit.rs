@@ -185,7 +185,8 @@ impl<E: Effects> Commit<'_, E> {
         if let Some(proviso) = &attempt.submission.proviso {
             proviso::check(attempt, proviso, forest)?;
         }
-        Permit::grant(attempt, forest, site).inspect_err(|_| DealCheck::start_for(self, attempt.id()))
+        Permit::grant(attempt, forest, site)
+            .inspect_err(|_| DealCheck::start_for(self, attempt.id()))
     }
 
     /// An update of a logged-out avatar may pin it to where it last was.

@@ -12,8 +12,8 @@
 use std::{num::NonZeroU32, ops::Range, time::Duration};
 
 use meridian_world::{
-    CutId, CutPage, HashMap, Holdings, Layers, Object, ObjectId, Pledge, Provenance, PutBack, RegionId,
-    SavedRule, Stamp, UnconfirmedHandoff, Version,
+    CutId, CutPage, HashMap, Holdings, Layers, Object, ObjectId, Pledge, Provenance, PutBack,
+    RegionId, SavedRule, Stamp, UnconfirmedHandoff, Version,
 };
 
 use crate::{

@@ -108,7 +108,9 @@ fn touches(attempt: Attempt, record: &Record, part: &DealPart) -> bool {
         Edit::Create(..) => return true,
         // What is reserved takes the place of whatever a player's login names.
         Edit::Login(..) if attempt.player().is_some() => return false,
-        Edit::Login(_, data) => (!data.is_empty(), data.extras().rules.reserved != Reserved::NONE, false),
+        Edit::Login(_, data) => {
+            (!data.is_empty(), data.extras().rules.reserved != Reserved::NONE, false)
+        }
         Edit::Update(patch) => {
             let rules = patch.extras.as_ref().map(|it| &it.rules);
             let sets_reserved = rules.is_some_and(|it| it.reserved.is_some());
@@ -158,7 +160,8 @@ impl Named {
     fn by(DealPart { expected, patch, .. }: &DealPart) -> Self {
         let extras = patch.extras.as_deref();
         Self {
-            properties: numbers(extras.map(|it| &it.properties)) | numbers(Some(&expected.properties)),
+            properties: numbers(extras.map(|it| &it.properties))
+                | numbers(Some(&expected.properties)),
             private: numbers(extras.map(|it| &it.rules.private)) | numbers(Some(&expected.private)),
             owner: expected.owner.is_some() || extras.is_some_and(|it| it.rules.owner.is_some()),
             is_for_avatar: extras.is_some_and(|it| it.rules.is_for_avatar),

@@ -142,7 +142,8 @@ impl Saved {
 
     /// What is left once the id is no longer an avatar's.
     pub fn revocations_alone(&self) -> Self {
-        let (revoked, dealings) = (self.layers().cloned().unwrap_or_default(), self.dealings().clone());
+        let (revoked, dealings) =
+            (self.layers().cloned().unwrap_or_default(), self.dealings().clone());
         Self::new(Parts { revoked, dealings, ..Parts::default() })
     }
 

@@ -23,7 +23,8 @@ fn giving(gold: u8) -> Patch {
 }
 
 fn payment(id: u64, before: u8, after: u8) -> DealPart {
-    let expected = Expected { private: [(GOLD, [before])].into_iter().collect(), ..Expected::default() };
+    let expected =
+        Expected { private: [(GOLD, [before])].into_iter().collect(), ..Expected::default() };
     DealPart { id: ObjectId(id), expected, patch: giving(after) }
 }
 
@@ -48,14 +49,18 @@ fn take(town: &mut Town, step: DealStep) -> DealAnswer {
 
 fn pledge(town: &mut Town, part: DealPart) -> Result<(ObjectId, Stamp), Refusal> {
     let id = part.id;
-    let DealAnswer::Pledged(given) = take(town, DealStep::Pledge(deal(), part)) else { unreachable!() };
+    let DealAnswer::Pledged(given) = take(town, DealStep::Pledge(deal(), part)) else {
+        unreachable!()
+    };
     Ok((id, given?))
 }
 
 /// Proposes to make the deal.
 fn decide(town: &mut Town, owed: &[(ObjectId, Stamp)]) -> Verdict {
     let proposal = Verdict { deal: deal(), outcome: Ok(0), owed: owed.into() };
-    let DealAnswer::Decided(verdict) = take(town, DealStep::Decide(proposal, Stamp(0))) else { unreachable!() };
+    let DealAnswer::Decided(verdict) = take(town, DealStep::Decide(proposal, Stamp(0))) else {
+        unreachable!()
+    };
     verdict
 }
 
@@ -75,7 +80,9 @@ fn pledge_both(town: &mut Town) -> [(ObjectId, Stamp); 2] {
 fn gold(town: &mut Town) -> [u8; 2] {
     [ADA, BOB].map(|id| {
         let read = Operation::ReadWithRevocations(ObjectId(id));
-        let Answer::ReadWithRevocations(it) = serve(&mut town.stage.regions, 0, read) else { unreachable!() };
+        let Answer::ReadWithRevocations(it) = serve(&mut town.stage.regions, 0, read) else {
+            unreachable!()
+        };
         it.object.unwrap().data.extras().rules.private.get(GOLD)[0]
     })
 }
@@ -84,7 +91,8 @@ fn gold(town: &mut Town) -> [u8; 2] {
 fn sweep(town: &mut Town) {
     let regions = &mut town.stage.regions;
     regions.iter_mut().for_each(|it| wait(it, 1));
-    let roll_call = Command::RollCall { roll: Roll::new(Vec::new(), GRACE_MS), checks_holders: true };
+    let roll_call =
+        Command::RollCall { roll: Roll::new(Vec::new(), GRACE_MS), checks_holders: true };
     let mut commands = Vec::from_iter(WIDE.regions().map(|it| (it, roll_call.clone())));
     while let Some((to, command)) = commands.pop() {
         commands.extend(commit(&mut regions[to.index()], &command).passed_on);
@@ -144,7 +152,8 @@ fn a_verdict_outlasts_its_hour_while_it_is_owed_and_is_then_forgotten_and_never_
     town.by(BOB, BOB, go(1500)).unwrap();
     let pledges = pledge_both(&mut town);
     let verdict = decide(&mut town, &pledges);
-    let pass = |town: &mut Town, minutes| town.stage.regions.iter_mut().for_each(|it| wait(it, minutes));
+    let pass =
+        |town: &mut Town, minutes| town.stage.regions.iter_mut().for_each(|it| wait(it, minutes));
     pass(&mut town, 120);
     assert_eq!(finish(&mut town, &pledges), Ok(()));
     take(&mut town, DealStep::Close(verdict));
@@ -172,7 +181,8 @@ fn only_what_a_pledge_names_is_kept_from_other_changes() {
     town.by(ADA, SWORD, create(100)).unwrap();
     town.by(ADA, SWORD + 1, create(100)).unwrap();
     town.by(ADA, SWORD, hang(SWORD + 1, 1)).unwrap();
-    let pledges = [payment(ADA, 10, 7), part(SWORD, sell_to(Some("bob")))].map(|it| pledge(&mut town, it).unwrap());
+    let pledges = [payment(ADA, 10, 7), part(SWORD, sell_to(Some("bob")))]
+        .map(|it| pledge(&mut town, it).unwrap());
 
     assert_eq!(town.edit(ADA, Edit::Update(giving(1))), Err(Refusal::InDeal));
     assert_eq!(town.edit(SWORD, sell_to(None)), Err(Refusal::InDeal));
@@ -192,7 +202,9 @@ fn only_what_a_pledge_names_is_kept_from_other_changes() {
 fn a_player_cannot_take_the_room_that_a_pledge_needs_nor_undo_it_by_a_login() {
     let mut town = market();
     assert_eq!(pledge(&mut town, part(ADA, property(1, &[1; 2000]))), Err(Refusal::BadDeal));
-    let reserve = |properties| extras(move |it| it.rules.reserved = Some(Reserved { properties, ..Reserved::NONE }));
+    let reserve = |properties| {
+        extras(move |it| it.rules.reserved = Some(Reserved { properties, ..Reserved::NONE }))
+    };
     town.service(ADA, reserve(1 << 1));
     let pledges = [pledge(&mut town, part(ADA, property(1, &[1; 2000]))).unwrap()];
 

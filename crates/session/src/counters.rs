@@ -78,7 +78,8 @@ mod tests {
 
     #[test]
     fn every_code_has_a_counter() {
-        let is_known = |code| wire::Refusal::try_from(code).is_ok() || Reason::try_from(code).is_ok();
+        let is_known =
+            |code| wire::Refusal::try_from(code).is_ok() || Reason::try_from(code).is_ok();
         assert_eq!((CODES as i32..10_000).find(|&code| is_known(code)), None);
     }
 }

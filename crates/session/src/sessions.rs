@@ -159,7 +159,8 @@ impl<O: Outlet> Sessions<O> {
 
     fn hear_of_deal(&mut self, now: Moment, question: (u64, DealStep), answer: Option<Answer>) {
         let answer = if let Some(Answer::Dealt(it)) = answer { Some(*it) } else { None };
-        if let Some(((to, request), outcome)) = self.shared.dealer.handle_answer(now, question, answer)
+        if let Some(((to, request), outcome)) =
+            self.shared.dealer.handle_answer(now, question, answer)
             && let Some((session, line)) = self.table.get_mut(to).and_then(Connection::session_mut)
         {
             session.answer_deal(request, outcome, &mut line.notice, &mut self.shared.counters);

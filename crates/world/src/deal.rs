@@ -8,8 +8,8 @@ use std::{fmt, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attachment, Change, Edit, Expected, ExtrasPatch, MAX_DATA_BYTES, ObjectId, Patch,
-    Refusal, RulesPatch, Stamp,
+    Attachment, Change, Edit, Expected, ExtrasPatch, MAX_DATA_BYTES, ObjectId, Patch, Refusal,
+    RulesPatch, Stamp,
 };
 
 /// The most objects and avatars in one deal.

@@ -80,7 +80,8 @@ impl Market {
         let seller = self.books.owner_of(item);
         let buyer = ObjectId(1 + (seller.0 + (luck >> 20) % (self.size - 1)) % self.size);
         let price = 1 + (luck >> 40) as i64 % 2;
-        let (attachment, owner) = (Attachment { parent: Some(None), offset: None }, |it| Some(Some(account(it))));
+        let (attachment, owner) =
+            (Attachment { parent: Some(None), offset: None }, |it| Some(Some(account(it))));
         let rules = RulesPatch { owner: owner(buyer), ..RulesPatch::default() };
         let sale = DealPart {
             id: item,
@@ -129,7 +130,8 @@ impl Market {
     pub fn note(&mut self, trade: usize, outcome: Outcome) -> bool {
         let it = &mut self.trades[trade];
         if let Some(first) = it.outcome {
-            let complaint = || format!("{} had the outcome {first:?}, and then {outcome:?}", it.deal.id);
+            let complaint =
+                || format!("{} had the outcome {first:?}, and then {outcome:?}", it.deal.id);
             self.complaints.extend((first != outcome).then(complaint));
             return false;
         }
@@ -157,7 +159,9 @@ impl Market {
         complaints.extend(self.unanswered().iter().map(|it| format!("trade {it} has no outcome")));
         for player in self.players() {
             let (has, owed) = (holdings.gold_of(player), self.books.gold_of(player));
-            complaints.extend((has != owed).then(|| format!("player {player} has {has} gold, not {owed}")));
+            complaints.extend(
+                (has != owed).then(|| format!("player {player} has {has} gold, not {owed}")),
+            );
         }
         // Outcomes are told in no order, so an item's way is checked by what each player has bought and sold.
         let mut surplus = BTreeMap::<_, i64>::new();
@@ -168,7 +172,8 @@ impl Market {
             *surplus.entry((item, to)).or_default() += 1;
         }
         let astray = surplus.iter().filter(|it| *it.1 > 0);
-        complaints.extend(astray.map(|((item, player), _)| format!("player {player} lacks item {item}")));
+        complaints
+            .extend(astray.map(|((item, player), _)| format!("player {player} lacks item {item}")));
         complaints
     }
 }
@@ -206,7 +211,10 @@ mod tests {
 
         let mut unpaid = Holdings::default();
         unpaid.set_owner(ObjectId(FIRST_ITEM + 1), ObjectId(2));
-        assert_eq!(market.audit(&unpaid), ["player 1 has 0 gold, not 1", "player 2 has 0 gold, not -1"]);
+        assert_eq!(
+            market.audit(&unpaid),
+            ["player 1 has 0 gold, not 1", "player 2 has 0 gold, not -1"]
+        );
         let mut undelivered = market.books.clone();
         undelivered.set_owner(ObjectId(FIRST_ITEM + 1), ObjectId(1));
         assert_eq!(market.audit(&undelivered), ["player 2 lacks item 1000001"]);

@@ -3,9 +3,9 @@
 use std::ffi::c_char;
 
 use meridian_world::{
-    self as world, Access, Account, Attachment, Control, ControlChange, Data, DealPart, Edit, Emission,
-    Expected, Extras, ExtrasPatch, Layer, ObjectId, ObjectRules, Patch, Properties, RulesPatch,
-    Tenure, Threshold, Version, ViewSettings,
+    self as world, Access, Account, Attachment, Control, ControlChange, Data, DealPart, Edit,
+    Emission, Expected, Extras, ExtrasPatch, Layer, ObjectId, ObjectRules, Patch, Properties,
+    RulesPatch, Tenure, Threshold, Version, ViewSettings,
 };
 
 use crate::{

@@ -14,8 +14,8 @@ use futures_util::{
     stream::{self, FuturesUnordered},
 };
 use meridian_client::{
-    Addressee, Change, Client, Config, DealPart, Edit, Error, Expected, ObjectId, Place, RegionId, Rotation,
-    Ruling, Version,
+    Addressee, Change, Client, Config, DealPart, Edit, Error, Expected, ObjectId, Place, RegionId,
+    Rotation, Ruling, Version,
 };
 use tokio::{
     runtime,
@@ -146,7 +146,10 @@ async fn serve(
     let (mut answers, mut has_replied) = (FuturesUnordered::new(), false);
     let pass_on = |(number, answer): (u64, Result<Answer, Error>)| {
         // Any other error is the session's, and leaves it open whether the change was made.
-        if matches!(answer, Ok(_) | Err(Error::Refused(_) | Error::Deal(_) | Error::Talk(_) | Error::Full)) {
+        if matches!(
+            answer,
+            Ok(_) | Err(Error::Refused(_) | Error::Deal(_) | Error::Talk(_) | Error::Full)
+        ) {
             outlet.send(Message::Answer(number, answer));
         }
     };
@@ -224,9 +227,10 @@ fn ask(client: &Client, request: Request) -> LocalBoxFuture<'static, Result<Answ
         Request::Rule(ruling) => {
             client.rule(ruling).map_ok(|()| Answer::Written(Some(Version(0)))).boxed_local()
         }
-        Request::Transact(deal, parts) => {
-            client.transact(&deal, parts).map_ok(|()| Answer::Written(Some(Version(0)))).boxed_local()
-        }
+        Request::Transact(deal, parts) => client
+            .transact(&deal, parts)
+            .map_ok(|()| Answer::Written(Some(Version(0))))
+            .boxed_local(),
         Request::Call(payload) => client.call(&payload).map_ok(Answer::Talked).boxed_local(),
         Request::Send(to, payload) => {
             client.send(to, &payload).map_ok(|()| Answer::Talked(Vec::new())).boxed_local()

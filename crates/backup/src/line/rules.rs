@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use meridian_world::{
-    Account, Area, Ban, Change, DealId, DealRefusal, Verdict, Edit, Garment, Land, Lasting, Movement, ObjectId, Offset, Outfit,
-    Parcel, Place, Refusal, Reserved, Ruling, SavedAvatar, SavedRule, Stamp,
+    Account, Area, Ban, Change, DealId, DealRefusal, Edit, Garment, Land, Lasting, Movement,
+    ObjectId, Offset, Outfit, Parcel, Place, Refusal, Reserved, Ruling, SavedAvatar, SavedRule,
+    Stamp, Verdict,
 };
 use serde::{Deserialize, Serialize};
 
@@ -132,7 +133,9 @@ impl RuleLine {
             Self::Deal(DealFields { id, parties, refused, part }) => {
                 let outcome = match (parties, refused) {
                     (Some(Whole(parties)), None) => Ok(parties),
-                    (None, Some(refusal)) => Err(DealRefusal { refusal, part: part.map(|id| ObjectId(id.0)) }),
+                    (None, Some(refusal)) => {
+                        Err(DealRefusal { refusal, part: part.map(|id| ObjectId(id.0)) })
+                    }
                     _ => return Err("a deal has either `parties` or `refused`".to_owned()),
                 };
                 SavedRule::Verdict(Verdict { deal: id, outcome, owed: Vec::new() })

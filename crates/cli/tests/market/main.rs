@@ -40,7 +40,11 @@ fn no_gold_or_item_is_made_or_lost_through_kills_freezes_and_a_restore() {
         thread::sleep(CALM);
         let (server, worker) = (rand::rng().random_range(0..4), faults % workers.len());
         // A deal is left to the regions only if its service and its server both fail.
-        let server = if faults % 4 < 2 { square.server_at(&workers[worker].server()).unwrap_or(server) } else { server };
+        let server = if faults % 4 < 2 {
+            square.server_at(&workers[worker].server()).unwrap_or(server)
+        } else {
+            server
+        };
         if faults % 2 == 0 {
             square.cluster.kill(server);
             workers[worker] = Worker::start(square.config(), &exchange);
@@ -79,7 +83,9 @@ fn no_gold_or_item_is_made_or_lost_through_kills_freezes_and_a_restore() {
 fn summary(market: &Market) -> String {
     let mut counts = std::collections::BTreeMap::<_, usize>::new();
     for outcome in market.outcomes().flatten() {
-        *counts.entry(outcome.map_or_else(|why| format!("{:?}", why.refusal), |()| "made".to_owned())).or_default() += 1;
+        *counts
+            .entry(outcome.map_or_else(|why| format!("{:?}", why.refusal), |()| "made".to_owned()))
+            .or_default() += 1;
     }
     format!("{} deals, {counts:?}", market.drawn())
 }
@@ -88,7 +94,8 @@ fn summary(market: &Market) -> String {
 #[test]
 #[ignore = "a benchmark"]
 fn time_trades_at_a_steady_rate() {
-    let number = |name, usual: u32| env::var(name).map_or(usual, |it| it.parse().expect("it is a number"));
+    let number =
+        |name, usual: u32| env::var(name).map_or(usual, |it| it.parse().expect("it is a number"));
     let (rate, seconds) = (number("RATE", 500), number("SECONDS", 20));
     let (square, market) = (Square::start(4), Mutex::new(Market::new(10 * PLAYERS)));
     square.open(&market.lock().unwrap());
@@ -106,10 +113,15 @@ fn time_trades_at_a_steady_rate() {
         tokio::time::sleep_until(due.into()).await;
         due
     });
-    let mut times: Vec<_> = square.runtime.block_on(dues.map(trade).buffer_unordered(1 << 15).collect());
+    let mut times: Vec<_> =
+        square.runtime.block_on(dues.map(trade).buffer_unordered(1 << 15).collect());
     times.sort_unstable();
-    let [median, p99, most] = [500, 990, 1000].map(|permille| times[(times.len() - 1) * permille / 1000]);
+    let [median, p99, most] =
+        [500, 990, 1000].map(|permille| times[(times.len() - 1) * permille / 1000]);
     let market = market.into_inner().unwrap();
-    println!("{rate} a second: median {median:.0?}, p99 {p99:.0?}, longest {most:.0?}; {}", summary(&market));
+    println!(
+        "{rate} a second: median {median:.0?}, p99 {p99:.0?}, longest {most:.0?}; {}",
+        summary(&market)
+    );
     assert_eq!(market.audit(&square.export().1), [""; 0]);
 }

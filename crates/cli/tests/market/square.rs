@@ -27,7 +27,11 @@ impl Square {
     pub fn start(servers: usize) -> Self {
         let (folder, world) = (TempDir::new().unwrap(), World::from_toml(WORLD).unwrap());
         let plan = ClusterPlan::new(env!("CARGO_BIN_EXE_meridian"), folder.path(), world, servers);
-        Self { runtime: Runtime::new().unwrap(), cluster: LocalCluster::start(plan).unwrap(), _folder: folder }
+        Self {
+            runtime: Runtime::new().unwrap(),
+            cluster: LocalCluster::start(plan).unwrap(),
+            _folder: folder,
+        }
     }
 
     pub fn config(&self) -> Config {
@@ -80,7 +84,8 @@ impl Square {
     /// Asks for the outcome of every deal, and so makes those that no server has heard of.
     pub fn send_all_again(&self, market: &mut Market) {
         let client = self.connect();
-        let deals = stream::iter(0..market.drawn()).map(|it| outcome_of(&client, market.deal(it).clone()));
+        let deals =
+            stream::iter(0..market.drawn()).map(|it| outcome_of(&client, market.deal(it).clone()));
         let outcomes: Vec<_> = self.runtime.block_on(deals.buffered(512).collect());
         for (trade, outcome) in outcomes.into_iter().enumerate() {
             market.note(trade, outcome);

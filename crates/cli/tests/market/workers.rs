@@ -73,7 +73,9 @@ impl Worker {
         };
         let thread = thread::spawn(move || {
             let runtime = runtime::Builder::new_current_thread().enable_all().build().unwrap();
-            runtime.block_on(async { tokio::select! { () = work => {}, () = obey => {} } });
+            runtime.block_on(async {
+                tokio::select! { () = work => {}, () = obey => {} }
+            });
         });
         Self { freezes, client, thread: Some(thread) }
     }

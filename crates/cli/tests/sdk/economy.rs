@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use meridian_client::{
-    Change, Client, Config, DealPart, DealRefusal, Error, Edit, Emission, Expected, News, ObjectId, Patch, Place, Properties,
-    Refusal, Version,
+    Change, Client, Config, DealPart, DealRefusal, Edit, Emission, Error, Expected, News, ObjectId,
+    Patch, Place, Properties, Refusal, Version,
 };
 
 use crate::town::*;
@@ -133,7 +133,8 @@ async fn a_sword_is_sold_out_of_a_players_hand_to_one_who_is_logged_out() {
     assert_eq!(gold_of(&service, ADA).await, Some(10));
 
     let other = town.connect().await;
-    let both = tokio::join!(service.transact("second", parts(10)), other.transact("second", parts(10)));
+    let both =
+        tokio::join!(service.transact("second", parts(10)), other.transact("second", parts(10)));
     assert_eq!(both, (Ok(()), Ok(())));
     assert_eq!([gold_of(&service, ADA).await, gold_of(&service, BOB).await], [Some(13), Some(7)]);
     let sword = service.read(SWORD).await.unwrap();

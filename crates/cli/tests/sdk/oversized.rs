@@ -1,8 +1,8 @@
 //! The cases of `sdk/oversized.txt`, which the tests of every SDK read, and those that only Rust can write.
 
 use meridian_client::{
-    Account, Area, Change, Client, Data, DealPart, Edit, Error, Expected, Extras, Garment, Layer, ObjectId,
-    Patch, Refusal, RegionId, RulesPatch,
+    Account, Area, Change, Client, Data, DealPart, Edit, Error, Expected, Extras, Garment, Layer,
+    ObjectId, Patch, Refusal, RegionId, RulesPatch,
 };
 
 use crate::town::*;

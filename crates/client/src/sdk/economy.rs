@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use meridian_world::{Deal, DealPart, Verdict,
-    Change, Data, Edit, Expected, Object, ObjectId, Patch, Pose, Properties, Proviso, Refusal,
-    SavedRule, Version,
+use meridian_world::{
+    Change, Data, Deal, DealPart, Edit, Expected, Object, ObjectId, Patch, Pose, Properties,
+    Proviso, Refusal, SavedRule, Verdict, Version,
 };
 
 use super::{client::answer, driver::Reading};
@@ -39,15 +39,23 @@ impl Client {
     ///
     /// One `deal` has one outcome, which any later call for it is given too. A deal doesn't wait for this
     /// client's earlier changes, so await those that it depends on.
-    pub fn transact(&self, deal: &str, parts: Vec<DealPart>) -> impl Future<Output = Result<(), Error>> + use<> {
+    pub fn transact(
+        &self,
+        deal: &str,
+        parts: Vec<DealPart>,
+    ) -> impl Future<Output = Result<(), Error>> + use<> {
         let deal = Deal { id: deal.into(), parts };
         let asked = self.ask(|state| state.session.transact(&deal), |state| &mut state.deals);
         answer(Arc::clone(&self.shared), asked)
     }
 
     /// For an import: gives a deal the outcome that a backup has for it, unless it has one.
-    pub fn restore_verdict(&self, verdict: Verdict) -> impl Future<Output = Result<(), Error>> + use<> {
-        let asked = self.ask(|state| state.session.restore_verdict(verdict), |state| &mut state.scans);
+    pub fn restore_verdict(
+        &self,
+        verdict: Verdict,
+    ) -> impl Future<Output = Result<(), Error>> + use<> {
+        let asked =
+            self.ask(|state| state.session.restore_verdict(verdict), |state| &mut state.scans);
         let answer = answer(Arc::clone(&self.shared), asked);
         async move { answer.await.map(drop) }
     }

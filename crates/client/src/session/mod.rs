@@ -11,8 +11,8 @@ use meridian_protocol::{
     wire::{self, request::Kind},
 };
 use meridian_world::{
-    Change, CutRequest, Deal, Verdict, Moment, ObjectId, Properties, Proviso, Refusal, RegionId, Ruling,
-    SavedRule, Stamp, World,
+    Change, CutRequest, Deal, Moment, ObjectId, Properties, Proviso, Refusal, RegionId, Ruling,
+    SavedRule, Stamp, Verdict, World,
 };
 use prost::Message;
 use smallvec::SmallVec;

@@ -282,7 +282,9 @@ impl<S: Holder> Session<S> {
             if let Some(scanned) = self.current.as_mut().and_then(|it| it.pieces.add_page(page)) {
                 let request = scanned.request;
                 self.events.push_back(match self.outbox.answer_query(request)? {
-                    Kind::Transact(_) => Event::Dealt { request, outcome: scanned.outcome_of_deal() },
+                    Kind::Transact(_) => {
+                        Event::Dealt { request, outcome: scanned.outcome_of_deal() }
+                    }
                     _ => scanned.into(),
                 });
             }

@@ -102,7 +102,16 @@ impl From<wire::CutPage> for CutPage {
 
 impl From<Holdings> for wire::Holdings {
     fn from(
-        Holdings { objects, lives, put_back, provenances, revoked, absent_children, rules, pledges }: Holdings,
+        Holdings {
+            objects,
+            lives,
+            put_back,
+            provenances,
+            revoked,
+            absent_children,
+            rules,
+            pledges,
+        }: Holdings,
     ) -> Self {
         let absent = |(ObjectId(parent), ObjectId(child))| wire::AbsentChild { parent, child };
         let spot = |(ObjectId(id), PutBack { place, rotation })| wire::PutBack {
@@ -128,7 +137,16 @@ impl From<Holdings> for wire::Holdings {
 
 impl From<wire::Holdings> for Holdings {
     fn from(
-        wire::Holdings { objects, lives, put_back, provenances, revoked, absent_children, rules, pledges }: wire::Holdings,
+        wire::Holdings {
+            objects,
+            lives,
+            put_back,
+            provenances,
+            revoked,
+            absent_children,
+            rules,
+            pledges,
+        }: wire::Holdings,
     ) -> Self {
         let absent = |wire::AbsentChild { parent, child }| (ObjectId(parent), ObjectId(child));
         let spot = |wire::PutBack { id, place, rotation }| {

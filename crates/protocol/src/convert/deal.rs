@@ -27,7 +27,9 @@ impl TryFrom<wire::Change> for DealPart {
             Some(_) => return Err("a deal's part has a proviso that is not `expected`".into()),
         };
         match change.try_into()? {
-            Change { id, edit: Edit::Update(patch), expected: None } => Ok(Self { id, expected, patch }),
+            Change { id, edit: Edit::Update(patch), expected: None } => {
+                Ok(Self { id, expected, patch })
+            }
             _ => Err("a deal's part is an UPDATE with no `expected_version`".into()),
         }
     }
@@ -66,7 +68,8 @@ impl wire::Scanned {
 impl From<&Verdict> for wire::Verdict {
     fn from(Verdict { deal, outcome, owed }: &Verdict) -> Self {
         let (refusal, part) = codes(outcome.err());
-        let owed = owed.iter().map(|&(ObjectId(id), Stamp(given))| wire::verdict::Owed { id, given });
+        let owed =
+            owed.iter().map(|&(ObjectId(id), Stamp(given))| wire::verdict::Owed { id, given });
         let parties = outcome.unwrap_or_default();
         Self { deal: deal.to_string(), refusal, part, parties, owed: owed.collect() }
     }

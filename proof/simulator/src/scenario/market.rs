@@ -3,7 +3,8 @@
 use meridian_access::{Grant, Role as TokenRole};
 use meridian_market::Market;
 use meridian_world::{
-    Attachment, Change, Data, Edit, ExtrasPatch, Moment, ObjectId, Offset, Patch, Place, Pose, World,
+    Attachment, Change, Data, Edit, ExtrasPatch, Moment, ObjectId, Offset, Patch, Place, Pose,
+    World,
 };
 
 use super::{
@@ -44,10 +45,12 @@ fn submit(id: ObjectId, edit: Edit) -> Cue {
 fn keeper(dice: &mut Dice, world: &World, market: &Market, end: Moment) -> Role {
     let opening = market.opening(|| anywhere(dice, world));
     let mut cues = Vec::from_iter(opening.into_iter().map(|it| (OPENING, Cue::Submit(it))));
-    let (items, players) = (Vec::from_iter(market.items()), Vec::from_iter(market.players().take(5)));
+    let (items, players) =
+        (Vec::from_iter(market.items()), Vec::from_iter(market.players().take(5)));
     let mut at = OPENING + dice.millis(200..400);
     while at < end {
-        let attachment = Attachment { parent: Some(Some(dice.pick(&players))), offset: Some(Offset::default()) };
+        let attachment =
+            Attachment { parent: Some(Some(dice.pick(&players))), offset: Some(Offset::default()) };
         let patch = ExtrasPatch { attachment, ..ExtrasPatch::default() };
         cues.push((at, submit(dice.pick(&items), Edit::Update(patch.into()))));
         at = at + dice.millis(50..600);
@@ -68,8 +71,14 @@ fn visits(dice: &mut Dice, world: &World, avatar: ObjectId, end: Moment) -> Vec<
             cues.push((at, submit(avatar, Edit::Update(patch))));
         }
         cues.push((at, submit(avatar, Edit::Delete)));
-        let grant = Grant { avatar: Some(avatar), ..Grant::new(avatar.to_string(), TokenRole::Player) };
-        roles.push(Role { avatar: Some((avatar, pose.place)), grant: Some(grant), cues, ..Role::default() });
+        let grant =
+            Grant { avatar: Some(avatar), ..Grant::new(avatar.to_string(), TokenRole::Player) };
+        roles.push(Role {
+            avatar: Some((avatar, pose.place)),
+            grant: Some(grant),
+            cues,
+            ..Role::default()
+        });
         at = at + dice.millis(100..3000);
     }
     roles

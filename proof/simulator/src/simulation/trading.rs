@@ -34,7 +34,9 @@ impl Simulation<'_> {
         let (mut dice, unanswered) = (Dice::new(luck), market.unanswered());
         let trade = match dice.roll(0..=9) {
             0 if !unanswered.is_empty() => dice.pick(&unanswered),
-            1 if market.drawn() > 0 => market.drawn() - 1 - dice.index(market.drawn().min(RECENT_TRADES)),
+            1 if market.drawn() > 0 => {
+                market.drawn() - 1 - dice.index(market.drawn().min(RECENT_TRADES))
+            }
             _ => market.draw(dice.any()),
         };
         self.send_deal(client, trade);
@@ -42,7 +44,8 @@ impl Simulation<'_> {
 
     fn send_deal(&mut self, client: usize, trade: usize) {
         let Some(Trading { market, awaited }) = &mut self.trading else { return };
-        let request = self.clients.session_mut(client).and_then(|it| it.transact(market.deal(trade)).ok());
+        let request =
+            self.clients.session_mut(client).and_then(|it| it.transact(market.deal(trade)).ok());
         awaited.extend(request.map(|request| ((client, request), trade)));
     }
 
@@ -71,7 +74,9 @@ impl Simulation<'_> {
         self.settle();
         let after = self.read_holdings();
         let total = before.total_gold();
-        self.complaints.extend((total != 0).then(|| format!("deals were left half done, with {total} gold in all")));
+        self.complaints.extend(
+            (total != 0).then(|| format!("deals were left half done, with {total} gold in all")),
+        );
         self.complaints.extend(self.trading.iter().flat_map(|it| it.market.audit(&after)));
     }
 
