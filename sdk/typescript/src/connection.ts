@@ -1,4 +1,4 @@
-import type { Encoded } from "./requests.js";
+import { type Encoded, joined } from "./requests.js";
 
 /** As much of the standard WebSocket as the SDK uses. */
 export interface Socket {
@@ -61,7 +61,7 @@ export class Connection {
   }
 
   send(message: Encoded): void {
-    if (!this.#hasEnded) this.#socket?.send(new Uint8Array(message));
+    if (!this.#hasEnded) this.#socket?.send(joined(message));
   }
 
   /**

@@ -20,8 +20,30 @@ export const [REPORTS, MERGES] = [0x200, 0x400];
 /** The optional parts of the protocol that this SDK understands. */
 export const FEATURES = EXTRAS | EVENTS | PARTS | PACKED | REPORTS | MERGES | RULES | TALK;
 
-/** Encoded bytes. Messages are small, so plain arrays are quick enough. */
-export type Encoded = number[];
+/** A longer run of bytes stays in one piece, or each message around it would copy it number by number. */
+const MOST_LOOSE_BYTES = 64;
+
+/** Encoded bytes, singly or in runs. */
+export type Encoded = (number | Uint8Array)[];
+
+export function sizeOf(encoded: Encoded): number {
+  let size = 0;
+  for (const it of encoded) size += typeof it === "number" ? 1 : it.length;
+  return size;
+}
+
+export function joined(encoded: Encoded): Uint8Array<ArrayBuffer> {
+  const all = new Uint8Array(sizeOf(encoded));
+  let at = 0;
+  for (const it of encoded) {
+    if (typeof it === "number") all[at++] = it;
+    else {
+      all.set(it, at);
+      at += it.length;
+    }
+  }
+  return all;
+}
 
 export interface Hello {
   token: string;
@@ -305,8 +327,11 @@ function number(field: number, value: number): Encoded {
 
 /** A field with a length, which is sent even when it is empty. */
 function message(field: number, content: Encoded | Uint8Array): Encoded {
-  const head = [...varint((field << 3) | 2), ...varint(content.length)];
+  const size = Array.isArray(content) ? sizeOf(content) : content.length;
+  const head = [...varint((field << 3) | 2), ...varint(size)];
   if (Array.isArray(content)) return head.concat(content);
+  // It is a copy, since a request may be sent again after its caller has used the array for another.
+  if (size > MOST_LOOSE_BYTES) return [...head, new Uint8Array(content)];
   for (let at = 0; at < content.length; at++) head.push(content[at]!);
   return head;
 }

@@ -65,7 +65,7 @@ export class Sender {
       }
       batch.changes.push(encoded);
       if (replaced.length > 0) batch.merges!.push(requests.merge(number, replaced));
-      bytes += encoded.length + 8 * replaced.length;
+      bytes += requests.sizeOf(encoded) + 8 * replaced.length;
       this.#lastChangeSent = number;
     }
     if (batch) this.#submit(batch);

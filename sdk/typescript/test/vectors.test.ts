@@ -332,3 +332,25 @@ test("fields from a later version of the protocol are skipped", () => {
   const unknown = "900101" + "9a0102ffff" + "a50101020304" + "a9010102030405060708";
   assert.equal(readNotice(unhex(`1a${unknown}4801`)).throttled, true);
 });
+
+test("a long payload is sent as it was when it was asked for", () => {
+  const payload = Uint8Array.from({ length: 200 }, (_, at) => at);
+  const expected = bytes(
+    0xb2,
+    0x04,
+    0xd0,
+    0x01,
+    0x0a,
+    0xcd,
+    0x01,
+    0x08,
+    1,
+    0x12,
+    0xc8,
+    0x01,
+    ...payload,
+  );
+  const call = requests.call(1, payload);
+  payload.fill(0);
+  assert.deepEqual(requests.joined(call), expected);
+});

@@ -12,7 +12,7 @@ use crate::{
 impl From<&DealPart> for wire::Change {
     fn from(part: &DealPart) -> Self {
         let expected = Some(part.expected.clone()).filter(|it| *it != Expected::default());
-        let proviso = expected.map(|it| wire::Proviso::from(&Proviso::Expected(it)).into());
+        let proviso = expected.map(|it| wire::Proviso::from(&Proviso::Expected(it)));
         Self { proviso, ..Self::new(0, &part.change()) }
     }
 }
