@@ -45,7 +45,8 @@ const RIGHTS: Partial<Change>[] = [
 ];
 
 const bytes = (...values: number[]) => new Uint8Array(values);
-const hex = (data: Uint8Array | requests.Encoded) => Buffer.from(requests.joined([...data])).toString("hex");
+const hex = (data: Uint8Array | requests.Encoded) =>
+  Buffer.from(requests.joined([...data])).toString("hex");
 const unhex = (text: string) => new Reader(bytes(...Buffer.from(text, "hex")));
 const vector = (name: string) => MESSAGES.find((it) => it.startsWith(`${name} `))!.split(" ")[1]!;
 
