@@ -90,7 +90,7 @@ fn summary(market: &Market) -> String {
     format!("{} deals, {counts:?}", market.drawn())
 }
 
-/// Each is timed from the moment at which it was due. `RATE` and `SECONDS` alter the load.
+/// Each is timed from the moment at which it was due. `RATE` and `SECONDS` alter the load, and `KEPT` is how many earlier outcomes the world has.
 #[test]
 #[ignore = "a benchmark"]
 fn time_trades_at_a_steady_rate() {
@@ -99,6 +99,7 @@ fn time_trades_at_a_steady_rate() {
     let (rate, seconds) = (number("RATE", 500), number("SECONDS", 20));
     let (square, market) = (Square::start(4), Mutex::new(Market::new(10 * PLAYERS)));
     square.open(&market.lock().unwrap());
+    square.keep_outcomes(number("KEPT", 0));
     square.let_players_walk(&market.lock().unwrap());
     let (client, began) = (square.connect(), Instant::now());
     let trade = async |due: Instant| {

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use futures_util::{StreamExt, future::try_join_all, stream};
+use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use meridian_backup::{Backup, Export};
 use meridian_client::{Client, Config, Error, ObjectId, Place, Pose, World};
 use meridian_launcher::{ClusterPlan, LocalCluster};
 use meridian_market::{Holdings, Market};
+use meridian_world::Verdict;
 use rand::RngExt;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -50,6 +51,18 @@ impl Square {
         let client = self.connect();
         let writes = market.opening(anywhere).into_iter().map(|it| client.write(it));
         self.runtime.block_on(try_join_all(writes)).unwrap();
+    }
+
+    /// Gives it the outcomes of so many earlier deals.
+    pub fn keep_outcomes(&self, count: u32) {
+        let client = self.connect();
+        let verdict = |nth| Verdict {
+            deal: format!("{nth:036}")[..].into(),
+            outcome: Ok(0),
+            owed: Vec::new(),
+        };
+        let answers = stream::iter(0..count).map(|nth| client.restore_verdict(verdict(nth)));
+        self.runtime.block_on(answers.buffered(4096).try_collect::<()>()).unwrap();
     }
 
     /// They jump from region to region, and now and then log out and in.
