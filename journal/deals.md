@@ -30,7 +30,7 @@ A pledge is in `Saved`, so handoffs, logouts, snapshots and failovers carry it w
 
 | check | result |
 | --- | --- |
-| `TRADES=100000 cargo test --test market`: 4 servers, 3 workers, 26 kills or freezes of a server and a worker together, an export after each, and an import of the last | 122,678 deals, of which 100,673 were made. Each was then sent again, in both worlds. No gold or item was made or lost, and no id had two outcomes |
+| `TRADES=100000 cargo test --test market`: 4 servers, 3 workers, 26 kills or freezes of a server and a worker together, an export after each, and an import of the last | 122,678 deals, of which 100,673 were made. Each was then sent again, as were the 122,212 of the restored world. No gold or item was made or lost, and no id had two outcomes |
 | `simulate 1000 --count 1000 --deals`, and `5000 --count 300 --deals --restarts` | 151,941 deals were made, and regions gave up 1,512. No audit failed |
 
 The workers are threads with a session each, which are dropped or put to sleep. The simulator's usual checker doesn't judge runs with deals, since a deal makes versions that no client has submitted. So nothing holds a deal's updates to the viewers' deadline.

@@ -1,6 +1,6 @@
 //! Trades on real processes, while servers and services are killed and frozen, and across an export and an import.
 //!
-//! `TRADES=100000` makes the run as long as the one in docs/building/economy.md.
+//! `TRADES=100000` makes the run as long as the one in journal/deals.md.
 
 mod square;
 mod workers;
