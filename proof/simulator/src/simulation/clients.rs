@@ -173,6 +173,10 @@ impl<'a> Clients<'a> {
         }
     }
 
+    pub fn session_mut(&mut self, client: usize) -> Option<&mut Session> {
+        self.all[client].session.as_mut()
+    }
+
     pub fn record_scans(&self, recorder: &Recorder) {
         self.scanned
             .iter()
@@ -327,6 +331,7 @@ impl Simulation<'_> {
                 };
                 improviser.deeds().into_iter().for_each(|deed| self.do_deed(index, role, deed));
             }
+            &Cue::Trade(luck) => self.trade(index, luck),
             Cue::SetBudget(bytes_per_s) => {
                 let client = &mut clients.all[index];
                 client.session.iter_mut().for_each(|session| session.set_budget(*bytes_per_s));
@@ -517,6 +522,7 @@ impl Simulation<'_> {
                     _ => {}
                 }
             }
+            News::Dealt { request, outcome } => self.take_outcome(index, request, outcome),
             News::Talked { .. } | News::Called(_) | News::Message(_) => {
                 unreachable!("no client talks")
             }
