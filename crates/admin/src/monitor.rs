@@ -116,10 +116,7 @@ impl Monitor {
                 let state = (front.is_open(), front.is_ready(), front.sessions().awaits_bans());
                 ((front.counters(), heard), state)
             })?;
-        let (occupancy, crowds) = server.probe().with_front(|front| {
-            let share = |(region, viewers, is_ready)| CrowdShare { region, viewers, is_ready };
-            (front.balancer().presence().occupancy, front.balancer().crowds().map(share).collect())
-        })?;
+        let (seats, seats_taken, crowds) = seating_of(server)?;
         let (views, stopped) = server.probe().with_views(|views| {
             (views.counters(), Vec::from_iter(views.server().mirror().stopped_regions()))
         })?;
@@ -159,8 +156,8 @@ impl Monitor {
             slow_for: host.slow_for,
             round_trip_ms: host.round_trip.as_millis() as u64,
             viewers: views.views.views,
-            seats: occupancy.seats,
-            seats_taken: occupancy.taken() as u32,
+            seats,
+            seats_taken,
             crowds,
             copies: held.len(),
             lacking: placed().filter(|region| !held.contains(region)).collect(),
@@ -239,4 +236,13 @@ fn conditions(host: &meridian_node::Host) -> HashMap<RegionId, Condition> {
 
 fn is_unsettled(replica: &&Status) -> bool {
     replica.role == Role::Leader && !replica.is_settled
+}
+
+/// How many seats a server has, how many of them are taken, and its shares of crowds.
+fn seating_of(server: &Server) -> Option<(u32, u32, Vec<CrowdShare>)> {
+    server.probe().with_front(|front| {
+        let share = |(region, viewers, is_ready)| CrowdShare { region, viewers, is_ready };
+        let (its, crowds) = (front.balancer().presence().occupancy, front.balancer().crowds());
+        (its.seats, its.taken() as u32, crowds.map(share).collect())
+    })
 }
