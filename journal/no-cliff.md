@@ -33,6 +33,26 @@ The other options were weighed, and not run:
 
 **What it costs.** On a machine that is full of other work of the same priority, a server no longer wins a larger share by waking more threads. And for up to 100 ms after a sudden load, a pool still goes by the calm before it.
 
+## Threads that yield
+
+With 20,000 fans on a full machine, the views and the fronts were stalled for 50 to 150 ms at a time, while five cores of 32 were idle on average. The pools' workers waited for a core three to five times as long as they ran.
+The pools were rayon's, whose threads spin and call `sched_yield` before they sleep, and so does a caller that waits for one. We believe that this kernel, Linux 7.3, charges each yield the rest of a slice. We didn't show that apart.
+`server/src/hands.rs` has threads that only sleep. It needs one `unsafe` block, to lend them borrowed work.
+
+These are single runs of `concert --servers 8 --tls --wobble 20 --seconds 15 --seed 601`, on virtual machines with 32 threads of an AMD EPYC. **The two rows are from different machines**, and their hosts withheld up to 20 core-seconds in the first row, and none in the second.
+
+| misses | by default | `--threads=2` | `--threads=1` | 17,000 fans |
+| --- | --- | --- | --- | --- |
+| rayon (e5f57f1c) | 7.6 million | 2.5 million | 190,000 | 504,000 |
+| threads that only sleep (e4bbb74d) | 43,000 | | 28,000, with huge pages | none |
+
+So more threads made it 40 times worse before, and now make little difference. While that host withheld 30 to 96 core-seconds, the new pool had 5.4 million by default, and 1.4 million with one thread. So a second thread still does harm when cores are really gone.
+
+**Scarce cores.** With under a quarter of the cores spare, a batch now gets a second thread only if it would take over a whole step. In four pairs on one machine, without that rule and with it, the misses were 2.5 and 0.9 million, 0.4 and 1.2, 3.1 and 1.6, and with huge pages 0.26 and 0.05.
+In the second and third pairs, the worse run was also the one whose host withheld more. So this is weak evidence.
+
+**Late views slept.** After a long step the views' thread went to sleep until the next beat, before it had looked for the front's cue. With 14,000 fans, late views took 28 steps of 26 ms a second, and were idle for the rest. They now look first, and at full load wait for no feed. Neither was measured alone.
+
 ## Late steps stay short
 
 A viewer is due every fifth step, and a late step used to serve all whose turns had passed. So a step of 60 ms had three steps' frames to write, and the frames a second stayed the same until a step was longer than a tick.

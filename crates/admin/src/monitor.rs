@@ -110,12 +110,7 @@ impl Monitor {
         let servers = map.members.len();
         let found = server.probe().with_host(move |host| HostFindings::of(host, servers))?;
         let HostFindings { replicas, counters: host, .. } = found;
-        let ((front, regions_heard), (is_open, is_settled, awaits_bans)) =
-            server.probe().with_front(|front| {
-                let heard = HashSet::from_iter(front.owners().map(|(region, _)| region));
-                let state = (front.is_open(), front.is_ready(), front.sessions().awaits_bans());
-                ((front.counters(), heard), state)
-            })?;
+        let (front, regions_heard, [is_open, is_settled, awaits_bans]) = front_of(server)?;
         let (seats, seats_taken, crowds) = seating_of(server)?;
         let (views, stopped) = server.probe().with_views(|views| {
             (views.counters(), Vec::from_iter(views.server().mirror().stopped_regions()))
@@ -236,6 +231,15 @@ fn conditions(host: &meridian_node::Host) -> HashMap<RegionId, Condition> {
 
 fn is_unsettled(replica: &&Status) -> bool {
     replica.role == Role::Leader && !replica.is_settled
+}
+
+/// Its front's counters, the regions whose owners that knows, and whether it is open, is ready, and awaits the bans.
+fn front_of(server: &Server) -> Option<(FrontCounters, HashSet<RegionId>, [bool; 3])> {
+    server.probe().with_front(|front| {
+        let heard = HashSet::from_iter(front.owners().map(|(region, _)| region));
+        let state = [front.is_open(), front.is_ready(), front.sessions().awaits_bans()];
+        (front.counters(), heard, state)
+    })
 }
 
 /// How many seats a server has, how many of them are taken, and its shares of crowds.

@@ -1,0 +1,36 @@
+# The concert at the edge
+
+## Problem
+
+After [the first prototypes](landing-the-crowd.md), `concert --servers 8 --tls --wobble 20` missed over 20 million deadlines in 60 s. This entry has where the time went, and what all of the changes since came to together.
+Each change has an entry of its own: [the planner](one-planner.md), [short late steps and the pools](no-cliff.md), [the hand-over](hand-over.md), [the engine](the-engines-second-look.md) and [the start of motion](the-start-of-motion.md).
+
+## Where the time went
+
+This is 0d0b041d with 20,000 fans in time slowed twice, so that it nearly kept up, on 32 threads of an Ice Lake Xeon.
+
+| threads | cores | of that, in the kernel | the goal |
+| --- | --- | --- | --- |
+| views and their pools | 11.3 | 0.4 | 4.9 |
+| fronts and their pools | 8.1 | 4.2 | 5.8 |
+| hosts and disks | 2.4 | 0.5 | 1.5 |
+| bots | 8.4 | 3.8 | 7 |
+
+Bare TCP acknowledgements take 1.2 cores of that, at both ends together. We found no way round them: a reply leaves up to 100 ms after a request, and the kernel waits for one for 40.
+The fronts and the bots have no function outside the kernel with over 0.4 cores, and were not made cheaper. The owner's host spends almost half of its time on appraising plain moves, which is still to do.
+
+**That machine was no yardstick.** One seed with 10,000 fans took 12.2 cores, and 16.3 forty minutes later, while one core's loop of additions had slowed by a third. Its host reported no stolen time.
+
+## Huge pages, again
+
+They stay off. In the view's harness they save 9%.
+
+| machine | with `thp:always`, against without |
+| --- | --- |
+| EPYC, 20,000 fans, three pairs on hosts that withheld nothing | 41,000 misses against 43,000; 182,000 against 520,000; 23,000 against 116,000. The servers' cores were the same within 1%, and the bots' 0 to 4% fewer. |
+| Ice Lake, three pairs | Worse in each. In two, the host withheld 18 and 51 core-seconds against none, we think to back the new pages. |
+
+## Wrong guesses
+
+- **That a longer tick would buy as much as it saves in frames.** A frame then carries more distant objects, so a tick of 200 ms saved far less than half.
+- **That the misses of a full machine were for want of cores.** Most were [threads that yielded](no-cliff.md#threads-that-yield).
