@@ -32,9 +32,15 @@ impl Pieces {
             rules,
             more_follow,
             cut,
+            part,
         } = page;
-        let mut all =
-            Scanned { request, refusal, cut, ..self.scans.remove(&request).unwrap_or_default() };
+        let mut all = Scanned {
+            request,
+            refusal,
+            cut,
+            part,
+            ..self.scans.remove(&request).unwrap_or_default()
+        };
         all.owned.extend(owned);
         all.departed.extend(departed);
         all.away.extend(away);

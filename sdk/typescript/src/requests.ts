@@ -10,6 +10,7 @@ import type { Change, Place } from "./world.js";
 
 const PROTOCOL = 2;
 const FIXED_64 = 1;
+const DEAL_TAG = varint((80 << 3) | 2);
 const VERBS = { update: 0, create: 1, login: 2, delete: 3, deleteWithChildren: 4, emit: 10 };
 const ACCESS_VERBS = { grant: 0, revoke: 1, withdraw: 2 };
 const CONTROL_VERBS = { set: 0, claim: 1, use: 2, release: 3 };
@@ -19,8 +20,30 @@ export const [REPORTS, MERGES] = [0x200, 0x400];
 /** The optional parts of the protocol that this SDK understands. */
 export const FEATURES = EXTRAS | EVENTS | PARTS | PACKED | REPORTS | MERGES | RULES | TALK;
 
-/** Encoded bytes. Messages are small, so plain arrays are quick enough. */
-export type Encoded = number[];
+/** A longer run of bytes stays in one piece, or each message around it would copy it number by number. */
+const MOST_LOOSE_BYTES = 64;
+
+/** Encoded bytes, singly or in runs. */
+export type Encoded = (number | Uint8Array)[];
+
+export function sizeOf(encoded: Encoded): number {
+  let size = 0;
+  for (const it of encoded) size += typeof it === "number" ? 1 : it.length;
+  return size;
+}
+
+export function joined(encoded: Encoded): Uint8Array<ArrayBuffer> {
+  const all = new Uint8Array(sizeOf(encoded));
+  let at = 0;
+  for (const it of encoded) {
+    if (typeof it === "number") all[at++] = it;
+    else {
+      all.set(it, at);
+      at += it.length;
+    }
+  }
+  return all;
+}
 
 export interface Hello {
   token: string;
@@ -72,8 +95,12 @@ export function watch(it: Watch): Encoded {
 
 /** One change, as a field of a Submit. */
 export function change(sequence: number, it: Change): Encoded {
+  return changeAs(2, sequence, it);
+}
+
+function changeAs(field: number, sequence: number, it: Change): Encoded {
   const { place, sizeMm, rotation, data, expectedVersion, parent, offset } = it;
-  return message(2, [
+  return message(field, [
     ...number(1, sequence),
     ...number(2, it.id),
     ...number(3, VERBS[it.verb]),
@@ -218,6 +245,21 @@ export function withAttempt(query: Encoded, attempt: number): Encoded {
   return attempt > 0 ? query.concat(message(30, number(3, attempt))) : query;
 }
 
+export function transact(request: number, deal: string, parts: readonly Change[]): Encoded {
+  const head = number(1, request).concat(bytes(2, utf8.encode(deal)));
+  return message(80, head.concat(...parts.map((it) => changeAs(3, 0, it))));
+}
+
+/** Adds its `timestamp` to a Transact, in the same way. */
+export function withTimestamp(deal: Encoded, timestamp: Uint8Array | undefined): Encoded {
+  return deal.concat(message(80, bytes(4, timestamp ?? [])));
+}
+
+/** Whether a query is a Transact. */
+export function isDeal([low, high]: Encoded): boolean {
+  return low === DEAL_TAG[0] && high === DEAL_TAG[1];
+}
+
 export function setBudget(bytesPerS: number, spendAll: boolean, lessDetail: boolean): Encoded {
   const wishes = [...number(2, Number(spendAll)), ...number(3, Number(lessDetail))];
   return message(6, [...number(1, bytesPerS), ...wishes]);
@@ -285,8 +327,11 @@ function number(field: number, value: number): Encoded {
 
 /** A field with a length, which is sent even when it is empty. */
 function message(field: number, content: Encoded | Uint8Array): Encoded {
-  const head = [...varint((field << 3) | 2), ...varint(content.length)];
+  const size = Array.isArray(content) ? sizeOf(content) : content.length;
+  const head = [...varint((field << 3) | 2), ...varint(size)];
   if (Array.isArray(content)) return head.concat(content);
+  // It is a copy, since a request may be sent again after its caller has used the array for another.
+  if (size > MOST_LOOSE_BYTES) return [...head, new Uint8Array(content)];
   for (let at = 0; at < content.length; at++) head.push(content[at]!);
   return head;
 }

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { updatesOf } from "../src/deals.js";
 import { MalformedError } from "../src/errors.js";
 import { readNotice } from "../src/notices.js";
 import { OwnPrivate } from "../src/properties.js";
@@ -44,7 +45,8 @@ const RIGHTS: Partial<Change>[] = [
 ];
 
 const bytes = (...values: number[]) => new Uint8Array(values);
-const hex = (data: Uint8Array | number[]) => Buffer.from(data).toString("hex");
+const hex = (data: Uint8Array | requests.Encoded) =>
+  Buffer.from(requests.joined([...data])).toString("hex");
 const unhex = (text: string) => new Reader(bytes(...Buffer.from(text, "hex")));
 const vector = (name: string) => MESSAGES.find((it) => it.startsWith(`${name} `))!.split(" ")[1]!;
 
@@ -301,6 +303,17 @@ test("private properties, conditions and locks are as the vectors say", () => {
   );
 });
 
+test("a deal and its refusal are as the vectors say", () => {
+  const parts = updatesOf("vente à 3", [
+    { id: 7, expected: { owner: "ada" }, patch: { parent: null } },
+    { id: 8, patch: { privateProperties: { 63: bytes(1) } } },
+  ]);
+  assert.equal(hex(requests.transact(1, "vente à 3", parts)), vector("transact"));
+  assert.deepEqual(readNotice(unhex(vector("refused_deal"))).scans, [
+    { number: 1, outcome: "IN_DEAL", part: 8 },
+  ]);
+});
+
 test("private properties are news only if they are newer, and differ", () => {
   const own = new OwnPrivate();
   const told = [
@@ -319,4 +332,26 @@ test("private properties are news only if they are newer, and differ", () => {
 test("fields from a later version of the protocol are skipped", () => {
   const unknown = "900101" + "9a0102ffff" + "a50101020304" + "a9010102030405060708";
   assert.equal(readNotice(unhex(`1a${unknown}4801`)).throttled, true);
+});
+
+test("a long payload is sent as it was when it was asked for", () => {
+  const payload = Uint8Array.from({ length: 200 }, (_, at) => at);
+  const expected = bytes(
+    0xb2,
+    0x04,
+    0xd0,
+    0x01,
+    0x0a,
+    0xcd,
+    0x01,
+    0x08,
+    1,
+    0x12,
+    0xc8,
+    0x01,
+    ...payload,
+  );
+  const call = requests.call(1, payload);
+  payload.fill(0);
+  assert.deepEqual(requests.joined(call), expected);
 });

@@ -39,8 +39,11 @@ pub(super) fn track(
                 matches!(it.verb, Verb::Create | Verb::Login)
                     && it.version().map_or(it.is_open(), |it| version < it && it <= next)
             };
+            // A stale copy of its first creation may then be made, whose answer names no new version.
+            let mut losses = reports.rollbacks_of(id).into_iter().flat_map(|it| &it.lost_at);
+            let is_known_lost = losses.any(|&at| state.from < at && Some(at) <= after.committed);
             let is_used_again = next >> 32 > version >> 32
-                && (after.body.is_none() || changes.iter().any(is_birth));
+                && (is_known_lost || after.body.is_none() || changes.iter().any(is_birth));
             let spans_the_first = state.from < forced.start && after.committed > Some(forced.start);
             let restored = if spans_the_first { highest } else { next };
             is_used_again || forced.start < forced.end && restored >> 32 > version >> 32
@@ -94,9 +97,13 @@ fn undone_deletions(id: ObjectId, reports: &Reports, skips: &Skips) -> Vec<(u64,
         let Some((&reported, _)) = commits.range(restored..=restored + 1).next() else { continue };
         let deletions = commits.range(..restored).filter(|(_, it)| it.body.is_none());
         // A recovery in between may have lost the object, and begun that half again.
-        let original = commits
+        let namesakes = commits
             .range(..restored)
-            .rfind(|&(&version, it)| version as u32 == restored as u32 && it.body.is_some());
+            .filter(|&(&version, it)| version as u32 == restored as u32 && it.body.is_some());
+        let fingerprint = |it: &Reported| it.body.map(|it| it.fingerprint);
+        let is_alike =
+            |(_, it): &(_, &Reported)| fingerprint(it) == fingerprint(&commits[&reported]);
+        let original = namesakes.clone().rfind(is_alike).or(namesakes.clone().next_back());
         // A child that comes back without its parent takes the very number that its deletion had.
         let is_alive = commits.get(&restored).is_some_and(|it| it.body.is_some());
         let later = deletions.filter(|&(version, _)| {
