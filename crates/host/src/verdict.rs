@@ -84,10 +84,6 @@ impl Verdict {
             None => (load, lateness.waiting()),
         };
         self.outlier.review(now, own, mesh.heard());
-        // An idle server that is still short of CPU usually wakes late. A disk or a network shows its defect anyway.
-        if self.cause == Some(Cause::Cpu) && !self.sheds_copies && !lateness.wakes_late() {
-            self.outlier.return_if_needed(now, mesh.heard());
-        }
         self.waits_for_cpu = matches!(lateness.waiting(), Some(Waiting::Cpu(_)));
         let cause = defect
             .map(Waiting::cause)

@@ -15,8 +15,6 @@ const HEARTBEATS_TO_CONFIRM: u32 = 3;
 /// For a want of CPU it goes by time. A host that goes first may beat on time while its peers, in the same squeeze, have
 /// yet to speak. And each turn of a very slow one may be four times as long as the last, so it can't wait for three.
 const TIME_TO_CONFIRM_CPU: Duration = timing::HEARTBEAT.saturating_mul(5);
-/// A server that is needed rests for only this part of the usual time, so that it is at work again within 5 s.
-const REST_OVER_LEAST: u32 = 20;
 /// A peer that gets over so many times as much CPU is better off, however much it has to do.
 const FAR_MORE_CPU: u16 = 4;
 
@@ -160,20 +158,6 @@ impl Outlier {
     /// It spends what is left of its rest on catching up, so being behind doesn't prolong that.
     pub fn begin_return(&mut self) {
         self.is_returning = self.is_slow();
-    }
-
-    /// Cuts its rest short if a peer can't keep up without it, and it has been well for a good part of that.
-    /// The part grows with each relapse, as the rest does.
-    pub fn return_if_needed<'a>(
-        &mut self,
-        now: Moment,
-        mut peers: impl Iterator<Item = &'a Presence>,
-    ) {
-        let has_rested =
-            self.rest - self.rest_left(now).min(self.rest) >= self.rest / REST_OVER_LEAST;
-        if self.is_slow() && has_rested && peers.any(|it| it.working_load() >= Some(Load::FULL)) {
-            (self.state, self.returned_at) = (State::Working { strikes: 0 }, Some(now));
-        }
     }
 
     /// Compares this machine's `own` load with those of its `peers`, once a heartbeat.
@@ -348,18 +332,6 @@ mod tests {
         assert_eq!(found_slow_at(settled(), 0), Some(5));
         assert_eq!(found_slow_at(Outlier::default(), 0), Some(55));
         assert_eq!(found_slow_at(settled(), 100), Some(134));
-    }
-
-    #[test]
-    fn a_rest_is_cut_short_only_for_a_peer_that_is_full_and_only_after_a_while() {
-        let rests_on = |(after_ms, load)| {
-            let outlier = &mut settled();
-            assert!(is_slow_after_a_while(outlier, (900, STARVED), &[busy(30)]));
-            let now = outlier.reviewed_at.unwrap() + Duration::from_millis(after_ms);
-            outlier.return_if_needed(now, [30, load].map(busy).iter());
-            outlier.is_slow()
-        };
-        assert_eq!([(1400, 110), (1500, 90), (1500, 110)].map(rests_on), [true, true, false]);
     }
 
     #[test]
