@@ -1294,9 +1294,8 @@ A refused change that was under way during a forced recovery may have written it
 
 `backup/src/file.rs` names format 5 as the unknown one, since 4 is now written.
 
-## With rounds, and the verdict by time
+## With one beat after a slow step
 
 | test | change | why |
 | --- | --- | --- |
 | `late_steps_are_no_overload…`, in `node/src/views.rs` | A step takes time for each beat that it serves, and not a fixed time. The bounds are the same. | A late step no longer serves a whole tick. |
-| The tests of `mesh/src/outlier.rs` | Their clock runs, and a verdict comes 0.3 s later, or 1 s sooner where heartbeats are 1 s apart. | A want of CPU is confirmed by time. |

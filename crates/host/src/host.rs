@@ -398,11 +398,8 @@ impl Host {
     }
 
     /// Whether this process is short of CPU. Its other threads must then wait whenever the host has work.
-    pub fn goes_first(&self) -> bool {
-        // Once it has given its regions away, and no vote of its own is needed, its front has clients to send away.
-        let is_relieved = self.replicas.is_relieved(self.settings.me);
+    pub fn is_starved(&self) -> bool {
         self.lateness.is_starved()
-            && (!self.verdict.is_slow() || !self.owned.is_empty() || is_relieved)
     }
 
     /// Whether its disk is so much slower than its peers' that its copies are to go to them.

@@ -12,9 +12,6 @@ use crate::{Load, Presence};
 /// It must stand out at so many heartbeats in a row. If its peers have all become slow too, that
 /// gives them time to say so, however slow the heartbeats are.
 const HEARTBEATS_TO_CONFIRM: u32 = 3;
-/// For a want of CPU it goes by time. A host that goes first may beat on time while its peers, in the same squeeze, have
-/// yet to speak. And each turn of a very slow one may be four times as long as the last, so it can't wait for three.
-const TIME_TO_CONFIRM_CPU: Duration = timing::HEARTBEAT.saturating_mul(5);
 /// A peer that gets over so many times as much CPU is better off, however much it has to do.
 const FAR_MORE_CPU: u16 = 4;
 
@@ -112,7 +109,6 @@ pub struct Outlier {
     rest: Duration,
     returned_at: Option<Moment>,
     reviewed_at: Option<Moment>,
-    stood_out_for: Duration,
     /// Until then the servers are still starting, or coming out of an overload at different speeds.
     /// To be the last of them is not to be slow.
     settles_at: Option<Moment>,
@@ -127,7 +123,6 @@ impl Default for Outlier {
             rest: timing::FIRST_REST_WHEN_SLOW,
             returned_at: None,
             reviewed_at: None,
-            stood_out_for: Duration::ZERO,
             settles_at: None,
             is_returning: false,
         }
@@ -140,7 +135,7 @@ impl Outlier {
         matches!(self.state, State::Resting { .. })
     }
 
-    /// Whether it stood out at the last heartbeat, so that the next few will settle whether it is slow.
+    /// Whether it stood out at the last heartbeat, so that the next two will settle whether it is slow.
     pub fn is_suspect(&self) -> bool {
         matches!(self.state, State::Working { strikes: 1.. })
     }
@@ -181,13 +176,6 @@ impl Outlier {
         let is_still_late = is_suspect && gap >= 2 * timing::HEARTBEAT;
         let is_starved = (own >= Load::OVERLOADED || is_still_late) && waiting.is_some();
         let stands_out = is_starved && now >= *settles_at && peers.are_better_off();
-        // The time before the first strike may have been a pause.
-        self.stood_out_for =
-            if stands_out && is_suspect { self.stood_out_for + gap } else { Duration::ZERO };
-        let is_confirmed = |strikes| match waiting {
-            Some(Waiting::Cpu(_)) => self.stood_out_for >= TIME_TO_CONFIRM_CPU,
-            _ => strikes >= HEARTBEATS_TO_CONFIRM,
-        };
         self.is_returning &= self.is_slow();
         self.state = match self.state {
             State::Resting { .. } if own >= Load::BEHIND && !self.is_returning => {
@@ -201,7 +189,7 @@ impl Outlier {
                 State::Working { strikes: 0 }
             }
             _ if !stands_out => State::Working { strikes: 0 },
-            State::Working { strikes } if !is_confirmed(strikes + 1) => {
+            State::Working { strikes } if strikes + 1 < HEARTBEATS_TO_CONFIRM => {
                 State::Working { strikes: strikes + 1 }
             }
             State::Working { .. } => {
@@ -244,10 +232,7 @@ mod tests {
         own: (u16, Option<Waiting>),
         peers: &[Presence],
     ) -> bool {
-        for _ in 0..10 {
-            let now = outlier.reviewed_at.unwrap_or_default() + timing::HEARTBEAT;
-            outlier.review(now, (Load(own.0), own.1), peers.iter());
-        }
+        (0..10).for_each(|_| outlier.review(Moment(0), (Load(own.0), own.1), peers.iter()));
         outlier.is_slow()
     }
 
@@ -329,18 +314,9 @@ mod tests {
                 outlier.is_slow()
             })
         };
-        assert_eq!(found_slow_at(settled(), 0), Some(5));
-        assert_eq!(found_slow_at(Outlier::default(), 0), Some(55));
-        assert_eq!(found_slow_at(settled(), 100), Some(134));
-    }
-
-    #[test]
-    fn one_long_pause_does_not_make_a_server_slow() {
-        let mut outlier = settled();
-        for (ms, load) in [(0, 20), (3000, 2000), (3100, 2000), (3200, 20)] {
-            outlier.review(Moment(1000 * ms), (Load(load), STARVED), [busy(30)].iter());
-            assert!(!outlier.is_slow());
-        }
+        assert_eq!(found_slow_at(settled(), 0), Some(2));
+        assert_eq!(found_slow_at(Outlier::default(), 0), Some(52));
+        assert_eq!(found_slow_at(settled(), 100), Some(131));
     }
 
     #[test]
@@ -353,7 +329,7 @@ mod tests {
 
     #[test]
     fn a_server_that_is_slow_whenever_it_has_work_comes_back_ever_less_often() {
-        assert_eq!(returns(5), [31, 93, 215, 457]);
+        assert_eq!(returns(5), [32, 95, 218, 461]);
     }
 
     #[test]
