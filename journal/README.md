@@ -102,7 +102,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Overload](overload.md) | Late steps are the signal, and a backlog is taken in pieces. | measured for pushing back, argued for the signal |
 | [Backlogs](backlogs.md) | Logins are refused only when rationing fails, and a backlog leaves few receipts. | measured together; two rivals argued |
 | [The overload rules](overload-rules.md) | Seven rules on one measure of load, none of which answers slowness with work. | measured against the old rules; one rival built |
-| [Control loops](control-loops.md) | There are 33 that react to load, against a goal of 20. Nine of them read one policy. | measured, by switching 21 off in turn |
+| [Control loops](control-loops.md) | There are 34 that react to load, against a goal of 20. Nine of them read one policy. | measured, by switching 21 off in turn |
 | [The door](the-door.md) | Arrivals always get a share of the time, and a strained server is sent nobody. | measured step by step, one run each |
 | [One beat](one-beat.md) | Servers step together, so that fewer packets wake anyone. | measured |
 | [Cold memory](cold-memory.md) | Fetch ahead, and keep each cell on one thread. The tick stays at 100 ms. | measured |

@@ -202,7 +202,7 @@ Reaching 14 needs another design, and not deletions. Five loops decide who leads
 
 ## With rounds, and one planner
 
-**The goal was at most 20, and it is missed: there are 33.** This count is from the two changes' own lists, and not from a new search.
+**The goal was at most 20, and it is missed: there are 34.** This count is from the two changes' own lists, and not from a new search.
 
 | gone | added |
 | --- | --- |
@@ -210,9 +210,9 @@ Reaching 14 needs another design, and not deletions. Five loops decide who leads
 | Refusing logins in a full cluster, which is the ladder's first level | News that waits for a frame (`session/src/line.rs`) |
 | Telling clients to dial no spares, which is the longer silence | Putting handshakes off (`server/src/lobby.rs`) |
 | A moving view's step on a late cue | The host first (`server/src/host_first.rs`) |
-| Ceding, the followers' paces and a slow leader's handover, which are one (`host/src/leaders.rs`) | |
+| Ceding, the followers' paces and a slow leader's handover, which are one (`host/src/leaders.rs`) | A full stand-in counts fewer seats (`balancer/src/balancer.rs`) |
 
-Ten went and four came. What has changed more is how many of them decide anything. Nine now only read [one policy](rounds.md): the ladder, slowing distant objects, pushing back, the longer silence, credit,
-the steps' spacing, news, handshakes, and how many beats a step serves. Counted as one, they would leave 25.
+Ten went and five came. What has changed more is how many of them decide anything. Nine now only read [one policy](rounds.md): the ladder, slowing distant objects, pushing back, the longer silence, credit,
+the steps' spacing, news, handshakes, and how many beats a step serves. Counted as one, they would leave 26.
 
 The merged choice of a leader goes by how busy hosts are, where followers once timed their own batches. **It has not been measured on a crowd's failover**, which the paces were made for, and the simulator's batches were too small to have one.

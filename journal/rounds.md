@@ -60,3 +60,45 @@ The lobby, the credit and the longer steps were not switched off one by one. The
 - **Telling services first, and viewers after the reading,** changed nothing at 12%. With two servers at 3% it took three cities from at most 4.4 s to at least 5.5.
 - **Putting the host first from one late tick** (45011df2) took two at 2% from 4.2 s to 7.1, with one city stopped for all 20 s. We traced that city to a backlog of entries, and not to the rule, so the cause is unknown.
 - Halving or doubling the time between steps, the wait for credit or the wait for a frame each moved the mean by under 0.2 s.
+- **Confirming a want of CPU by time**, and letting a slow server's front run once its regions have gone (63f5a004), mended four failing fresh seeds. In one of them, `13200180 --overload`, a host that went first found itself slow before its peers
+  had spoken, and objects paused for 13 s. But the story of a thirtieth then paused for 7 s, so it was taken out. **That false verdict is still there.**
+- **Calling a rested server back early** (63f5a004), when a peer is full. It was at work no sooner than 4.6 s after its trouble, and one that was still throttled relapsed and rested for longer.
+
+## A stand-in that is full
+
+Once [helpers went by counts](one-planner.md), `217` and `473 --overload` missed deadlines by 4 to 10 ms for as long as a slow server rested. Its stand-in had twice its share and a load of 105, but seats to spare, since a simulated machine is rated without its quota.
+A stand-in whose load reaches 100 now counts its seats as three quarters of those that are taken, until the other is back. That mends both. It was chosen on those seeds, and has met no fresh ones and no real process.
+
+A views' step that is slow also has the next serve only one beat. That took the first city of the story of an eighth from 5,003 ms to 3,953.
+
+## Results
+
+| simulated | before | after |
+| --- | --- | --- |
+| `33 --overload`, `12 --overload` | 4.5 s, 4.4 s | under 3.5 s |
+| `17 --overload` | fails | **4.97 s**, and 4.1 to 4.7 along the way |
+| twelve cities, all at 12%: mean, and how many over 5 s | 7.6 s, 12 | 4.4 s, 1 or 2 |
+| two at 2% | 7.7 s, 9 | 4.2 s, 2 |
+| two at 3% | over a third over 5 s | 3.8 s, 1 |
+| fresh seeds that fail | about 3.5% | 6 of the 400 from 13200000, before the last two rules |
+
+Four of those six paused for 6 to 13 s: three at 12 or 13%, and one with a crash at 25%. In two, a lone slow server was left too late. In one that we traced, its host's backlog kept its front from sending a client away.
+
+These are single runs on four cores of a machine that was otherwise full. The first two rows are `city --side 4 --scale 0.5 --servers 4 --tls --seconds 26 --seed 1 --faults squeeze:0.125:12`.
+
+| on real processes | near pause | recovery | memory |
+| --- | --- | --- | --- |
+| before | 6.1 s | 9.0 s | 1.15 times |
+| with rounds, at 09cf72f6 | 5.3 s | 2.0 s | 1.11 |
+| the same at 628f80b9, with a load average of 130. **Invalid** | 11.7 s | 9.9 s | |
+| `city --side 4 --scale 0.4 --servers 5 --tls --seconds 32 --seed 2 --faults two-slow:0.05:20` | 2.7 s | **9.0 s** | |
+
+**The check of promises shows no gain.** In its `squeezed`, the two faults paused an object for 8.6 and 21 s, against 11.7 and 20 s before. The worst in each was being attached. Its `starved` and `two-slow` paused for 26 and 46 s, in runs whose own clients were late.
+All three runs also had a few events from just out of range or sight, as did the run from before. Those are not traced.
+
+## Left
+
+- **A failure in a deep squeeze.** A dead server's views all open on one or two others. At a fifth of the CPU that alone is 5 to 8 s of their time. The story is still expected to fail.
+- **Two servers at 2%.** Each turn of such a host takes four times as long as the last, and the verdict needs three. Its turns are not bounded.
+- **Attachments across regions** take several commits, and may not end until the overload does.
+- Among busy neighbours, each thread has its own share of a core, so putting the host first gains it nothing and costs the others. In `squeezed` the servers got 0.14 cores, against 0.19 before.
