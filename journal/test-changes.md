@@ -1293,3 +1293,9 @@ A record with nothing but private properties is at version 0, and leaps like any
 A refused change that was under way during a forced recovery may have written its private values, as the checker already allowed for its others (`310000003 --hostile --economy`).
 
 `backup/src/file.rs` names format 5 as the unknown one, since 4 is now written.
+
+## With one beat after a slow step
+
+| test | change | why |
+| --- | --- | --- |
+| `late_steps_are_no_overload…`, in `node/src/views.rs` | A step takes time for each beat that it serves, and not a fixed time. The bounds are the same. | A late step no longer serves a whole tick. |
