@@ -58,6 +58,15 @@ Dealing by lot had hidden that. With the batch scaled like the crowd, overruns f
 **Writers were a second loop.** With the planner in, the concert of 20,000 still moved 60 to 100 connections a second, where the rules before it had moved 26. Writers were shed by how busy a front was, so one of 25,000 changes a second hopped about every 2 s, and as motion began the owner had up to 460,000.
 A hop is 200 seats, which is over a cut's tolerance. Each cut then changed how busy the fronts were. We found that in the metrics of two other runs, and did not trace the moves themselves.
 
+## In larger clusters
+
+These are the simulator's concert of 20,000, with equal servers. `on_256_servers_the_city_enlists_no_helper_and_the_concert_at_most_24` plays the full size. It is ignored for its length, and **has never run to its end**.
+
+| servers | helpers | |
+| --- | --- | --- |
+| 16 | 8 | clean |
+| 32 | 7 to 16, as its story demands | clean |
+
 ## Wrong guesses
 
 - **That a full team can refuse logins by count alone.** We refused at two views for each seat, and ten kept seeds failed. A count that stays high refuses for good, and so would a capacity that is wrong by half.
@@ -68,6 +77,8 @@ A hop is 200 seats, which is over a cut's tolerance. Each cut then changed how b
 ## What is left
 
 - A rush beyond eight servers' seats is followed in steps, and each moves about a third of the views. A booking avoids that.
+- A short rush leaves a larger team than it needs, since helpers go only once the rest have three times the demand.
+- No story gives a server the wrong number of seats.
 - Several crowds that share helpers each see the others' moves as other work. The balancer's tests settle, but nothing proves that they must.
 - A member that loses some of its CPU keeps its patch until it is found slow.
 - A server outside any team still sheds writers by time.

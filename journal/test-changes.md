@@ -1260,8 +1260,8 @@ Since that reading, the gateway's test asserts that no change is sent back twice
 | --- | --- | --- |
 | The stories of crowds | The views' batch of 128 neighbours is scaled down with the crowd, as a snapshot's slices already were. No limit, load or seed has changed. | A thinned patch has 35 views in two or three cells, so they all fell in two steps of five, and those overran. A real patch fills all five evenly. The reference concert then counted as full, and refused 24 logins though nothing was late. |
 | The same | Each server is given the seats that its speed warrants. | A real one times a probe. |
-| `teams/tests.rs` | Rewritten, from rooms to counts. | |
-| `a_front_that_is_just_full_keeps_most_of_its_views…` | It demanded that 850 of 1,300 views stay, and under 450 moves. Now the two servers must end within a tenth of even, with one helper, and no view may move twice. **It allows about 100 more moves, and its viewers come over 100 s.** In 10 s they are a rush, and get four helpers. | A hot spot is now shared evenly. What the test guards against is the same: that a front which gets busier as views leave gives them all away. |
+| `teams/tests.rs` | Rewritten, from rooms to counts. Two tests of `busy.rs` went with the shares of time that they measured. | |
+| `a_front_that_is_just_full_keeps_most_of_its_views…` | It demanded that 850 of 1,300 views stay, and under 450 moves. Now the two servers must end within a tenth of even, with one helper, and no view may move twice. **It allows about 100 more moves, and its viewers come over 100 s.** In 10 s they are a rush. A second test plays that: it gets three helpers, keeps 410 views, and makes 520 moves where 600 are allowed. | A hot spot is now shared evenly. What the test guards against is the same: that a front which gets busier as views leave gives them all away. |
 | `a_member_that_is_behind_is_sent_no_views` | It compared counts, and now demands that each view was there before. | A member that is behind may now give views to an emptier one. |
 | `a_viewer_that_is_shed_and_slow_to_go…` | Its servers also get few seats. | Time no longer makes a server shed. |
 

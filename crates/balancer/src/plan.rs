@@ -7,7 +7,7 @@
 
 use std::cmp::Reverse;
 
-use meridian_mesh::{Division, Health};
+use meridian_mesh::{Division, Health, Load};
 use meridian_world::{Moment, RegionId, ServerId, timing};
 
 use crate::{
@@ -127,6 +127,8 @@ impl Census<'_> {
             server != self.decider
                 && !helpers.contains(&server)
                 && self.is_healthy(server)
+                // It would be sent no views, and yet count as supply.
+                && self.heard[&server].load < Load::BEHIND
                 && (other_views < (1.0 - LEAST_FREE) * all || demand > CROWD_OVER_OWN * other_views)
         };
         let mut outsiders = Vec::from_iter(self.heard.keys().copied().filter(is_fit));

@@ -131,6 +131,13 @@ fn servers_that_are_full_themselves_are_asked_only_for_a_crowd_of_five_times_the
 }
 
 #[test]
+fn servers_that_are_behind_are_not_asked() {
+    let mut stage = Stage::new(4000, 0);
+    stage.heard.range_mut(ServerId(2)..).for_each(|(_, it)| it.load = Load::BEHIND);
+    assert_eq!(stage.review(20), [ServerId(1)]);
+}
+
+#[test]
 fn a_booked_crowd_has_its_team_before_anybody_comes_and_until_the_booking_ends() {
     let mut stage = Stage { bookings: [(REGION, 4000)].into(), ..Stage::new(0, 0) };
     stage.heard.get_mut(&DECIDER).unwrap().parts.clear();

@@ -202,6 +202,15 @@ fn a_hot_spot_shares_its_views_with_one_helper_though_each_that_leaves_makes_its
     assert!(town.team(ARENA).len() == 2 && town.moves <= 1300 - kept, "{} moves", town.moves);
 }
 
+#[test]
+fn a_hot_spot_that_fills_in_ten_seconds_is_shared_with_few_moves_too() {
+    let mut town = Town { charges_fronts: true, ..Town::of(8) };
+    town.gather(&[(3, 1000)]);
+    let (held, size) = (held(&town), town.team(ARENA).len());
+    assert!(size <= 5 && held.iter().all(|it| (RESIDENTS..1000).contains(it)), "{held:?}");
+    assert!(town.moves < 600, "{} moves, and {held:?}", town.moves);
+}
+
 /// How many viewers each server has.
 fn held(town: &Town) -> Vec<usize> {
     let servers = town.cluster.servers.iter();
