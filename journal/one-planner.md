@@ -67,7 +67,7 @@ These are the simulator's concert of 20,000, with equal servers. `on_256_servers
 | 16 | 8 | clean |
 | 32 | 7 to 16, as its story demands | clean |
 | 64, with `--side 16` | 12 | clean |
-| 256, with `--side 32` | 9, when 14,000 fans were in | stopped there, unchecked |
+| 256, with `--side 32` | 11, when about 15,000 fans were in | stopped there, unchecked |
 
 **On 256 servers the city did enlist helpers:** six, in the half second in which all its players log in, and they went after 3 s. We think that the deciders had not yet heard of the other servers' growth, since idle peers speak only every few seconds. So that story would fail today.
 
