@@ -15,7 +15,7 @@ const STRAGGLING: Duration = Duration::from_secs(10);
 pub enum Fate {
     /// Some region may have it.
     Stands,
-    /// No region has it, or it is from before this server started and no region shows that it ran then.
+    /// No region has it, or it needs proof and no region shows that it ran then.
     Undone,
     /// A region that may have it is about to be heard.
     Unknown,
@@ -44,14 +44,16 @@ impl Past {
     }
 
     /// `regions` are all of them, each with whether it has stopped. The entry may be of one that has, or have been lost
-    /// in a forced recovery, and viewers outlast both. But one from before this server's start stands only on a region's word.
+    /// in a forced recovery, and viewers outlast both. But one from before this server's start stands only on a region's word,
+    /// if it `is_from_watch`. Otherwise a process that still runs has shown it, and no site is put back under one.
     pub fn fate_of(
         &self,
         now: Moment,
         entry: Stamp,
+        is_from_watch: bool,
         regions: impl Iterator<Item = (RegionId, bool)>,
     ) -> Fate {
-        let needs_proof = entry < self.started_at;
+        let needs_proof = is_from_watch && entry < self.started_at;
         let is_growing = self.grew_at.is_none_or(|then| now - then < STRAGGLING);
         let mut fate = Fate::Undone;
         for (region, is_stopped) in regions {
@@ -75,9 +77,17 @@ mod tests {
     fn a_stopped_region_is_trusted_to_have_an_entry_unless_that_is_from_before_the_servers_start() {
         let fate = |started_at, seconds: u64| {
             let past = Past { grew_at: Some(Moment(0)), started_at, ..Past::default() };
-            past.fate_of(Moment(seconds * 1_000_000), Stamp(50), [(RegionId(0), true)].into_iter())
+            let regions = [(RegionId(0), true)].into_iter();
+            past.fate_of(Moment(seconds * 1_000_000), Stamp(50), true, regions)
         };
         assert_eq!(fate(Stamp(40), 2), Fate::Stands);
         assert_eq!([2, 20].map(|it| fate(Stamp(60), it)), [Fate::Unknown, Fate::Undone]);
+    }
+
+    #[test]
+    fn an_entry_that_a_running_session_has_been_shown_needs_no_proof_on_a_newer_server() {
+        let past = Past { grew_at: Some(Moment(0)), started_at: Stamp(60), ..Past::default() };
+        let regions = [(RegionId(0), true)].into_iter();
+        assert_eq!(past.fate_of(Moment(20_000_000), Stamp(50), false, regions), Fate::Stands);
     }
 }

@@ -54,6 +54,7 @@ impl View {
             crowded_steps: viewer.ration.crowding.steps_left(self.now),
             bookmark: None,
             is_on_entry: false,
+            is_from_watch: false,
         })
     }
 

@@ -35,6 +35,8 @@ pub struct HeldSet {
     pub bookmark: Option<Bookmark>,
     /// Whether its floor is still that of a `Watch`, and is the stamp of an entry that a restore may have undone.
     pub is_on_entry: bool,
+    /// Whether it came in a `Watch`, and no view has written a frame on it since.
+    pub is_from_watch: bool,
 }
 
 /// Where a frame was seen from, and how far.
@@ -89,6 +91,7 @@ impl HeldSet {
             crowded_steps: 0,
             bookmark: None,
             is_on_entry: false,
+            is_from_watch: false,
         }
     }
 
