@@ -147,6 +147,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [W202](w202-reload-leaves-a-cup-locked.md) | a reload leaves a cup in mid-air, locked. | fixed |
 | [W203](w203-bench-refuses-legal-scripts.md) | The bench can't play a legal script whose avatars pass a cap. | fixed |
 | [W204](w204-lifted-rule-moves-the-origin.md) | Lifting a part's movement rule changes where its thing goes back to. | fixed |
+| [W205](w205-new-session-is-told-that-the-world-was-put-back.md) | A new session was closed as its view moved, after a forced recovery. | fixed |
 | **Security** | | |
 | [S1](s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed |
 | [S2](s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed |

@@ -123,6 +123,13 @@ Its state would carry a former child on, and `must_stay_as_it_is` keeps that chi
 The last two are fixed. If a child must stay as it is, the prelude now first sends those of its own and its ancestors' events whose states the client has, in a frame of their own, and looks again (`make_way_for`).
 Of the 1,500 seeds from `2600000 --tumble`, 2600060 and 2601407 then missed a deadline, as they did before. Only the two seeds test this: a story of one pooled lid passed without the fix, and was not kept. **951623 still fails.**
 
+**951623, traced.** The subscriber holds the chain 4, 6, 3, 1, 2, from the root down. The root is outside the area, and emits at versions 18 and 19. With landings, the prelude shows 1 on version 18, which saves the first event.
+By the second, 2 has come off, and the prelude has no landing of it to show. So 2 needs its newest state, a root outside the area, which may be sent only with what now hangs below it. That includes 3.
+But 3 must stay on 6, as the reason for which the emitter is in the set. So the event is dropped.
+
+An order would do: 2 carries nothing in the client's set, so it could leave with the event, and enter again with 3 in the main frame. `take_out_if_landed_outside` does that for a landing, and `news_of` has no such case.
+We have not built it. It must first know that 2 was out of the area at some time, with nothing inside hanging from it, or the leave is a blink. The mirror's newest states don't say that.
+
 840675 and 1060854 miss deadlines, as they did before the last section's changes. 1060854 does at c9aa2778 too.
 
 ## In an overload
