@@ -77,6 +77,19 @@ async fn a_hundred_purchases_succeed_while_their_player_walks_over_a_border() {
 }
 
 #[tokio::test]
+async fn a_range_of_objects_that_covers_anothers_avatar_shows_nothing_private() {
+    let town = Town::start(1);
+    town.connect().await.update(BOB, giving(200)).await.unwrap();
+    let place = Place::new(100_000, 100_000, 0);
+    let token = r#"{"sub":"ada","role":"player","avatar":1,"objects":[2,999]}"#.to_owned();
+    let (ada, _news) = town.log_in_with(Config { token, ..town.config() }, ADA, place).await;
+    let (bob, _news) = town.log_in_with(player(&town, "bob", BOB), BOB, place).await;
+
+    assert_eq!(bob.read(BOB).await.unwrap().data.extras().rules.private, purse(200));
+    assert!(ada.read(BOB).await.unwrap().data.extras().rules.private.is_empty());
+}
+
+#[tokio::test]
 async fn a_service_reads_and_pays_a_player_who_is_logged_out() {
     let town = Town::start(1);
     let service = town.connect().await;

@@ -329,13 +329,12 @@ impl Chain<'_> {
     }
 
     /// A player's change of a vehicle's layer may leave its driver behind, and so may a detachment if the driver holds a locked thing.
-    /// If that is on a parcel, the vehicle
-    /// goes back in the same version. Returns whether that fits what was reported.
+    /// If that is on a parcel, the vehicle goes back in the same version. Returns whether that fits what was reported.
     fn goes_back_with(&mut self, change: &Submission) -> bool {
         let may_do_so = self.others.rulings.has_parcels()
             && (change.verb, change.place, change.rotation) == (Verb::Update, None, None)
             && change.player.is_some()
-            && (change.asked().layer().is_some() || change.is_a_move());
+            && (change.asked().layer().is_some() || change.more().hanging.parent == Some(0));
         let guesses = self.guesses.iter().filter(|it| may_do_so && it.step.is_none());
         let mut back = Vec::from_iter(guesses.filter_map(Guess::put_back));
         back.iter_mut().for_each(|it| it.is_unasked = false);

@@ -73,6 +73,8 @@ impl Numbering {
         let revivals = commits.iter().filter(|(_, it)| it.revived_at.is_some());
         track.revivals = revivals.map(|(&it, _)| track.skips.close(it)).collect();
         track.is_rolled_back = rollbacks.is_some();
+        track.is_restored_from_0 =
+            rollbacks.is_some_and(|(_, it)| it.restored.iter().any(|&it| it as u32 == 0));
         let fork = rollbacks.and_then(|(_, it)| it.forked_from).map(|it| track.skips.close(it));
         Self { track, reports, record, attempts, fork }
     }

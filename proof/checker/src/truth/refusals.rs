@@ -200,7 +200,7 @@ impl Request<'_> {
         };
         let values = Values { changes: self.changes, terms: self.terms };
         if is_earned_alone
-            || values.have_cause(change, refusal)
+            || values.have_cause(self.track, change, refusal)
             || flaws(id, change, self.terms).any(|flaw| flaw == refusal)
         {
             return true;
@@ -256,11 +256,21 @@ impl Request<'_> {
                 && it.place.is_some()
                 && it.version().is_some_and(|it| it <= version)
         };
-        // A forced recovery may have lost that.
+        let logs_in = |it: &Submission| {
+            self.track.births.iter().any(|&(writer, sequence, born)| {
+                (writer, sequence) == (it.writer, it.sequence)
+                    && born <= version
+                    && is_login(writer)
+            })
+        };
+        let forced = self.terms.forced.as_ref().filter(|_| self.track.is_rolled_back);
+        let may_be_lost = |it: &Submission| {
+            forced.is_some_and(|forced| {
+                it.scheduled <= forced.end && self.change.answered >= forced.start
+            })
+        };
         self.change.needs_no_login()
-            && !self.track.is_rolled_back
-            && (self.track.births.iter().any(|it| it.2 <= version && is_login(it.0))
-                || self.changes.iter().any(saves_one))
+            && self.changes.iter().any(|it| (logs_in(it) || saves_one(it)) && !may_be_lost(it))
     }
 
     /// Whether the history goes back to the world's founding, and nothing in it can have given the id a place yet.

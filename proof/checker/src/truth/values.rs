@@ -119,8 +119,10 @@ impl Values<'_> {
         let (id, Telling { player, under_way, version, private }) = (track.id, told);
         if let Some(player) = player.as_ref().filter(|it| it.avatar != id) {
             let states = track.possible(*version);
-            let owned =
-                states.iter().filter(|it| player.owns_with(id, track.ties(it.ties))).count();
+            let owned = states
+                .iter()
+                .filter(|it| !it.is_avatar && player.owns_with(id, track.ties(it.ties)))
+                .count();
             if owned == 0 && !states.is_empty() && !private.0.is_empty() {
                 return findings.broke(Promise::Revealed, under_way.end, || {
                     format!("player {} was told the private properties of {id}", player.avatar)
@@ -144,7 +146,7 @@ impl Values<'_> {
     }
 
     /// Whether they may have given `change` a cause for `refusal`.
-    pub fn have_cause(&self, change: &Submission, refusal: Refusal) -> bool {
+    pub fn have_cause(&self, track: &Track, change: &Submission, refusal: Refusal) -> bool {
         let (asked, span) = (&change.asked().values, self.span_of(change));
         let private = || self.changes.iter().flat_map(|it| &it.asked().values.private.0);
         match refusal {
@@ -172,16 +174,10 @@ impl Values<'_> {
             }
             // A census restores a record of nothing but private properties too, and its version leaps from 0.
             Refusal::WrongVersion => {
-                let is_saved =
-                    |it: &Submission| it.asked().values.private.bytes() > 0 && self.may_be_made(it);
                 change.expected == Some(0)
-                    && self.terms.forced.as_ref().is_some_and(|forced| {
-                        change.answered >= forced.start
-                            && self
-                                .changes
-                                .iter()
-                                .any(|it| it.scheduled <= forced.end && is_saved(it))
-                    })
+                    && track.is_restored_from_0
+                    && private().next().is_some()
+                    && self.terms.forced.as_ref().is_some_and(|it| change.answered >= it.start)
             }
             _ => false,
         }
