@@ -1280,7 +1280,7 @@ Since that reading, the gateway's test asserts that no change is sent back twice
 ## True answers after a forced recovery
 
 The checker believed `UNKNOWN_ID` for a speed of 0 with no place only if the avatar had never logged in. In `2000075 --rules --economy` a recovery with no copy had lost the avatar with its last place, so the refusal was true.
-It is now also believed for an id that a recovery has lost or restored. Nothing else is excused.
+A login or a saved place no longer counts if it may have come before a recovery that lost or restored the id, and the refusal after.
 
 In `3000474 --rules --economy` a census lost an object, and a stale copy of its creation made it again. The first pass after a recovery guessed losses from the answers to creations, and so called the leave a flicker. It now also goes by the history's `lost` line.
 
@@ -1288,8 +1288,10 @@ A vehicle may go back from a parcel in the version of a player's detachment, as 
 
 When two states of an object share the low half of a version, the one that a census restored is now told by its fingerprint. It used to be the later one (`4001236`).
 
-A record with nothing but private properties is at version 0, and leaps like any other when a census restores it. So `WRONG_VERSION` for a change that expects 0 is believed if the id may have had private properties by the end of a forced recovery (`4002271`).
+A record with nothing but private properties is at version 0, and leaps like any other when a census restores it. So `WRONG_VERSION` for a change that expects 0 is believed if the id had private changes, and a `restored` line says that it was at version 0 (`4002271`).
 
 A refused change that was under way during a forced recovery may have written its private values, as the checker already allowed for its others (`310000003 --hostile --economy`).
+
+The excuses for the halt, for version 0 and for the vehicle were narrowed as the second reading below asks.
 
 `backup/src/file.rs` names format 5 as the unknown one, since 4 is now written.
