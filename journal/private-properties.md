@@ -91,14 +91,17 @@ So any cost is below the noise of about 3%. A crowd in which every fan has priva
 
 ## What the seeds and a tester found
 
-With `--economy`, 4,700 seeds of `--rules` and 150 of `--hostile` ran to the end. The goal was 10,000 of each. Seven failures, there and in two runs that were cut short, were [the checker's](test-changes.md#true-answers-after-a-forced-recovery).
+With `--economy`, 4,850 seeds of `--rules` and 150 of `--hostile` ran to the end. The goal was 10,000 of each. Seven failures, there and in two runs that were cut short, were [the checker's](test-changes.md#true-answers-after-a-forced-recovery).
 
 A tester found a leak that no seed could, since no simulated token's `objects` cover another player's avatar. Such a player could read that avatar's private properties. `sdk/economy.rs` now tests it.
 
-These three, from the runs that were cut short, are untraced. Each may be the checker's fault or the servers'.
+These four are untraced. Each may be the checker's fault or the servers'.
 
 | seed | what the checker says |
 | --- | --- |
 | `5000000 --rules --economy` | A thing with a `layer` lock came off an avatar without cause, as their group was put down at the land's edge |
 | `5000377 --rules --economy` | A change was refused as `UNAVAILABLE`, though only a region that it didn't seem to need had stopped |
+| `6000077 --rules --economy` | After two forced recoveries, no change accounts for a version |
 | `310000233 --hostile --economy` | After two forced recoveries, a change that expected version 0 was refused. Only private changes are known to have been made before it |
+
+`310000135 --hostile --economy` ends a session with `BAD_TICKET`, as `10000000000071505` does without the flag.
