@@ -216,3 +216,22 @@ fn a_player_cannot_take_the_room_that_a_pledge_needs_nor_undo_it_by_a_login() {
     finish(&mut town, &pledges).unwrap();
     assert_eq!(town.read(ADA).data.extras().properties.get(1), [1; 2000]);
 }
+
+#[test]
+fn deals_that_share_a_keeper_each_have_their_own_outcome_and_their_own_hour() {
+    let mut names = (0..).map(|nth| DealId::from(&*format!("{nth}")));
+    let other = names.find(|it| it.keeper() == deal().keeper()).unwrap();
+    let mut town = market();
+    let propose = |town: &mut Town, refusal| {
+        let step = DealStep::Decide(Verdict::refusing(other.clone(), refusal), Stamp(u64::MAX));
+        let DealAnswer::Decided(verdict) = take(town, step) else { unreachable!() };
+        verdict.outcome.unwrap_err().refusal
+    };
+    assert_eq!(finish(&mut town, &[]), Ok(()));
+    town.stage.regions.iter_mut().for_each(|it| wait(it, 40));
+    assert_eq!(propose(&mut town, Refusal::WrongValue), Refusal::WrongValue);
+    assert_eq!(finish(&mut town, &[]), Ok(()));
+    town.stage.regions.iter_mut().for_each(|it| wait(it, 40));
+    assert_eq!(finish(&mut town, &[]), Err(Refusal::Forgotten));
+    assert_eq!(propose(&mut town, Refusal::InDeal), Refusal::WrongValue);
+}
