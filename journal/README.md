@@ -78,12 +78,16 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Smooth motion](smooth-motion.md) | A glide keeps the pace of its object's versions. | modelled |
 | [Pacing](pacing.md) | A client reports the frames that its game has taken. | measured, one run each |
 | [Merging at the writer](merging-at-the-writer.md) | Without credit, an SDK keeps only each object's newest move. | measured in small, invalid runs |
+| [Rounds](rounds.md) | A slow server does one bounded round at a time, with its host first and handshakes last. | simulated, and measured in single runs |
 | [The first seconds of a squeeze](sudden-squeezes.md) | Views write no frames for a front that has not come back, and clients are warned at once. | simulated |
 | [Hiccups and late steps](late-steps.md) | Two faults were fixed, but distant players have lost 10 ms of slack. | measured |
 | [A rush of logins](rush-of-logins.md) | Handshakes take spare time, and don't count as load. | measured |
 | [The shell around the views](the-shell.md) | Local views are polled on news, and step when their feeds have come. | measured, one run each |
 | [Landing the crowd](landing-the-crowd.md) | Which of the crowd's prototypes went in, and where the concert's time goes. | measured, mostly in single runs |
 | [The engine's cost](the-engines-cost.md) | Nine small changes take a tenth off a crowd's frame. The rest is spread thin. | measured, on a busy machine |
+| [A second look at the engine](the-engines-second-look.md) | Where a frame goes, stage by stage. Another 5 to 7% comes off, and no cut halves it. | measured, on a busy machine |
+| [The start of motion](the-start-of-motion.md) | The promise has a crowd sent every change until it has made 15,000. The rest of the leap is smaller. | measured, on a busy machine |
+| [The concert at the edge](the-concert-at-the-edge.md) | Where a crowd's time goes, and how many fans one machine holds. | measured, mostly in single runs |
 | [No cliff](no-cliff.md) | Pools borrow threads only from spare cores, and late steps stay short. | argued; the choice is measured |
 | [Handing frames over](hand-over.md) | Frames go to the front as they are written. | simulated |
 | [One planner](one-planner.md) | A crowd's team and patches follow from counted seats, and from no measure of time. | simulated, and measured in single runs |

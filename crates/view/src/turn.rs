@@ -11,14 +11,15 @@ use meridian_world::{ObjectId, RegionId, Stamp, Viewpoint};
 use crate::{
     Step, View, Viewer, Written,
     admission::{Awaited, Claims, Moves},
-    choice::{Choice, Favourites, Plans, Updates},
-    districts::District,
     frame::Draft,
     hearing::Audible,
-    lists::List,
-    ration::{LARGEST, Share},
-    rota::Offer,
-    row::Row,
+    ration::{LARGEST, Share, rota::Offer},
+    seating::{districts::District, row::Row},
+    updates::{
+        choice::{Choice, Favourites, Updates},
+        lists::List,
+        plans::Plans,
+    },
 };
 
 /// A viewer that misses a turn gets plain records for so many ticks, since it is likely to miss more, and
@@ -230,7 +231,7 @@ impl Turn<'_> {
             let Sheet { seat, ref mut moves, since, .. } = *sheet;
             scratch.frames.clear();
             let written = sheet.stand.take().map(|(avatar, from)| {
-                let mut plain = std::mem::take(&mut desk.updates.plain[seat]);
+                let mut plain = std::mem::take(&mut desk.updates.plain.0[seat]);
                 let (scripts, news) = (desk.updates.scripts(), desk.updates.news[seat] as usize);
                 let draft = Draft {
                     avatar,
@@ -243,7 +244,7 @@ impl Turn<'_> {
                     news,
                 };
                 let written = view.write_changes(item.as_mut(), draft, scratch, out);
-                desk.updates.plain[seat] = plain;
+                desk.updates.plain.0[seat] = plain;
                 written
             });
             scratch.awaited.missing.append(&mut sheet.missing);
@@ -315,12 +316,13 @@ impl<'a> Turn<'a> {
         for at in 0..viewers.len() {
             if let Some(next) = viewers.get(at + 1) {
                 for &(_, key) in candidates.expect(sheets[at + 1].seat, &next.eye, look) {
-                    view.objects.prefetch_source(key);
+                    prefetch(view.objects.tag(key));
                 }
             }
             let (viewer, sheet) = (&mut *viewers[at], &mut sheets[at]);
             let Sheet { seat, ref mut moves, ref mut missing, .. } = *sheet;
             let (Some(stand), bit) = (sheet.stand.take(), 1 << seat) else { continue };
+            let (avatar, _) = stand;
             if settled & bit == 0 {
                 row.debts.hand_back(seat, viewer);
             }
@@ -345,6 +347,8 @@ impl<'a> Turn<'a> {
                 spare[0].iter().for_each(|slot| owed.remove(slot, bit));
                 sheet.tally = Tally::Together { entered };
             } else {
+                // Now, or a whole crowd would search its sets in the tick in which it starts to move.
+                viewer.find_avatar(avatar);
                 sheet.tally = view.own_debts(viewer, look, spare);
                 let own = std::mem::take(&mut viewer.owed);
                 if settled | holders == 0 {
@@ -412,7 +416,7 @@ impl<'a> Turn<'a> {
     /// Returns the plans, and the earliest steps at which any packing seat's fresh and aged objects were all current.
     fn plan(
         &mut self,
-        row: &Row,
+        row: &mut Row,
         viewers: &mut [&mut Viewer],
         offer: Option<Offer>,
     ) -> (Plans, [Step; 2]) {
@@ -451,6 +455,7 @@ impl<'a> Turn<'a> {
                     (Tally::Own { changed, owed }, _) => (changed, owed),
                 };
             sheet.since = [viewer.looked, viewer.ration.oldest().min(viewer.looked)];
+            let was_throttled = viewer.ration.is_throttled();
             sheet.share =
                 viewer.ration.plan(view.now, [changed, owed], view.delays, offer.as_ref());
             plans.add(sheet.seat, sheet.share.as_ref());
@@ -463,6 +468,10 @@ impl<'a> Turn<'a> {
                 if share.nearest == 0 {
                     viewer.probation_until = view.now + PROBATION_TICKS * viewer.ration.tick();
                 }
+            }
+            // Thousands are about to leave its near list, and to empty that is cheaper than to take each out.
+            if sheet.share.is_some() && !was_throttled && viewer.ration.will_be_crowded(changed) {
+                row.lists.iter_mut().for_each(|list| list.lose_followers(1 << sheet.seat));
             }
             // A list would have to be filled now, and emptied again at once.
             if sheet.share.is_none() && viewer.ration.will_be_crowded(changed) {
