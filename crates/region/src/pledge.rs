@@ -4,7 +4,8 @@
 //! is made as usual, so a player walks on through its trade, and may log out or in.
 
 use meridian_world::{
-    DealId, DealPart, Edit, ObjectId, Pledge, Properties, Proviso, Refusal, Reserved, Stamp,
+    DealId, DealPart, Edit, ExtrasPatch, ObjectId, Patch, Pledge, Properties, Proviso, Refusal,
+    Reserved, Stamp,
 };
 
 use crate::{
@@ -75,6 +76,9 @@ pub(crate) fn take(
 
 /// Makes the update of a pledge that has been taken, or else puts that back.
 pub(crate) fn honour(commit: &mut Commit<impl Effects>, pledge: Box<Pledge>) -> DealAnswer {
+    if only_checks(&pledge.part) {
+        return DealAnswer::Done;
+    }
     let submission = Submission::new(pledge.part.change(), commit.stamp.0);
     match serving::serve_own(commit, attempt(&submission, commit.stamp)) {
         // If it has gone, it was away from a parent that was deleted with its children. That counts as after the deal.
@@ -84,6 +88,14 @@ pub(crate) fn honour(commit: &mut Commit<impl Effects>, pledge: Box<Pledge>) -> 
             DealAnswer::Later
         }
     }
+}
+
+/// Such a part takes no version, which would tell bystanders when the deal was made.
+fn only_checks(part: &DealPart) -> bool {
+    let mut patch = part.patch.clone();
+    let mut extras = patch.extras.take().unwrap_or_default();
+    extras.rules.is_for_avatar = false;
+    patch == Patch::default() && *extras == ExtrasPatch::default()
 }
 
 fn attempt(submission: &Submission, born: Stamp) -> Attempt<'_> {

@@ -5,7 +5,8 @@ mod kit;
 use kit::{town::*, *};
 use meridian_region::{Answer, Command, DealAnswer, DealStep, Operation, Roll};
 use meridian_world::{
-    DealId, DealPart, Edit, Expected, Extras, ObjectId, Patch, Refusal, Reserved, Stamp, Verdict,
+    DealId, DealPart, Edit, Expected, Extras, Object, ObjectId, Patch, Refusal, Reserved, Stamp,
+    Verdict,
 };
 
 const GOLD: u8 = 0;
@@ -77,14 +78,16 @@ fn pledge_both(town: &mut Town) -> [(ObjectId, Stamp); 2] {
     [payment(ADA, 10, 7), payment(BOB, 10, 13)].map(|it| pledge(town, it).unwrap())
 }
 
+fn read(town: &mut Town, id: u64) -> Object {
+    let read = Operation::ReadWithRevocations(ObjectId(id));
+    let Answer::ReadWithRevocations(it) = serve(&mut town.stage.regions, 0, read) else {
+        unreachable!()
+    };
+    it.object.unwrap()
+}
+
 fn gold(town: &mut Town) -> [u8; 2] {
-    [ADA, BOB].map(|id| {
-        let read = Operation::ReadWithRevocations(ObjectId(id));
-        let Answer::ReadWithRevocations(it) = serve(&mut town.stage.regions, 0, read) else {
-            unreachable!()
-        };
-        it.object.unwrap().data.extras().rules.private.get(GOLD)[0]
-    })
+    [ADA, BOB].map(|id| read(town, id).data.extras().rules.private.get(GOLD)[0])
 }
 
 /// Lets a minute pass, and carries the checks of one roll call to their ends.
@@ -234,4 +237,15 @@ fn deals_that_share_a_keeper_each_have_their_own_outcome_and_their_own_hour() {
     town.stage.regions.iter_mut().for_each(|it| wait(it, 40));
     assert_eq!(finish(&mut town, &[]), Err(Refusal::Forgotten));
     assert_eq!(propose(&mut town, Refusal::InDeal), Refusal::WrongValue);
+}
+
+#[test]
+fn a_part_that_only_checks_takes_no_version() {
+    let mut town = market();
+    let before = read(&mut town, ADA).version;
+    let check = DealPart { patch: Patch::default(), ..payment(ADA, 10, 10) };
+    let pledges = [check, payment(BOB, 10, 13)].map(|it| pledge(&mut town, it).unwrap());
+    assert_eq!(finish(&mut town, &pledges), Ok(()));
+    assert_eq!((read(&mut town, ADA).version, gold(&mut town)), (before, [10, 13]));
+    town.service(ADA, Edit::Update(giving(1)));
 }
