@@ -22,7 +22,7 @@ A pledge is in `Saved`, so handoffs, logouts, snapshots and failovers carry it w
 
 **A verdict names the very pledges that it makes, by their stamps.** With only "made", a late copy of a finished deal would be pledged again once the same values had recurred, and then honoured.
 
-**Nobody waits for a pledge.** A second deal is refused as `IN_DEAL`, so there is no deadlock. That is 0.4% of trades among 20,000 players at 500 a second.
+**Nobody waits for a pledge.** A second deal is refused as `IN_DEAL`, so there is no deadlock. That is 0.2 to 0.6% of trades among 20,000 players at 500 a second.
 
 **The export finishes deals, and the import doesn't.** Pledges in the file would have left it half done for anybody who reads it, and for an import of one area. The file lists verdicts, so a worker that sends a deal again after a restore is told its outcome.
 
@@ -30,7 +30,7 @@ A pledge is in `Saved`, so handoffs, logouts, snapshots and failovers carry it w
 
 | check | result |
 | --- | --- |
-| `TRADES=100000 cargo test --test market`: 4 servers, 3 workers, 26 kills or freezes of a server and a worker together, an export after each, and an import of the last | 122,678 deals, of which 100,673 were made. Each was then sent again, as were the 122,212 of the restored world. No gold or item was made or lost, and no id had two outcomes |
+| `TRADES=100000 cargo test --test market`: 4 servers, 3 workers, 21 kills or freezes of a server and a worker together, an export after each, and an import of the last | 125,103 deals, of which 102,365 were made. Each was then sent again, as were the 124,541 of the restored world. No gold or item was made or lost, and no id had two outcomes |
 | `simulate 1000 --count 1000 --deals`, and `5000 --count 300 --deals --restarts` | 151,941 deals were made, and regions gave up 1,512. No audit failed |
 
 The workers are threads with a session each, which are dropped or put to sleep. The simulator's usual checker doesn't judge runs with deals, since a deal makes versions that no client has submitted. So nothing holds a deal's updates to the viewers' deadline.
@@ -41,6 +41,7 @@ The workers are threads with a session each, which are dropped or put to sleep. 
 
 | | update, small | large | `readAvatar`, small | large | deal, small | large |
 | --- | --- | --- | --- | --- | --- | --- |
+| Rust | 19 | 28 | 20 | 22 | 33 | 383 |
 | C, which wraps Rust's SDK | 92 | 98 | 86 | 89 | 133 | 674 |
 | C# | 109 | 141 | 172 | 141 | 375 | 828 |
 | TypeScript, before | 396 | 3,155 | 140 | 262 | 338 | 14,265 |
@@ -52,5 +53,18 @@ In each SDK the median answer now takes 40 ms for an update or a read, 60 ms for
 ## What failed
 
 - The first `IN_DEAL` stopped its server. Sessions counted refusals in an array of 40, and its code is 51. A test now holds the array to the schema.
-- **An hour's outcomes are dear.** With a record for each, 1,800,000 took 4.6 GB in all on 4 servers, and the p99 was 13 s on 4 shared cores. (`KEPT=1800000 cargo test --test market -- --ignored --nocapture`)
-- With none kept, the median at 500 a second was 74 and 93 ms in two runs, and the p99 213 and 372 ms. The 4 servers shared 4 cores of an overloaded machine.
+- A part that only checked took a version, which dated the deal for bystanders. It now takes none.
+- **An hour's outcomes are dear.** At first each had a record of its own. They now share 65,536. The next section has the figures.
+
+## 500 a second
+
+`cargo test --test market -- --ignored --nocapture`, and the same with `KEPT=1800000 SECONDS=40` for an hour's outcomes. The 4 servers and the client shared 4 cores with other work, on a machine with a load of 50 to 130. So these are single, noisy runs. Memory is that of all 4 servers, with three copies.
+
+| outcomes kept | keepers | median | p99 | memory |
+| --- | --- | --- | --- | --- |
+| none | one for each deal, in two runs | 74 and 93 ms | 213 and 372 ms | 0.3 GB |
+| none | 65,536 | 54 ms | 102 ms | 0.3 GB |
+| 1,800,000 | one for each deal | 310 ms | 13 s | 4.7 GB |
+| 1,800,000 | 65,536, in two runs | 224 and 54 ms | 747 and 487 ms | 1.8 GB |
+
+**So the goal of 200 ms is not shown for a world that has traded at that rate for an hour.** The cause of that tail was not looked into. Each snapshot encodes every outcome, and each collection and sweep visits them all, so those come first.
