@@ -1293,3 +1293,7 @@ A record with nothing but private properties is at version 0, and leaps like any
 A refused change that was under way during a forced recovery may have written its private values, as the checker already allowed for its others (`310000003 --hostile --economy`).
 
 `backup/src/file.rs` names format 5 as the unknown one, since 4 is now written.
+
+## Deals
+
+`region/src/upgrade/tests.rs` expects a converted record to have empty `dealings`. In `vectors.test.ts`, `hex` joins a request's pieces first, and a read has the new field `saved`. No vector has changed.
