@@ -1301,3 +1301,6 @@ The excuses for the halt, for version 0 and for the vehicle were narrowed as the
 | test | change | why |
 | --- | --- | --- |
 | `late_steps_are_no_overload…`, in `node/src/views.rs` | A step takes time for each beat that it serves, and not a fixed time. The bounds are the same. | A late step no longer serves a whole tick. |
+## Deals
+
+`region/src/upgrade/tests.rs` expects a converted record to have empty `dealings`. In `vectors.test.ts`, `hex` joins a request's pieces first, and a read has the new field `saved`. No vector has changed.
