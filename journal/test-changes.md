@@ -1219,7 +1219,7 @@ Two promises changed on purpose, for W31 and W47, and their tests changed with t
 
 ## With the crowd's prototypes and the frozen formats
 
-Nobody but their authors has read these.
+The verdicts are [below](#a-second-reading-of-the-formats-the-planner-rounds-and-recoveries).
 
 - `pieces_are_joined_as_if_one_by_one` also checks the portable join. The lanes' test lost `pick_floats`, which is deleted.
 - The view benchmark's witnesses don't hold a set to brute force while it is still entering in portions. Its states are still checked in every frame.
@@ -1254,7 +1254,7 @@ Since that reading, the gateway's test asserts that no change is sent back twice
 
 ## With the planner from counts
 
-[The planner](one-planner.md) replaced the rules that these tests were about. Nobody else has read these changes yet.
+[The planner](one-planner.md) replaced the rules that these tests were about. The verdicts are [below](#a-second-reading-of-the-formats-the-planner-rounds-and-recoveries).
 
 | test | change | why |
 | --- | --- | --- |
@@ -1293,3 +1293,37 @@ A record with nothing but private properties is at version 0, and leaps like any
 A refused change that was under way during a forced recovery may have written its private values, as the checker already allowed for its others (`310000003 --hostile --economy`).
 
 `backup/src/file.rs` names format 5 as the unknown one, since 4 is now written.
+
+## A second reading of the formats, the planner, rounds and recoveries
+
+A model tester that had written none of these changes read the old tests and the new ones, at 628f80b9. It ran none of them.
+
+### Changes that ask less
+
+| change | what now gets through | how to narrow it |
+| --- | --- | --- |
+| The view benchmark's witness skips a set that is still entering | The view under test says when that is, and for any length of time. Meanwhile the set may also hold what it can't see. The benchmark fails only if no set at all was checked | Check for extra objects always, and demand an arrival within 1 s |
+| The hot spot's viewers come over 100 s, and it may keep 720 where it had to keep 850 | The bounds follow a rule that was changed on purpose, and no view may move twice. **But the load was eased:** no test has a front that gets busier as views leave, with viewers who come in 10 s | Play both, and hold the quick one to a bound on moves |
+| `teams/tests.rs` was rewritten | `nor_are_servers_that_are_behind` has no successor, and the planner does enlist a healthy server that is behind. It is sent no views, so the team may be short. Two tests of `busy.rs` went with their measures, and were not listed | Decide whether that rule should stay, and test it |
+| The stories of crowds scale the batch of neighbours, and are given exact seats | The reason is sound, but the reference concert failed without the first, and the rating of a real machine is never wrong in a story | Give one story seats that are a third too high |
+| A simulated host goes first at once, and a caller that has hung up costs 18 µs | The story of an eighth and `17 --overload` must now pass, but on a slightly kinder model | Charge the host one piece of the others' work before each turn |
+| `UNKNOWN_ID` for a halt, of an id that a recovery has lost or restored | It is believed at any time in that run: before the recovery, and after a later login has given the avatar a place. Other runs are judged as before | Count only the logins and saved places since the id's last rollback |
+| `WRONG_VERSION` for a change that expects 0 | It needs private values and a forced recovery, but not that this id was restored | Ask for the id's `restored` line |
+| A vehicle goes back in the version of a detachment | The code allows it for any change of parent or offset, with or without a lock. The place must still be exact, and the rider must have had cause to come off | Allow it only for a detachment |
+
+### The others
+
+| change | verdict |
+| --- | --- |
+| The recorded formats moved | As strict. Git finds all eight files unchanged, and format 1's test reads the same facts. It no longer applies an entry afterwards |
+| `receipts/tests.rs` without format 11, and `TakeOver` for `OldConfirm` | As strict for today's rules. The reading didn't decode `format11.bin`, which is unchanged, to see that it has a gap between refusals |
+| The portable join, and the pool's long pieces | Stricter |
+| `a_member_that_is_behind_is_sent_no_views` | As strict: it may lose views, but can no longer swap one for another |
+| `a_viewer_that_is_shed_and_slow_to_go…` | As strict. It still demands exactly one redirect, so something must be shed |
+| The patience is 6 s and not 12 | As strict. It is an exact figure of a rule that was changed on purpose, and the promise is the same |
+| A login is refused as soon as a viewer is throttled | Stricter. The old tests held an order that c9aa2778's guarantees contradict. The throttling has the same 1.8 s |
+| `overload_degrades_in_order_and_recovers_within_two_seconds` | About as strict. It allows 70 steps where it allowed 100, but steps now stretch, and nothing asserts the two seconds |
+| The tests of `pace.rs` | They went with their code |
+| A loss by the history's `lost` line | The old checker was wrong. The line must fall between the two states, and the version must still leap |
+| The restored state is told by its fingerprint | The old checker guessed. With no match it guesses as before |
+| A refused change during a recovery may have written its private values | The old checker was wrong. It is the very condition that other fields have |
