@@ -198,4 +198,5 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Breaking the fixes of losses](breaking-the-fixes-of-losses.md) | A soak of 300 exports under faults, and attempts on eleven other fixes. |
 | [Breaking the fixes of wrong answers](breaking-the-fixes-of-wrong-answers.md) | A second reading of the changed checks, an outside check, and an attempt on each fix. |
 | [Breaking the crowd's changes](breaking-the-crowds-changes.md) | Dense crowds, the outside checker, killed folders of c9aa2778 and the town's reloads. |
+| [Breaking the economy and rounds](breaking-the-economy-and-rounds.md) | Deals, private properties, locks, squeezed servers, bookings and bursts of attachments, on real processes. |
 | [Breaking views and leases](breaking-views-and-leases.md) | New cases for leases, stamps, lost children and respawns, and verdicts on the changed checkers. |
