@@ -21,6 +21,22 @@ The fronts and the bots have no function outside the kernel with over 0.4 cores,
 
 **That machine was no yardstick.** One seed with 10,000 fans took 12.2 cores, and 16.3 forty minutes later, while one core's loop of additions had slowed by a third. Its host reported no stolen time.
 
+## The result
+
+The concert is **not clean**. These are 60 s with fresh seeds, on 32 threads of an EPYC that ran nothing else. The two commits took turns.
+
+| | c9aa2778 | 828476cc |
+| --- | --- | --- |
+| misses, in millions | 46.8; 50.6; 46.9 | 1.29; 1.11; 1.42 |
+| valid | none of 3 | 3 of 3 |
+| the servers' cores | 19.6 to 20.0 | 18.0 to 18.3 |
+| millions of updates a second | 115 to 148 | 180 to 182 |
+| bytes an update | 7.3 to 8.0 | 6.6 to 6.7 |
+| sight lag at p99.9, in ms | 849 to 1,131 | 339 to 352 |
+
+In single runs of 15 s, 17,000 fans were clean on 15.0 cores, and 14,000 on 13.6. The still crowd of 20,000 that starts to move missed 353,000.
+What stands in the way is the cost in the first table: servers and bots together need nearly all of the machine, so each burst makes some frames late.
+
 ## Huge pages, again
 
 They stay off. In the view's harness they save 9%.
