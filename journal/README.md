@@ -170,6 +170,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [A quarter of the world on separate machines](packets-on-separate-machines.md) | Pings tell when a network is full, and bots can run beside their servers. One run in seven was valid. | measured |
 | [A bench for the whole world](benching-the-whole-world.md) | The checker and the conductor each fit one small machine. | argued; the choice is measured |
 | [The whole world on separate machines](full-size.md) | Both tries missed. They found a crash, starved links, and a team that grew without bound. A real loss of power lost nothing. | measured |
+| [Where the time goes at full size](where-the-time-goes.md) | The city is late through a tail of slow machines, whose work moves too late. The concert is late throughout. Nothing was lost. | measured |
 | [A rig for machines that carry few packets](the-rig.md) | Bots' packets cross in batches with a fixed delay, crowds have machines of their own, and the bench seats the machines itself. | measured |
 | [Cheaper bots](cheaper-bots.md) | They take about 80% of the CPU that they did, against a goal of 65%. Most of the rest is the kernel's. | measured |
 | [Causes of misses](causes-of-misses.md) | Servers record their steps and commits, and the bench infers a late change's way from those. | argued; the choice is measured |

@@ -171,7 +171,20 @@ It cost 12 core-hours, and played `city --side 8 --links 40 --wobble 20`. [The b
 ## The second try
 
 **Both runs were invalid, and the city missed more deadlines than in the first try.** No server crashed, no change was lost, no avatar lost its session, and no witness was sent a wrong state.
-[The manual](../docs/testing/benchmarks.md#the-full-size) has the main figures.
+These are the main figures.
+
+| | `city --side 8` | `city --side 32` | `concert --side 32` |
+| --- | --- | --- | --- |
+| servers; viewers | 16; 18,750 | 256; 300,000 | 256; 320,000 |
+| timed part; faults | 30 s; none | 40 s; a kill, a cut | 16 s; a kill |
+| valid | yes | **no** | **no** |
+| late states; late enters and leaves | none | 3.4%; 6.3% | 36%; 71% |
+| changes refused or answered late | none | 521,736 | 8.6 million |
+| sight lag at p50, p99 | 100, 150 ms | 113 ms, 1.8 s | 190 ms, 36 s |
+| servers' cores; memory | 11.4; 2.4 GB | 224; 47 GB | 338; 99 GB |
+| cores for 1,000 viewers | 0.61 | 0.75 | 1.06 |
+| terabytes a day to viewers | 18 | 308 | 376 |
+| a server's packets a second with its peers | 2,300 | 6,043 | 13,400 |
 
 It was 1813026d, on the fresh seed 480139833. We started 299 machines, probed each for 12 s, and gave the best 256 a server each: 4 cores up to about 1,250 viewers, 5 up to about 1,800, and 8 beyond.
 It cost 285 core-hours, of which 117 went on starting and probing. Every log of the city was searched for panics. Of the concert's, most were not kept, and we rely on the bench's watch for servers that end.

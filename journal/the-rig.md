@@ -99,7 +99,7 @@ That is 2 of 50 machines that played bots, and a third was exactly at the limit.
 
 ### Not known
 
-The rig has run on at most 21 real machines, and 40 namespaces. In b a dead server's 1,200 bots were behind for 0.8% of the time, over a kill and a cut that both happened to hit that server. The busiest server has three times as many on twice the cores, so killing that one may be too much.
+These runs had at most 21 real machines, and 40 namespaces. [The full size](where-the-time-goes.md) came after. In b a dead server's 1,200 bots were behind for 0.8% of the time, over a kill and a cut that both happened to hit that server. The busiest server has three times as many on twice the cores, so killing that one may be too much.
 
 ## Work that grows with the land
 
