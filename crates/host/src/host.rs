@@ -31,7 +31,7 @@ use meridian_world::{
 };
 
 use crate::{
-    ForFront, ForHost, Instruction, Message, News, Peers, StampClock, ToFront, ToHost,
+    CpuTime, ForFront, ForHost, Instruction, Message, News, Peers, StampClock, ToFront, ToHost,
     courier::Window,
     cuts::{Coordinator, Participant},
     disk_watch::DiskWatch,
@@ -356,8 +356,8 @@ impl Host {
         }
     }
 
-    /// How much CPU time the whole process has `used`. Say so several times a second.
-    pub fn handle_cpu_time(&mut self, now: Moment, used: Duration) {
+    /// How much CPU time has been `used`. Say so several times a second.
+    pub fn handle_cpu_time(&mut self, now: Moment, used: CpuTime) {
         self.lateness.note_cpu_time(now, used);
     }
 
@@ -399,6 +399,10 @@ impl Host {
 
     /// Whether this process is short of CPU. Its other threads must then wait whenever the host has work.
     pub fn is_starved(&self) -> bool {
+        use meridian_mesh::sw;
+        if sw("nohf") { return false; }
+        if sw("hfneed") { return self.lateness.is_starved() && (self.verdict.is_delayed_by_work() || self.thrift() == meridian_replication::Thrift::Entries); }
+        if sw("hfuntil") { return self.lateness.is_starved() && (!self.verdict.is_slow() || self.thrift() == meridian_replication::Thrift::Entries); }
         self.lateness.is_starved()
     }
 
@@ -516,6 +520,13 @@ impl Host {
         self.is_handing_over() && self.verdict.is_slow() && !self.owned.is_empty()
     }
 
+    fn is_choking(&self) -> bool {
+        use meridian_mesh::sw;
+        let is_late = self.timeouts.real_now() - self.next_tick >= timing::TICK;
+        self.lateness.cpu().is_meagre() && (sw("dropslow") && is_late || !self.verdict.is_slow() && (sw("drop") && is_late || sw("dropsus") && self.verdict.is_delayed_by_work()))
+            && self.mesh.median_load(Load(0)) < Load::BEHIND
+    }
+
     fn hurry(&mut self) {
         self.slots.hurry(self.timeouts.real_now());
     }
@@ -583,9 +594,8 @@ impl Host {
             health,
             load,
             host_busy: self.lateness.busy(),
-            millicores: self.lateness.millicores(),
+            cpu: self.lateness.cpu(),
             is_starved: self.lateness.is_starved(),
-            wakes_late: self.lateness.wakes_late(),
             write_ms: millis(self.disk_watch.write_time()),
             round_trip_ms: millis(self.verdict.round_trip()),
             sheds_copies: self.verdict.sheds_copies(),
@@ -746,6 +756,7 @@ impl Host {
                 let news = News::Message(from, sent, message);
                 self.to_front.push_back(ToFront { clock: self.clock, news });
             }
+            Message::Host(ForHost::Replication(it)) if it.payload_bytes() > 0 && self.is_choking() => {}
             Message::Host(ForHost::Replication(message)) => {
                 if message.is_electoral() {
                     self.hurry();

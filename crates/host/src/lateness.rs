@@ -2,15 +2,10 @@
 
 use std::time::Duration;
 
-use meridian_mesh::{BusyMeter, Load, LoadMeter, Waiting};
+use meridian_mesh::{BusyMeter, Load, LoadMeter, Supply, Waiting};
 use meridian_world::{Moment, timing};
 
-/// A thread that is behind would use a whole core if it could. So a process that is behind, and
-/// uses less than this, is being kept waiting.
-const STARVED_BELOW_CORES: f32 = 0.5;
-
-/// The share of its time that a host may spend asleep though a tick is due. Timers alone cost a quarter of this.
-const MOST_OVERSLEEP: Load = Load(10);
+use crate::cpu_watch::{CpuTime, CpuWatch};
 
 /// A sound disk writes at least this fast. A crowd's snapshot may then take a good part of a second.
 const LEAST_BYTES_PER_S: f32 = 20e6;
@@ -26,7 +21,6 @@ pub(crate) struct Lateness {
     last_tick: Moment,
     host: LoadMeter,
     busy: BusyMeter,
-    oversleep: BusyMeter,
     /// How long the host has worked since its last tick.
     worked: Duration,
     disk: LoadMeter,
@@ -35,10 +29,7 @@ pub(crate) struct Lateness {
     last_save: Duration,
     /// What the front last said, and when.
     front: (Load, Moment),
-    /// How much CPU time the process had used, and when.
-    cpu_time: Option<(Duration, Moment)>,
-    /// How many cores it has been using of late.
-    cores: f32,
+    cpu: CpuWatch,
     starved_until: Moment,
 }
 
@@ -50,14 +41,12 @@ impl Lateness {
             last_tick: now,
             host: LoadMeter::new(tick),
             busy: BusyMeter::new(now),
-            oversleep: BusyMeter::new(now),
             worked: Duration::ZERO,
             disk: LoadMeter::new(tick),
             saving_since: None,
             last_save: Duration::ZERO,
             front: (Load(0), now),
-            cpu_time: None,
-            cores: 1.0,
+            cpu: CpuWatch::new(now),
             starved_until: now,
         }
     }
@@ -74,18 +63,19 @@ impl Lateness {
     pub fn note_tick(&mut self, now: Moment) {
         let stride = now - std::mem::replace(&mut self.last_tick, now);
         self.host.record(stride, stride.saturating_sub(self.tick));
-        self.oversleep.record(now, stride.saturating_sub(self.tick + self.worked));
+        self.cpu.note_wanted(stride.saturating_sub(self.tick + self.worked));
         self.busy.record(now, std::mem::take(&mut self.worked));
         // A change waits for the write that is under way, and then for its own.
         let wait = self.saving_since.map(|then| (now - then) + self.last_save);
         self.disk.record(stride, wait.unwrap_or_default());
-        if self.cores < STARVED_BELOW_CORES && self.host.load().max(self.front.0) >= Load::FULL {
+        if self.cpu().is_meagre() && self.host.load().max(self.front.0) >= Load::FULL {
             self.starved_until = now + timing::SETTLING_AFTER_OVERLOAD;
         }
     }
 
     pub fn note_turn(&mut self, took: Duration) {
         self.worked += took;
+        self.cpu.note_wanted(took);
     }
 
     /// The share of its time in which the host's thread works.
@@ -97,15 +87,8 @@ impl Lateness {
         self.front = (load, now);
     }
 
-    pub fn note_cpu_time(&mut self, now: Moment, used: Duration) {
-        if let Some((before, then)) = self.cpu_time.replace((used, now)) {
-            // Each moment's use fades as a meter's does.
-            let kept = (-(now - then).div_duration_f32(timing::LOAD_MEMORY)).exp();
-            let cores = used
-                .saturating_sub(before)
-                .div_duration_f32((now - then).max(Duration::from_micros(1)));
-            self.cores = kept * self.cores + (1.0 - kept) * cores;
-        }
+    pub fn note_cpu_time(&mut self, now: Moment, used: CpuTime) {
+        self.cpu.note_used(now, used);
     }
 
     /// The load of the host's thread alone.
@@ -126,9 +109,8 @@ impl Lateness {
         self.own_load().max(said).max(so_far)
     }
 
-    /// How many thousandths of a core the process has been using.
-    pub fn millicores(&self) -> u16 {
-        (1000.0 * self.cores) as u16
+    pub fn cpu(&self) -> Supply {
+        self.cpu.supply()
     }
 
     /// Whether its threads have lately been behind for want of a CPU, and not for having too much to do.
@@ -136,14 +118,9 @@ impl Lateness {
         self.last_tick < self.starved_until
     }
 
-    /// Whether the host is kept from its CPU so often that it shows even with little to do.
-    pub fn wakes_late(&self) -> bool {
-        self.oversleep.busy() > MOST_OVERSLEEP
-    }
-
     /// What a high load is from, unless it is from work.
     pub fn waiting(&self) -> Option<Waiting> {
-        let for_cpu = (self.cores < STARVED_BELOW_CORES).then(|| Waiting::Cpu(self.millicores()));
+        let for_cpu = self.cpu().is_meagre().then(|| Waiting::Cpu(self.cpu()));
         let for_disk = (self.disk.load() >= Load::OVERLOADED).then_some(Waiting::Disk);
         // The thread that writes to the disk needs a CPU too, so a machine that is full has a slow disk.
         let are_threads_behind = self.host.load().max(self.front.0) >= Load::BEHIND;

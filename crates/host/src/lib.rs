@@ -8,6 +8,7 @@
 
 mod commit_watch;
 mod courier;
+mod cpu_watch;
 mod cuts;
 mod disk_watch;
 mod drafts;
@@ -34,3 +35,4 @@ pub use host::{Config, Host, HostCounters, search::Search};
 pub use message::{ForFront, ForHost, Instruction, Message, News, Peers, ToFront, ToHost};
 pub use stamp_clock::StampClock;
 pub use wall_clocks::DayClock;
+pub use cpu_watch::CpuTime;

@@ -74,21 +74,23 @@ impl Verdict {
             (_, true) => Some(Waiting::Network),
             _ => None,
         };
+        let waiting = lateness.waiting();
         // Such a server still gets through its work, so that goes only to servers that have room for it.
         let own = match defect.filter(|_| mesh.median_load(Load(0)) < Load::BEHIND) {
             Some(waiting) => (load.max(Load::OVERLOADED), Some(waiting)),
             // It saves all the copies that come back at once, which keeps even a sound disk busy.
             None if self.outlier.is_just_back(now) => {
-                (load, lateness.waiting().filter(|it| *it != Waiting::Disk))
+                (load, waiting.filter(|it| *it != Waiting::Disk))
             }
-            None => (load, lateness.waiting()),
+            None => (load, waiting),
         };
-        self.outlier.review(now, own, mesh.heard());
-        self.waits_for_cpu = matches!(lateness.waiting(), Some(Waiting::Cpu(_)));
+        self.outlier.review(now, (own.0, lateness.cpu(), own.1), mesh.heard());
+        self.waits_for_cpu = matches!(waiting, Some(Waiting::Cpu(_)));
         let cause = defect
             .map(Waiting::cause)
             .or(self.cause.filter(|it| *it != Cause::Directory))
-            .or(own.1.map(Waiting::cause));
+            .or(own.1.map(Waiting::cause))
+            .or(Some(Cause::Cpu));
         let old_map = (misses_a_newcomer && mesh.is_map_behind()).then_some(Cause::Directory);
         self.set_cause(now, old_map.or(cause.filter(|_| self.outlier.is_slow())));
 

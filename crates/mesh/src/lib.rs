@@ -17,6 +17,7 @@ mod presence;
 mod round_trip;
 mod seating;
 mod server_set;
+mod supply;
 
 pub use counts::{PacketCounts, PacketKind};
 pub use duplicates::{Arrival, DuplicateFilter};
@@ -27,3 +28,4 @@ pub use pacemaker::Pacemaker;
 pub use packet::{Envelope, Packet, Payload};
 pub use presence::{Health, Presence, WallClock};
 pub use seating::{CrowdPart, Division, Occupancy, Piece, Seats, Share};
+pub use supply::{Supply, sw};

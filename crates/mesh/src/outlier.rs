@@ -7,11 +7,13 @@ use std::time::Duration;
 
 use meridian_world::{Cause, Moment, timing};
 
-use crate::{Load, Presence};
+use crate::{Load, Presence, Supply};
 
 /// It must stand out at so many heartbeats in a row. If its peers have all become slow too, that
 /// gives them time to say so, however slow the heartbeats are.
 const HEARTBEATS_TO_CONFIRM: u32 = 3;
+/// A server that only lags must stand out for this long without a break. A pause is forgotten sooner.
+const LAG_TO_CONFIRM: Duration = timing::LOAD_MEMORY;
 /// A peer that gets over so many times as much CPU is better off, however much it has to do.
 const FAR_MORE_CPU: u16 = 4;
 
@@ -29,8 +31,8 @@ enum State {
 /// What a machine is kept waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Waiting {
-    /// It gets only so many thousandths of a core.
-    Cpu(u16),
+    /// It gets only so much CPU.
+    Cpu(Supply),
     /// Its disk is slow, and nothing else is.
     Disk,
     /// Its round trips are long, though its host is attentive.
@@ -59,11 +61,13 @@ struct Comparison {
     /// Those that keep up, and have more of what this server waits for. One that keeps up because
     /// it has little to do may be just as short.
     faster: usize,
+    /// Those that have time to spare, on machines that withhold far less of their CPU.
+    at_ease: usize,
 }
 
 impl Comparison {
     fn new<'a>(
-        own: Load,
+        (own, supply): (Load, Supply),
         waiting: Option<Waiting>,
         peers: impl Iterator<Item = &'a Presence>,
     ) -> Self {
@@ -73,18 +77,19 @@ impl Comparison {
                 counts.resting += 1;
                 continue;
             };
-            let has_more = !matches!(waiting, Some(Waiting::Cpu(own)) if peer.millicores <= own);
+            let cpu = if let Some(Waiting::Cpu(own)) = waiting { Some(own) } else { None };
+            let has_more = cpu.is_none_or(|own| peer.cpu.millicores > own.millicores);
             counts.working += 1;
+            counts.at_ease += usize::from(load < Load::FULL && peer.cpu.is_quicker_than(supply));
             // It may be behind only because it has just taken on a slow server's work. But if this
             // server keeps up, it uses little CPU because it needs little.
-            let has_far_more = |own| peer.millicores / FAR_MORE_CPU > own;
-            if own >= Load::BEHIND && matches!(waiting, Some(Waiting::Cpu(it)) if has_far_more(it))
-            {
+            let has_far_more = |own: Supply| peer.cpu.millicores / FAR_MORE_CPU > own.millicores;
+            if own >= Load::BEHIND && cpu.is_some_and(has_far_more) {
                 counts.faster += 1;
                 continue;
             }
-            let is_behind =
-                load >= Load::BEHIND || peer.is_starved || (peer.wakes_late && !has_more);
+            let is_as_short = !crate::sw("nopeer") && cpu.is_some_and(|own| !(has_more || peer.cpu.is_quicker_than(own)));
+            let is_behind = load >= Load::BEHIND || peer.is_starved || is_as_short;
             counts.behind += usize::from(is_behind);
             counts.overloaded += usize::from(load >= Load::OVERLOADED);
             counts.faster += usize::from(!is_behind && has_more);
@@ -98,6 +103,10 @@ impl Comparison {
         self.faster > in_trouble || (in_trouble == 0 && self.working > 0)
     }
 
+    fn are_mostly_at_ease(&self) -> bool {
+        2 * self.at_ease > self.working + self.resting
+    }
+
     fn are_mostly_overloaded(&self) -> bool {
         2 * self.overloaded > self.working
     }
@@ -106,6 +115,8 @@ impl Comparison {
 /// One server's judgement of itself.
 pub struct Outlier {
     state: State,
+    /// Since when it has stood out by lagging.
+    lags_since: Option<Moment>,
     rest: Duration,
     returned_at: Option<Moment>,
     reviewed_at: Option<Moment>,
@@ -120,6 +131,7 @@ impl Default for Outlier {
     fn default() -> Self {
         Self {
             state: State::Working { strikes: 0 },
+            lags_since: None,
             rest: timing::FIRST_REST_WHEN_SLOW,
             returned_at: None,
             reviewed_at: None,
@@ -162,10 +174,10 @@ impl Outlier {
     pub fn review<'a>(
         &mut self,
         now: Moment,
-        (own, waiting): (Load, Option<Waiting>),
+        (own, supply, waiting): (Load, Supply, Option<Waiting>),
         peers: impl Iterator<Item = &'a Presence>,
     ) {
-        let peers = Comparison::new(own, waiting, peers);
+        let peers = Comparison::new((own, supply), waiting, peers);
         let settles_at = self.settles_at.get_or_insert(now + timing::RECOVERY);
         if peers.are_mostly_overloaded() {
             *settles_at = (now + timing::SETTLING_AFTER_OVERLOAD).max(*settles_at);
@@ -175,7 +187,11 @@ impl Outlier {
         let is_suspect = self.state != State::Working { strikes: 0 };
         let is_still_late = is_suspect && gap >= 2 * timing::HEARTBEAT;
         let is_starved = (own >= Load::OVERLOADED || is_still_late) && waiting.is_some();
-        let stands_out = is_starved && now >= *settles_at && peers.are_better_off();
+        let is_settled = now >= *settles_at;
+        let stands_out = is_starved && is_settled && peers.are_better_off();
+        let lags = !crate::sw("old") && own >= Load::FULL && !supply.is_used_up && is_settled && peers.are_mostly_at_ease();
+        self.lags_since = lags.then(|| self.lags_since.unwrap_or(now));
+        let has_lagged = self.lags_since.is_some_and(|since| now - since >= LAG_TO_CONFIRM);
         self.is_returning &= self.is_slow();
         self.state = match self.state {
             State::Resting { .. } if own >= Load::BEHIND && !self.is_returning => {
@@ -188,8 +204,8 @@ impl Outlier {
                 self.returned_at = Some(now);
                 State::Working { strikes: 0 }
             }
-            _ if !stands_out => State::Working { strikes: 0 },
-            State::Working { strikes } if strikes + 1 < HEARTBEATS_TO_CONFIRM => {
+            _ if !(stands_out || has_lagged) => State::Working { strikes: 0 },
+            State::Working { strikes } if !has_lagged && strikes + 1 < HEARTBEATS_TO_CONFIRM => {
                 State::Working { strikes: strikes + 1 }
             }
             State::Working { .. } => {

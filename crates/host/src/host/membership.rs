@@ -117,7 +117,7 @@ impl Host {
         }
     }
 
-    fn thrift(&self) -> Thrift {
+    pub(super) fn thrift(&self) -> Thrift {
         if self.verdict.is_slow() && self.lateness.is_starved() && self.may_be_waited_for() {
             Thrift::Entries
         } else if self.is_handing_over() {

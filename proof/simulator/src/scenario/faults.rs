@@ -70,6 +70,12 @@ pub(crate) enum Fault {
         servers: Vec<usize>,
         percent: u32,
     },
+    /// A hypervisor leaves each of these machines' cores this share of its time. Work on one costs no other any.
+    #[cfg(test)]
+    Steal {
+        servers: Vec<usize>,
+        percent: u32,
+    },
     /// A full disk, or a failed fsync. The process stops at each write, and is started again.
     FailingDisk {
         server: usize,
@@ -126,6 +132,8 @@ impl Fault {
             Self::Noise { .. } => "faults: noisy networks",
             Self::SlowDisk { .. } => "faults: slow disks",
             Self::Throttle { .. } => "faults: machines short of CPU",
+            #[cfg(test)]
+            Self::Steal { .. } => "faults: machines short of CPU",
             Self::FailingDisk { .. } => "faults: failing disks",
             Self::ClockJump { .. } => "faults: clock jumps",
             Self::Resets { .. } => "faults: connection resets",

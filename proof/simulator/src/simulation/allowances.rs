@@ -16,6 +16,9 @@ pub(super) struct Usage {
 impl Simulation<'_> {
     /// Plays until the end of this `span`. From then on, no machine has more than its allowance.
     pub(super) fn measure(&mut self, span: Range<Moment>) {
+        if !self.usage.cores.is_empty() {
+            return;
+        }
         self.play_until(span.start);
         let before = self.used_so_far();
         self.play_until(span.end);
@@ -39,14 +42,21 @@ impl Simulation<'_> {
             });
             // A server that happens to be idle is on a machine like the others.
             let left = |percent| self.usage.cores[server].max(mean) * f64::from(percent) / 100.0;
-            let cores = percent.map_or(busiest * 100.0 / f64::from(overload.load_percent), left);
-            self.servers[server].cpu.allow(self.agenda.now, cores);
+            let usual = busiest * 100.0 / f64::from(overload.load_percent);
+            self.servers[server].cpu.set_usual_allowance(usual);
+            self.servers[server].cpu.allow(self.agenda.now, percent.map_or(usual, left));
+            let speed = self.mischief.active(self.scenario).find_map(|(_, fault)| match fault {
+                #[cfg(test)]
+                Fault::Steal { servers, percent } if servers.contains(&server) => Some(*percent),
+                _ => None::<u32>,
+            });
+            self.servers[server].cpu.set_top_speed(f64::from(speed.unwrap_or(100)) / 100.0);
             self.flush_host(server);
         }
     }
 
     fn used_so_far(&mut self) -> Vec<Duration> {
         self.servers.iter_mut().for_each(|server| server.cpu.advance(self.agenda.now));
-        self.servers.iter().map(|server| server.cpu.used()).collect()
+        self.servers.iter().map(|server| server.cpu.used().process).collect()
     }
 }

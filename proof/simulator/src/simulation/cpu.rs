@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use meridian_node::CpuTime;
 use meridian_world::Moment;
 
 /// A machine may use this much of its allowance at once, as a container may of its CPU quota.
@@ -19,13 +20,18 @@ pub(super) enum Thread {
 pub(super) struct Cpu {
     /// The allowance. It need not be whole.
     cores: f64,
+    /// What that is with no fault.
+    usual_cores: f64,
+    /// The most of a core that any one thread gets.
+    top_speed: f64,
     /// What has been allowed lately, and not used.
     credit_us: f64,
     /// The work that each thread has yet to do.
     left_us: [f64; 3],
     /// Whether the other threads wait while the host has work.
     is_host_first: bool,
-    used_us: f64,
+    /// The work that each has done.
+    used_us: [f64; 3],
     now: Moment,
 }
 
@@ -36,10 +42,12 @@ impl Cpu {
     pub fn new() -> Self {
         Self {
             cores: Self::UNLIMITED,
+            usual_cores: Self::UNLIMITED,
+            top_speed: 1.0,
             credit_us: 0.0,
             left_us: [0.0; 3],
             is_host_first: false,
-            used_us: 0.0,
+            used_us: [0.0; 3],
             now: Moment(0),
         }
     }
@@ -47,6 +55,14 @@ impl Cpu {
     pub fn allow(&mut self, now: Moment, cores: f64) {
         self.advance(now);
         self.cores = cores;
+    }
+
+    pub fn set_usual_allowance(&mut self, cores: f64) {
+        self.usual_cores = cores;
+    }
+
+    pub fn set_top_speed(&mut self, share: f64) {
+        self.top_speed = share;
     }
 
     pub fn put_host_first(&mut self, is_first: bool) {
@@ -68,8 +84,10 @@ impl Cpu {
     }
 
     /// All the work that it has done.
-    pub fn used(&self) -> Duration {
-        Duration::from_micros(self.used_us as u64)
+    pub fn used(&self) -> CpuTime {
+        let [process, host] = [self.used_us.iter().sum(), self.used_us[Thread::Host as usize]]
+            .map(|us: f64| Duration::from_micros(us as u64));
+        CpuTime { process, host, cores: self.usual_cores as f32 }
     }
 
     /// When a thread will finish, or else slow down, if none is given more meanwhile.
@@ -92,13 +110,14 @@ impl Cpu {
             let done_us = each_us * self.busy_threads();
             for thread in self.running() {
                 self.left_us[thread] = (self.left_us[thread] - each_us).max(0.0);
+                self.used_us[thread] += each_us;
             }
             let most_credit_us = self.cores * BURST.as_micros() as f64;
             let credit_us =
                 (self.credit_us + self.cores * elapsed_us - done_us).min(most_credit_us);
             // Less than a microsecond is only what rounding has left.
             self.credit_us = if credit_us < 1.0 { 0.0 } else { credit_us };
-            (self.used_us, self.now) = (self.used_us + done_us, until);
+            self.now = until;
         }
     }
 
@@ -116,7 +135,8 @@ impl Cpu {
 
     /// The share of a core that each busy thread has.
     fn speed(&self) -> f64 {
-        if self.credit_us > 0.0 { 1.0 } else { (self.cores / self.busy_threads()).min(1.0) }
+        let share = if self.credit_us > 0.0 { 1.0 } else { self.cores / self.busy_threads() };
+        share.min(self.top_speed)
     }
 }
 

@@ -81,6 +81,8 @@ impl Simulation<'_> {
             Fault::Resets { percent } => self.reset_pipes(*percent),
             Fault::Replan { .. } => self.replan(),
             Fault::Throttle { .. } => self.allot_cpu(),
+            #[cfg(test)]
+            Fault::Steal { .. } => self.allot_cpu(),
             _ => {}
         }
     }
@@ -95,6 +97,8 @@ impl Simulation<'_> {
                 servers.iter().for_each(|&server| self.supervise(server));
             }
             Fault::Throttle { .. } => self.allot_cpu(),
+            #[cfg(test)]
+            Fault::Steal { .. } => self.allot_cpu(),
             Fault::FailingDisk { server } => self.supervise(*server),
             Fault::ClockJump { server, by_us } => self.servers[*server].clock_offset_us -= by_us,
             Fault::Replan { .. } => self.replan(),
