@@ -95,7 +95,7 @@ With `--economy`, 4,850 seeds of `--rules` and 150 of `--hostile` ran to the end
 
 A tester found a leak that no seed could, since no simulated token's `objects` cover another player's avatar. Such a player could read that avatar's private properties. `sdk/economy.rs` now tests it.
 
-These four are untraced. Each may be the checker's fault or the servers'.
+These four were traced later. The second is [W232](bugs/w232-a-failed-condition-waits-for-a-child.md) and the fourth [W231](bugs/w231-a-payment-gives-an-id-a-version.md). The others were [the checker's](test-changes.md#four-alarms-of-the-economy-and-the-trail-of-a-viewer).
 
 | seed | what the checker says |
 | --- | --- |

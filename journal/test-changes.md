@@ -1337,3 +1337,17 @@ A model tester that had written none of these changes read the old tests and the
 | A loss by the history's `lost` line | The old checker was wrong. The line must fall between the two states, and the version must still leap |
 | The restored state is told by its fingerprint | The old checker guessed. With no match it guesses as before |
 | A refused change during a recovery may have written its private values | The old checker was wrong. It is the very condition that other fields have |
+
+## Four alarms of the economy, and the trail of a viewer
+
+Nobody else has read these yet.
+
+| change | what it now accepts | what it now refuses |
+| --- | --- | --- |
+| A thing's new origin goes by how it stood before a service's change to its slow part ([T200](bugs/t200-checker-overlooks-a-moved-slow-part.md#a-third-gap-the-part-that-the-service-has-just-put-on-a-parcel)) | An origin at which only that change put the part on a parcel | An origin that only became clear by that change |
+| A refusal that was read before the first forced recovery can be [lost](bugs/lost-refusal.md) too (`6000077 --rules --economy`) | That change as the maker of a version which a later, lossy recovery itself committed. That was the stated rule, but the code also asked that the change be under way during the recoveries | As before: any other version by a refused change |
+| The excuse for `WRONG_VERSION` of an id with only private values is gone ([W231](bugs/w231-a-payment-gives-an-id-a-version.md)) | | That refusal |
+| With that fix, a private change to an id that a recovery has lost is told version 1, as the protocol says (`7200142` and `7200190 --rules --economy`) | That answer after a higher one, if the id has an earlier `lost` line | As before: any other answer that goes back |
+| The checker and the audit remember a viewer's last three frames, and not its last three different places ([W233](bugs/w233-an-event-from-three-frames-ago.md)) | | An event that needs a move from longer ago |
+
+`2000022003401 --links internet` has left the known failures, and must pass.

@@ -148,6 +148,10 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [W203](w203-bench-refuses-legal-scripts.md) | The bench can't play a legal script whose avatars pass a cap. | fixed |
 | [W204](w204-lifted-rule-moves-the-origin.md) | Lifting a part's movement rule changes where its thing goes back to. | fixed |
 | [W205](w205-new-session-is-told-that-the-world-was-put-back.md) | A new session was closed as its view moved, after a forced recovery. | fixed |
+| [W230](w230-a-deal-loses-an-absent-object.md) | A deal was made, but one of its objects was gone. | fixed |
+| [W231](w231-a-payment-gives-an-id-a-version.md) | A private value took an unused id away from version 0. | fixed |
+| [W232](w232-a-failed-condition-waits-for-a-child.md) | A change whose condition had failed was refused as `UNAVAILABLE`. | fixed |
+| [W233](w233-an-event-from-three-frames-ago.md) | An event came from out of range after a run of frames. | fixed |
 | **Security** | | |
 | [S1](s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed |
 | [S2](s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed |

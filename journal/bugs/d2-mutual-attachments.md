@@ -51,6 +51,16 @@ A parent that keeps changing regions by being attached to things is held only ha
 None ends the bug, and none helps if the parent is deleted just then, which was late in up to 2 of 200 runs. The last adds a commit to every attachment across regions. And with the last two, a stranger could keep a vehicle from ever crossing a border,
 by asking again and again for an attachment that is refused before it sets out. So we took them all out. A parent that crossed a border just once, at about that moment, made none of 200 runs late in any version.
 
+## A parent that has just been deleted
+
+**How it showed.** In `2000022003401 --links internet`, a player 120 ms away boarded a parent that was deleted as the change arrived. The event behind that change was 24 ms late.
+
+**Cause.** The visitor followed the parent to its home, which knew that it was deleted, and then went back with no answer. The gateway asked that same home where the parent was, and sent the change a third time to have it refused.
+
+**Fix.** A region that has the last word on the parent refuses the visitor as `UNKNOWN_PARENT` on the spot. That is the very evidence that the gateway's search would bring, and it saves two commits.
+
+**Test.** `a_visitor_is_refused_on_the_spot_by_the_home_of_a_parent_that_has_been_deleted`, in `region/tests/excursions.rs`, and the seed.
+
 ## A parent that is itself being attached
 
 **How it showed.** `400030935 --tumble` was `stale` in 0.2.0, and then came to miss `late` and `leaked` too. Six objects are hung on each other 30 times in 80 ms. One attachment made four visits in vain, and took 253 ms.

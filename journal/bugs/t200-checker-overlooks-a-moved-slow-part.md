@@ -22,3 +22,8 @@ In `77130561 --rules`, a player drove a vehicle onto a closed parcel, and a serv
 The checker knew of going back only in a version of its own.
 
 It now tries that too, but only after the plain reading has failed, and for a player's update that names a layer and no pose. A rider must be left behind by that very change, and the vehicle must have been on a parcel and be at its origin. `a_change_of_layer_puts_a_vehicle_back_only_from_a_parcel_without_its_driver_and_to_its_origin` has a history for each of those conditions.
+
+## A third gap: the part that the service has just put on a parcel
+
+In `5000000` and `7100933 --rules --economy`, a service hung a slow part on a thing that stood clear of parcels, so that the part was on one. The thing later went back to there. A region asks whether the thing was clear *before* such a change, and the checker asked about after.
+It now asks about before, and only that. So it also no longer believes a new origin for a thing that only became clear by the change. `that_goes_by_where_the_pack_stood_before_the_service_moved_the_part` has both. The lock in the first seed had no part in it.

@@ -6,7 +6,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
-use meridian_world::{Data, Extras, Land, ObjectId, Outfit, Properties, Stamp, Version};
+use meridian_world::{
+    Data, DealPart, Expected, Extras, Land, ObjectId, Outfit, Patch, Pledge, Properties, Stamp,
+    Version,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -123,7 +126,15 @@ fn stand_in_for(record: &Record) -> Record {
         };
         Body { data: Data::default().with_extras(extras), ..*body }
     });
-    Record { body, links: record.links.clone(), gait: record.gait.clone(), ..Record::default() }
+    let (links, gait) = (record.links.clone(), record.gait.clone());
+    let mut stand_in = Record { body, links, gait, ..Record::default() };
+    // No pledge is given or settled while its record is away.
+    if let Some(Pledge { deal, given, part }) = record.saved.pledge() {
+        let part = DealPart { id: part.id, expected: Expected::default(), patch: Patch::default() };
+        let pledge = Pledge { deal: deal.clone(), given: *given, part };
+        stand_in.saved.edit_dealings(|it| it.pledge = Some(pledge.into()));
+    }
+    stand_in
 }
 
 fn catch_up(record: &mut Record, mut stand_in: Record) {

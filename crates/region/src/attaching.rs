@@ -5,7 +5,7 @@
 //! a *visit*. The change is made or refused as that is admitted, and in the same entry each group is
 //! sent on to where it belongs. If the child has a parent already, its visit is an [`excursion`].
 
-use meridian_world::{ObjectId, Outcome, Refusal, RegionId};
+use meridian_world::{ObjectId, Outcome, Proviso, Refusal, RegionId};
 
 use crate::{
     Answer, Effects, Lead,
@@ -16,7 +16,7 @@ use crate::{
     handoff::Visit,
     hold,
     permit::Permit,
-    plan,
+    plan, proviso,
     request::Attempt,
     rights, trespass,
 };
@@ -129,10 +129,15 @@ pub(crate) fn try_visit(
     before: &mut Before,
 ) -> Option<(RegionId, Visit)> {
     let attempt = visit.attempt();
-    if let Some(parent) = missing_parent(commit, attempt) {
+    let missing = missing_parent(commit, attempt);
+    if let Some(parent) = missing.filter(|&it| commit.whereto(it).is_some()) {
         return follow(commit, attempt, parent).zip(visit.next_hop());
     } else if commit.recall(attempt).is_none() {
-        let permit = judge_visitor(commit, attempt)?;
+        let permit = match missing {
+            // This region has the last word on the parent, so the gateway's search would only end here too.
+            Some(_) => Err(Refusal::UnknownParent),
+            None => judge_visitor(commit, attempt)?,
+        };
         _ = make(commit, attempt, permit, before);
     }
     None
@@ -173,7 +178,13 @@ fn judge<'a>(
         return Ok(if_gone);
     }
     let (forest, site) = commit.site();
-    let grant = |forest: &mut Forest| Permit::grant(attempt, forest, site);
+    // A change that only an absent rider stands against waits, since that rider may not come back.
+    let proviso = attempt.submission.proviso.as_deref();
+    let proviso = proviso.filter(|it| !matches!(it, Proviso::Unridden { .. }));
+    let grant = |forest: &mut Forest| {
+        proviso.map_or(Ok(()), |it| proviso::check(attempt, it, forest))?;
+        Permit::grant(attempt, forest, site)
+    };
     let either_way = match (if_gone, absence::with_stand_ins(forest, &tops, grant)) {
         (Ok(gone), Ok(back)) => gone.reconcile(back, commit.forest).map(Ok),
         (Err(why), Err(_)) => Some(Err(why)),

@@ -160,13 +160,13 @@ impl<'a> Permit<'a> {
             }
         }
         let (id, record) = (attempt.id(), &mut forest[attempt.id()]);
-        record.is_unused = false;
+        record.is_unused &= matches!(plan, Plan::Private(_));
         match plan {
             Plan::Emit => record.version,
             Plan::Private(saved) => {
                 record.saved = saved;
                 // An avatar that has never logged in has no version yet, and 0 is no acknowledgement.
-                record.version.max(Version(1))
+                record.known_version().max(Version(1))
             }
             Plan::Save(saved) => {
                 record.saved = saved;

@@ -287,8 +287,7 @@ pub(crate) fn admits(record: &Record, attempt: Attempt) -> Result<(), Refusal> {
             return Err(Refusal::BadArea);
         }
     }
-    let version = if record.is_unused { Version(0) } else { record.version };
-    if submission.change.expected.is_some_and(|expected| expected != version) {
+    if submission.change.expected.is_some_and(|expected| expected != record.known_version()) {
         return Err(Refusal::WrongVersion);
     }
     // While an object has a holder, no other player may change it, not even the one whose id it is.

@@ -81,7 +81,7 @@ pub(crate) fn honour(commit: &mut Commit<impl Effects>, pledge: Box<Pledge>) -> 
     }
     let submission = Submission::new(pledge.part.change(), commit.stamp.0);
     match serving::serve_own(commit, attempt(&submission, commit.stamp)) {
-        // If it has gone, it was away from a parent that was deleted with its children. That counts as after the deal.
+        // Nothing deletes a pledged object, but a forced recovery may have left its record with none.
         Answer::Changed(Ok(_) | Err(Refusal::UnknownId), _) => DealAnswer::Done,
         _ => {
             commit.forest[pledge.part.id].saved.edit_dealings(|it| it.pledge = Some(pledge));

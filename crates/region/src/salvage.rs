@@ -50,7 +50,7 @@ impl Gaps {
 /// A record is still here as it comes back, if the entry in which it left is lost.
 fn drop_older_records(handoff: &Handoff, Commit { forest, land, .. }: &mut Commit<impl Effects>) {
     for (id, new) in handoff.records() {
-        if forest.get(id).is_some_and(|old| old.is_unused || old.progress() <= new.progress()) {
+        if forest.get(id).is_some_and(|old| old.is_blank() || old.progress() <= new.progress()) {
             let group = forest.take_group(forest.root_of(id).id);
             let is_back = |id| handoff.records().any(|(it, _)| it == id);
             forest.put(Forest::split(group, is_back, land).0.into_iter().flat_map(|it| it.0));
@@ -78,7 +78,7 @@ pub(crate) fn remains(
         }
         match group.first() {
             Some((_, top)) if top.body.is_some() => remains.groups.push(put_down(&group, site)),
-            Some(&(id, top)) if !top.is_unused => {
+            Some(&(id, top)) if !top.is_blank() => {
                 remains.absent.push((id, top.version, holdings_of(&group, site)));
             }
             _ => {}

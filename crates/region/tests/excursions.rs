@@ -5,10 +5,13 @@ mod kit;
 use std::time::Duration;
 
 use kit::{stage::*, *};
-use meridian_region::{Answer, Command, Entry, Lead, Operation, Player, Region, Unheard};
+use meridian_region::{
+    Answer, Command, DealAnswer, DealStep, Entry, Lead, Operation, Player, Region, Unheard,
+};
 use meridian_world::{
-    ControlChange, Data, Edit, ExtrasPatch, Layer, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, Object,
-    ObjectId, Offset, Patch, Place, Refusal, RegionId, Rotation, Stamp, timing,
+    ControlChange, Data, DealPart, Edit, Expected, ExtrasPatch, Layer, MAX_GROUP_DEPTH,
+    MAX_GROUP_OBJECTS, Object, ObjectId, Offset, Patch, Place, Proviso, Refusal, RegionId,
+    Rotation, Stamp, timing,
 };
 use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
@@ -216,6 +219,66 @@ fn a_crate_that_comes_back_shares_the_fate_of_its_bus_even_if_that_id_is_in_use_
         serve_now(&mut stage.regions[LAND.home_of(ObjectId(bus)).index()], writer, creation);
         settle(&mut stage.regions);
         assert_eq!((stage.at(cargo), stage.at(bus).is_some()), (fate, true));
+    }
+}
+
+#[test]
+fn an_object_that_is_in_a_deal_outlives_its_ancestor_though_it_is_away_just_then() {
+    let [bus, cargo, ship, coin] = ids();
+    for pledged in [cargo, coin] {
+        let mut stage = harbour().0;
+        stage.hang(coin, cargo, 0).unwrap();
+        let take = |stage: &mut Stage, step: DealStep| match serve(
+            &mut stage.regions,
+            0,
+            Operation::Deal(step.into()),
+        ) {
+            Answer::Dealt(it) => *it,
+            other => panic!("{other:?}"),
+        };
+        let (id, patch) = (ObjectId(pledged), Patch::of_properties([(1, b"sold")]));
+        let part = DealPart { id, expected: Expected::default(), patch };
+        let DealAnswer::Pledged(Ok(given)) =
+            take(&mut stage, DealStep::Pledge("sale".into(), part))
+        else {
+            panic!("it is free")
+        };
+        stranded(&mut stage, cargo, ship);
+        assert_eq!(outcome(patiently(&mut stage, bus, Edit::DeleteWithChildren)), Ok(()));
+        settle(&mut stage.regions);
+        assert_eq!(take(&mut stage, DealStep::Honour("sale".into(), id, given)), DealAnswer::Done);
+
+        assert_eq!(stage.at(pledged), Some((B, 0, [1010, 0])));
+        assert_eq!(stage.find(pledged).unwrap().1.data.extras().properties.get(1), b"sold");
+        assert_eq!(stage.at(cargo).is_some(), pledged == cargo);
+    }
+}
+
+#[test]
+fn a_change_whose_condition_fails_is_refused_without_word_of_the_crate() {
+    let (mut stage, [bus, cargo, ship]) = harbour();
+    stranded(&mut stage, cargo, ship);
+    let (writer, mut deletion) = stage.request(bus, Edit::Delete, Lead::Unknown);
+    let Operation::Change(it) = &mut deletion else { unreachable!() };
+    let expected = Expected { owner: Some(Some("ada".into())), ..Expected::default() };
+    (it.sequence, it.proviso) = (it.sequence + 1, Some(Proviso::Expected(expected).into()));
+    let mut heard = commit(&mut stage.regions[B.index()], &batch(writer, [deletion]));
+    assert_eq!(outcome(heard.answers.remove(0)), Err(Refusal::WrongValue));
+}
+
+#[test]
+fn a_visitor_is_refused_on_the_spot_by_the_home_of_a_parent_that_has_been_deleted() {
+    let boat = (1..).find(|&it| LAND.home_of(ObjectId(it)) == PORT).unwrap();
+    let [bus, cargo, _] = ids();
+    for visitor in [bus, cargo] {
+        let mut stage = harbour().0;
+        stage.edit(boat, create_in(PORT)).and(stage.edit(boat, Edit::Delete)).unwrap();
+        let before = stage.at(visitor);
+        assert_eq!(without_port(&mut stage, visitor, attach(boat)), Answer::Forwarded(PORT));
+        settle(&mut stage.regions);
+        let (writer, again) = stage.request(visitor, attach(boat), Lead::Unknown);
+        assert_eq!(outcome(serve(&mut stage.regions, writer, again)), Err(Refusal::UnknownParent));
+        assert_eq!(stage.at(visitor), before);
     }
 }
 

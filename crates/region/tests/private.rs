@@ -134,6 +134,29 @@ fn a_player_who_has_never_logged_in_can_be_paid_and_its_id_is_then_no_other_obje
     assert_eq!((town.gold(eve), town.read(eve).version), (b"1".to_vec(), Version(1)));
 }
 
+/// Its home has forgotten an earlier deletion, so new records there begin above that one's version.
+#[test]
+fn a_player_who_has_only_been_paid_is_still_at_version_0_in_a_world_with_a_past() {
+    let (town, eve) = (&mut Town::new(), 300);
+    let is_neighbour = |&id: &u64| WIDE.home_of(ObjectId(id)) == WIDE.home_of(ObjectId(eve));
+    let earlier = (1000..).find(is_neighbour).unwrap();
+    [create(100), go(101), Edit::Delete].into_iter().for_each(|it| town.service(earlier, it));
+    town.stage.regions.iter_mut().for_each(|it| wait(it, 30));
+    let now = |town: &mut Town, edit, expected| {
+        let mut operation = town.next(eve, edit, None);
+        let Operation::Change(it) = &mut operation else { unreachable!() };
+        it.change.expected = expected;
+        let home = &mut town.stage.regions[WIDE.home_of(ObjectId(eve)).index()];
+        serve_now(home, 2, operation).outcome().unwrap().0
+    };
+
+    assert_eq!(now(town, for_avatar(pay(b"1")), None), Ok(Version(1)));
+    town.stage.regions.iter_mut().for_each(|it| wait(it, 30));
+    assert!(now(town, login(100), Some(Version(0))).unwrap() > Version(3));
+    settle(&mut town.stage.regions);
+    assert_eq!(town.gold(eve), b"1");
+}
+
 #[test]
 fn they_have_room_of_their_own_and_a_change_that_overflows_it_does_nothing() {
     let town = &mut Town::new();

@@ -49,7 +49,7 @@ pub struct Viewer {
     /// Until this step, it is due at every one if its arrival isn't complete.
     pub(crate) hurried_until: Step,
     pub(crate) riding: Riding,
-    /// Where it was at its last two looks, in this view or an earlier one.
+    /// Where it was at its last two looks, in this view or an earlier one. Each frame of a run counts as a look.
     pub(crate) trail: [Option<Standpoint>; 2],
     /// The last steps that aimed its eye, and in which it looked. They are 0 before the first.
     pub(crate) aimed: Step,

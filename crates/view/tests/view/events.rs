@@ -80,6 +80,22 @@ fn the_allowance_for_a_viewer_that_has_moved_is_exact_too() {
 }
 
 #[test]
+fn and_it_lasts_for_two_frames_even_if_those_are_of_one_turn() {
+    for (newcomers, frames, audible) in [(0, 1, &[10][..]), (300, 2, &[])] {
+        let (mut stage, mut client) = scene();
+        stage.put(AVATAR, east(1));
+        (10..10 + newcomers).for_each(|id| stage.put(id, east(5)));
+        stage.step([&mut client]);
+        assert_eq!(stage.scratch.frames().len(), frames);
+        let event = Emitted { radius_mm: Some(8_500), ..event(&stage, BELL, 10, 1) };
+        stage.view.hear(ObjectId(BELL), event, false);
+        stage.put(BELL, east(2));
+        stage.step([&mut client]);
+        assert_eq!(heard(&client), audible);
+    }
+}
+
+#[test]
 fn a_step_does_not_bring_a_viewer_into_the_range_that_its_former_threshold_had() {
     let (mut stage, mut client) = scene();
     ring(&mut stage, 10);

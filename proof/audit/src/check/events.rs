@@ -38,7 +38,7 @@ pub(super) struct Hearing<'a> {
     last: HashMap<u64, (Option<u64>, usize, u64)>,
     /// When a frame counted events as dropped, or the client had found a server.
     gaps_us: Vec<u64>,
-    /// The last three places that frames were seen from, newest first.
+    /// The places that the last three frames were seen from, newest first.
     trail: Vec<Place>,
 }
 
@@ -49,10 +49,8 @@ impl<'a> Hearing<'a> {
     }
 
     pub fn note_eye(&mut self, eye: &Eye) {
-        if self.trail.first() != Some(&eye.place) {
-            self.trail.insert(0, eye.place);
-            self.trail.truncate(3);
-        }
+        self.trail.insert(0, eye.place);
+        self.trail.truncate(3);
     }
 
     pub fn note_gap(&mut self, at_us: u64) {

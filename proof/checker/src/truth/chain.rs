@@ -415,6 +415,8 @@ impl Chain<'_> {
                         || is_lost(&self.reports, version));
                 if (before..after.saturating_sub(1)).contains(&version)
                     && guess.allows(change, if is_unused { 0 } else { version })
+                    && (!was_refused_before(change, &self.terms.forced)
+                        || has_outlived_its_refusal(change, revived_at))
                 {
                     let mut after = guess.after(change, version + 1, &mut self.track.settings);
                     if has_outlived_its_refusal(change, revived_at) {
@@ -722,4 +724,10 @@ fn distinct<'a, T: Clone + PartialEq + 'a>(all: impl Iterator<Item = &'a T>) -> 
 fn has_outlived_its_refusal(attempt: &Submission, revived_at: Option<Time>) -> bool {
     matches!(attempt.answer, Answer::Undone { refused_at: Some(refused_at) }
         if revived_at.is_some_and(|it| refused_at < it))
+}
+
+/// Such an `attempt` can have made only a version that a recovery itself committed.
+fn was_refused_before(attempt: &Submission, forced: &Option<Span>) -> bool {
+    matches!((attempt.answer, forced), (Answer::Undone { refused_at: Some(at) }, Some(forced))
+        if at < forced.start)
 }

@@ -36,8 +36,8 @@ impl Numbering {
         let mut attempts = rollbacks.map_or(Vec::new(), |(forced, _)| {
             blur_leapt_answers(changes, commits, forced);
             rename_versions(changes, commits);
-            [lost_attempts(changes, forced), stale_copies(changes, commits, evidence.sessions)]
-                .concat()
+            let lost = lost_attempts(changes, commits, forced);
+            [lost, stale_copies(changes, commits, evidence.sessions)].concat()
         });
         let own = without_placeholders(commits, changes, &attempts, terms.run);
         let skips = match reports.is_complete {
@@ -73,8 +73,6 @@ impl Numbering {
         let revivals = commits.iter().filter(|(_, it)| it.revived_at.is_some());
         track.revivals = revivals.map(|(&it, _)| track.skips.close(it)).collect();
         track.is_rolled_back = rollbacks.is_some();
-        track.is_restored_from_0 =
-            rollbacks.is_some_and(|(_, it)| it.restored.iter().any(|&it| it as u32 == 0));
         let fork = rollbacks.and_then(|(_, it)| it.forked_from).map(|it| track.skips.close(it));
         Self { track, reports, record, attempts, fork }
     }

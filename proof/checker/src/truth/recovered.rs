@@ -50,7 +50,8 @@ pub fn check_recovered(
     }
     for (id, changes) in &changed {
         findings.changes += changes.len() as u64;
-        check_answers(*id, changes, &truth, forced.end, &history.run, &mut findings);
+        let lost_at = reports.rollbacks_of(*id).and_then(|it| it.lost_at.first().copied());
+        check_answers(*id, changes, &truth, (forced.end, lost_at), &history.run, &mut findings);
         check_changes(*id, changes, &truth, forced.end, objects.get(id), &mut findings);
         let track = tracks::track(*id, &reports, changes, stored.get(*id), &forced);
         if track.end == End::Unknown {
@@ -74,13 +75,20 @@ fn check_answers(
     id: ObjectId,
     changes: &[Submission],
     truth: &Truth,
-    forced_at: Time,
+    (forced_at, lost_at): (Time, Option<Time>),
     run: &Run,
     findings: &mut Findings,
 ) {
+    // An id that has been lost is at version 0 again, which a private change is told as 1.
+    let finds_it_unused = |it: &Submission| {
+        (it.verb, it.answer) == (Verb::Private, Answer::Accepted(1))
+            && lost_at.is_some_and(|at| at <= it.answered)
+    };
     for (change, [before, _]) in bounded(changes) {
         let (promise, what) = match change.answer {
-            Answer::Accepted(version) if version < before && change.scheduled >= forced_at => {
+            Answer::Accepted(version)
+                if version < before && change.scheduled >= forced_at && !finds_it_unused(change) =>
+            {
                 (Promise::Replayed, "overtook a change that was written earlier")
             }
             Answer::Accepted(_)

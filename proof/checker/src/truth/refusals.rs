@@ -200,7 +200,7 @@ impl Request<'_> {
         };
         let values = Values { changes: self.changes, terms: self.terms };
         if is_earned_alone
-            || values.have_cause(self.track, change, refusal)
+            || values.have_cause(change, refusal)
             || flaws(id, change, self.terms).any(|flaw| flaw == refusal)
         {
             return true;

@@ -113,15 +113,26 @@ pub(super) fn may_have_lost_an_attempt(change: &Submission, forced: &Span) -> bo
     change.scheduled <= forced.end && change.answered >= forced.start
 }
 
-/// The first attempts at such `changes`.
-pub(super) fn lost_attempts(changes: &[Submission], forced: &Span) -> Vec<Submission> {
+/// The first attempts at such `changes`, and at those that were refused before a recovery revived one of the `commits`.
+pub(super) fn lost_attempts(
+    changes: &[Submission],
+    commits: &Versions,
+    forced: &Span,
+) -> Vec<Submission> {
+    let revived_at = commits.values().filter_map(|it| it.revived_at).max();
+    let may_be_revived = |it: &Submission| {
+        matches!(it.answer, Answer::Refused(_))
+            && it.verb.takes_a_version()
+            && Some(it.answered) < revived_at
+    };
     let attempt = |change: &Submission| {
         let mut attempt = change.clone();
         let refused_at = matches!(change.answer, Answer::Refused(_)).then_some(change.answered);
         (attempt.answer, attempt.answered) = (Answer::Undone { refused_at }, NEVER);
         attempt
     };
-    changes.iter().filter(|it| may_have_lost_an_attempt(it, forced)).map(attempt).collect()
+    let is_in_doubt = |it: &&Submission| may_have_lost_an_attempt(it, forced) || may_be_revived(it);
+    changes.iter().filter(is_in_doubt).map(attempt).collect()
 }
 
 /// The copies that a server may still hold of those `changes` that a recovery has undone. With its

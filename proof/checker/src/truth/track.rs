@@ -206,8 +206,6 @@ pub(crate) struct Track {
     pub(super) unseen_lives: Vec<(u64, Time)>,
     /// Whether a forced recovery lost it, or brought an earlier version back.
     pub is_rolled_back: bool,
-    /// Whether one brought back a record that no change had given a version.
-    pub(super) is_restored_from_0: bool,
     /// The versions that are such earlier ones.
     pub(super) restorations: BTreeSet<u64>,
     /// Each deletion that a census has undone, with the version at which it brought an earlier state back.
@@ -263,7 +261,6 @@ impl Track {
             sessions: Vec::new(),
             unseen_lives: Vec::new(),
             is_rolled_back: false,
-            is_restored_from_0: false,
             restorations: BTreeSet::new(),
             undone_deletions: Vec::new(),
             revivals: BTreeSet::new(),

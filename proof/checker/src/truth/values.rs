@@ -146,7 +146,7 @@ impl Values<'_> {
     }
 
     /// Whether they may have given `change` a cause for `refusal`.
-    pub fn have_cause(&self, track: &Track, change: &Submission, refusal: Refusal) -> bool {
+    pub fn have_cause(&self, change: &Submission, refusal: Refusal) -> bool {
         let (asked, span) = (&change.asked().values, self.span_of(change));
         let private = || self.changes.iter().flat_map(|it| &it.asked().values.private.0);
         match refusal {
@@ -171,13 +171,6 @@ impl Values<'_> {
                     && private().any(|it| {
                         self.may_find(Register::Private(it[0]), &span, None, |it| it != NOTHING)
                     })
-            }
-            // A census restores a record of nothing but private properties too, and its version leaps from 0.
-            Refusal::WrongVersion => {
-                change.expected == Some(0)
-                    && track.is_restored_from_0
-                    && private().next().is_some()
-                    && self.terms.forced.as_ref().is_some_and(|it| change.answered >= it.start)
             }
             _ => false,
         }

@@ -277,6 +277,8 @@ fn a_refused_change_may_be_made_only_by_a_lossy_recovery_that_came_after_its_ref
         (8000, 9010, None, &[Replayed]),
         (8000, 8500, Some(2000), &[Replayed]),
         (9005, 9010, Some(9000), &[Replayed]),
+        (1900, 9010, Some(9000), &[]),
+        (1900, 9010, None, &[Replayed]),
     ] {
         let mut story = street();
         story.submit(1500, BOX, create(250_000), None).answer =

@@ -361,7 +361,8 @@ impl Search<'_> {
     }
 
     /// Whether `whole` stood so at this version of one of its parts or of itself, unless the player who made that was
-    /// surely trespassing. A service's change to a part goes by the player who holds the thing.
+    /// surely trespassing. A service's change to a part goes by the player who holds the thing, and by the thing as it
+    /// was before: the service itself may put that part anywhere.
     fn was_clear(
         self,
         whole: ObjectId,
@@ -369,14 +370,18 @@ impl Search<'_> {
         is_it: &dyn Fn(&Stance) -> bool,
     ) -> bool {
         let commit = part.commit(version, self.truth.clock_error);
+        let is_by_a_service = part.id != whole && author(part, version).is_none();
+        let judged = version - u64::from(is_by_a_service);
         self.truth.at_some_instant(&commit, |at| {
-            at.limit(part.id, version..version + 1);
+            at.limit(part.id, judged..judged + 1);
             let player = author(part, version).or_else(|| {
                 let hand = (part.id != whole).then(|| at.parent(whole))?;
                 hand.filter(|&it| at.ties(it).is_players_avatar)
             });
             let closed = player.map(|it| Closed::surely(self.truth, it, commit.start..self.until));
-            at.upward(part.id).contains(&whole)
+            let mut attached = part.possible(version).iter().filter(|it| it.parent != 0);
+            let hangs_from_it = |it: &State| at.upward(ObjectId(it.parent)).contains(&whole);
+            (part.id == whole || attached.any(hangs_from_it))
                 && at.stance(whole).is_some_and(|stance| {
                     is_it(&stance) && closed.as_ref().is_none_or(|it| !it.has(at, whole, stance))
                 })
