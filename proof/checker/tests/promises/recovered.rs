@@ -272,13 +272,13 @@ fn an_event_may_come_twice_only_if_it_was_under_way_during_the_recovery() {
 #[test]
 fn a_refused_change_may_be_made_only_by_a_lossy_recovery_that_came_after_its_refusal() {
     const BOX: u64 = 5;
-    for (refused_ms, made_ms, revived_ms, broken) in [
-        (8000, 9010, Some(9000), &[][..]),
-        (8000, 9010, None, &[Replayed]),
-        (8000, 8500, Some(2000), &[Replayed]),
-        (9005, 9010, Some(9000), &[Replayed]),
-        (1900, 9010, Some(9000), &[]),
-        (1900, 9010, None, &[Replayed]),
+    for (first_ms, refused_ms, made_ms, revived_ms, broken) in [
+        (2000, 8000, 9010, Some(9000), &[][..]),
+        (2000, 8000, 9010, None, &[Replayed]),
+        (2000, 8000, 8500, Some(2000), &[Replayed]),
+        (2000, 9005, 9010, Some(9000), &[Replayed]),
+        (9000, 8000, 9010, Some(9000), &[]),
+        (9000, 8000, 9010, None, &[Replayed]),
     ] {
         let mut story = street();
         story.submit(1500, BOX, create(250_000), None).answer =
@@ -293,7 +293,7 @@ fn a_refused_change_may_be_made_only_by_a_lossy_recovery_that_came_after_its_ref
             until: ms(9100),
             scope: Scope::Everything,
         });
-        check_two(&story, [2000, 9000], broken);
+        check_two(&story, [first_ms, 9000], broken);
     }
 }
 

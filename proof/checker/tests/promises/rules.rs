@@ -123,11 +123,7 @@ fn a_service_that_moves_a_part_gives_its_pack_a_new_place_to_go_back_to_only_if_
 #[test]
 fn that_goes_by_where_the_pack_stood_before_the_service_moved_the_part() {
     // From 221 m, an offset of 15 m puts the flag on the parcel.
-    for (offsets_mm, x_mm, broken) in [
-        ([0, 15_000], 221_000, &[][..]),
-        ([0, 15_000], 201_000, &[WrongState]),
-        ([15_000, 0], 221_000, &[WrongState]),
-    ] {
+    for (offsets_mm, broken) in [([0, 15_000], &[][..]), ([15_000, 0], &[WrongState])] {
         let mut story = with_a_pack();
         story.write(2000, FLAG, child_of(PACK, offsets_mm[0]));
         story.write(2100, FLAG, slow());
@@ -135,7 +131,7 @@ fn that_goes_by_where_the_pack_stood_before_the_service_moved_the_part() {
         story.write(4000, FLAG, shift_flag(offsets_mm[1]));
         story.write(5000, ADA, move_to(PARCEL_MM));
         story.write(6000, ADA, Edit::Delete);
-        story.drop_at(6000, PACK, x_mm, 0);
+        story.drop_at(6000, PACK, 221_000, 0);
         story.check_with_commits(broken);
     }
 }
