@@ -87,7 +87,9 @@ fn check_answers(
     for (change, [before, _]) in bounded(changes) {
         let (promise, what) = match change.answer {
             Answer::Accepted(version)
-                if version < before && change.scheduled >= forced_at && !finds_it_unused(change) =>
+                if version < before
+                    && change.scheduled >= forced_at
+                    && !finds_it_unused(change) =>
             {
                 (Promise::Replayed, "overtook a change that was written earlier")
             }
