@@ -18,7 +18,7 @@ use meridian_region::{
 };
 use meridian_view::{Config, DigestKey, HeldSet, Key, Scratch, View, Viewer};
 use meridian_workloads::{Kind, Recipe, Schedule, Script};
-use meridian_world::{Bounds, HashMap, Land, Moment, ObjectId, RegionId, ServerId, Stamp, World};
+use meridian_world::{Area, Bounds, HashMap, Land, Moment, ObjectId, RegionId, ServerId, Stamp, World};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -30,6 +30,12 @@ pub struct Args {
     /// Have a service make the avatars' changes too, and not a player for each.
     #[arg(long)]
     no_players: bool,
+    /// How many other servers mirror all of the land, as a crowd's helpers do.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    helpers: u32,
+    /// How many mirror a square at its edge, as the servers of the regions around a crowd do.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    neighbours: u32,
 }
 
 const OWNER: ServerId = ServerId(0);
@@ -44,10 +50,11 @@ const SWEPT_BYTES: usize = 16 << 20;
 
 /// Each part's time for a change, in each step. The median leaves out the steps that were interrupted.
 #[derive(Default)]
-struct Times([Vec<f64>; 5]);
+struct Times([Vec<f64>; 6]);
 
 impl Times {
-    const PARTS: [&str; 5] = ["encoding", "checking", "the owner", "a follower", "a mirror"];
+    const PARTS: [&str; 6] =
+        ["encoding", "checking", "appraising", "the owner", "a follower", "a mirror"];
 
     fn report(mut self) {
         for (part, times_ns) in Self::PARTS.iter().zip(&mut self.0) {
@@ -69,6 +76,7 @@ pub fn run(args: &Args) -> Result<()> {
     let (mut owner, mut follower) = (Region::new(REGION, land), Region::new(REGION, land));
     let mut publisher = Publisher::new(&world, meridian_feed::Config::default(), 0);
     let mut helper = Helper::new(&world, &mut publisher, &owner);
+    add_audience(args, &mut publisher, &owner);
     let mut writers = Writers::new(&script, !args.no_players);
     let (mut times, mut swept) = (Times::default(), vec![0; SWEPT_BYTES]);
     let (mut changes, mut log_bytes, mut feed_bytes, mut frame_bytes) = (0, 0, 0, 0);
@@ -85,14 +93,24 @@ pub fn run(args: &Args) -> Result<()> {
             encoding,
             time_cold(&mut swept, || is_sound = Command::is_sound(&commands, &land)),
             time_cold(&mut swept, || {
+                let (newly_reaches, mut rest) = (publisher.newly_reaches(REGION), &commands[..]);
+                while !rest.is_empty() {
+                    black_box(owner.appraise_first(&mut rest, Some(&newly_reaches)));
+                }
+            }),
+            time_cold(&mut swept, || {
                 let mut published = Published(publisher.edition(REGION));
                 owner.apply(&entry, &mut published);
                 let reached = published.0.finish();
                 publisher.publish(&owner, reached);
                 publisher.handle_tick(|_| Some(&owner));
-                deliveries.extend(std::iter::from_fn(|| Some(publisher.poll_delivery()?.1)));
+                let all = std::iter::from_fn(|| publisher.poll_delivery());
+                deliveries.extend(all.filter(|it| it.0 == HELPER).map(|it| it.1));
             }),
-            time_cold(&mut swept, || follower.apply(&entry, &mut Unheard)),
+            time_cold(&mut swept, || {
+                black_box(follower.appraise_entry(&entry));
+                follower.apply(&entry, &mut Unheard)
+            }),
             time_cold(&mut swept, || {
                 let Helper { mirror, view, .. } = &mut helper;
                 deliveries.iter().for_each(|it| mirror.handle_delivery(now, OWNER, it, view));
@@ -127,6 +145,21 @@ pub fn run(args: &Args) -> Result<()> {
     println!("{ms:6.1} ms on one thread: a snapshot of {mb:.1} MB");
     report_backfill(&world, &owner, helper.mirror.object_count(), &mut swept);
     Ok(())
+}
+
+fn add_audience(args: &Args, publisher: &mut Publisher, region: &Region) {
+    let whole = region.land().area();
+    let eighth = (whole.max[0] + 1) / 8;
+    let square = |n: u32| {
+        let along = n / 4 % 8 * eighth;
+        let min = [[along, 0], [0, along], [along, 7 * eighth], [7 * eighth, along]][n as usize % 4];
+        Area { min, max: min.map(|it| it + eighth - 1) }
+    };
+    let areas = (0..args.helpers).map(|_| whole).chain((0..args.neighbours).map(square));
+    for (area, server) in areas.zip(HELPER.0 + 1..) {
+        let subscription = (Default::default(), 0, Interest::new([area]));
+        publisher.subscribe(ServerId(server), subscription, [region].into_iter());
+    }
 }
 
 /// Has a new mirror take in all the `objects` of a region, in slices, as a crowd's new helper does.
