@@ -4,13 +4,14 @@
 //! those of a crowd's helpers do. So they share those events, which are encoded and kept once.
 //! The region's [cohort](crate::cohort), which is still being brought up to date, shares events of its own.
 
-use std::{borrow::Cow, ops::Range};
+use std::borrow::Cow;
 
 use bytes::Bytes;
 use meridian_region::{Admission, Answer, Effects, Emitted, Emitter, InGroup, Transition};
-use meridian_world::{Area, Bounds, HashMap, Land, ObjectId, RegionId, ServerId};
+use meridian_world::{Bounds, HashMap, ObjectId, RegionId, ServerId};
 
 use crate::{
+    audience::Audience,
     backfill::Patience,
     cohort::Cohort,
     interest::{Reach, Ruler},
@@ -18,80 +19,6 @@ use crate::{
     message::Event,
     subscriber::Subscriber,
 };
-
-/// The subscribers, as one region sees them.
-#[derive(Debug)]
-pub(crate) struct Audience {
-    region: RegionId,
-    area: Area,
-    /// Each one's squared distance and position, nearest first. A cup's change looks at the first
-    /// one or two, however large the cluster.
-    by_distance: Vec<(u64, usize)>,
-    /// The ranks of those who are up to date and share their events, which come first.
-    sharing: Range<usize>,
-    /// Those of the cohort, which come next.
-    cohort: Range<usize>,
-    has_backfills: bool,
-}
-
-impl Audience {
-    pub fn new(land: &Land, region: RegionId, subscribers: &[Subscriber]) -> Self {
-        let area = land.area_of(region);
-        // One with a backfill may hold objects that no longer reach it, and must hear of their ends.
-        let gap = |them: &Subscriber| match them.is_backfilling(region) {
-            true => 0,
-            false => them.interest().gap_squared(area),
-        };
-        let covers =
-            |them: &Subscriber| them.interest().covers(area) && !them.is_backfilling(region);
-        let covering = subscribers.iter().filter(|them| covers(them)).count();
-        let sharing = 0..if covering > 1 { covering } else { 0 };
-        let is_member = |them: &Subscriber| them.is_in_cohort(region);
-        let cohort =
-            sharing.end..sharing.end + subscribers.iter().filter(|it| is_member(it)).count();
-        let mut by_distance = Vec::from_iter(subscribers.iter().map(gap).zip(0..));
-        by_distance.sort_unstable_by_key(|&(gap, at)| {
-            let them = &subscribers[at];
-            (gap, sharing.is_empty() || !covers(them), !is_member(them), at)
-        });
-        let has_backfills = subscribers.iter().any(|them| them.is_backfilling(region));
-        Self { region, area, by_distance, sharing, cohort, has_backfills }
-    }
-
-    /// For each subscriber that a group may reach with either of two `bounds`: whether it does.
-    pub fn reached<'a>(
-        &'a self,
-        (ruler, subscribers): (Ruler, &'a [Subscriber]),
-        bounds: [Option<Bounds>; 2],
-    ) -> impl Iterator<Item = [bool; 2]> {
-        let reaches = bounds.map(|it| it.map(|it| ruler.reach(it)));
-        let farthest = reaches.iter().flatten().map(|reach| reach.squared).max().unwrap_or(0);
-        self.within(0, farthest)
-            .map(move |(_, at)| reaches.map(|it| subscribers[at].interest().is_reached_by(it)))
-    }
-
-    pub fn has_cohort(&self) -> bool {
-        !self.cohort.is_empty()
-    }
-
-    /// The positions of the nearest `count`.
-    pub fn nearest(&self, count: usize) -> impl Iterator<Item = usize> {
-        self.by_distance[..count].iter().map(|&(_, at)| at)
-    }
-
-    /// The rank and position of each that is within a squared distance, from rank `first` on.
-    #[inline]
-    fn within(&self, first: usize, farthest: u64) -> impl Iterator<Item = (usize, usize)> {
-        let near = self.by_distance[first..].iter().take_while(move |(gap, _)| *gap <= farthest);
-        (first..).zip(near.map(|&(_, at)| at))
-    }
-
-    /// Whether there are some who share, and each of these reaches them for certain.
-    #[inline]
-    fn shares(&self, reaches: [Option<Reach>; 2]) -> bool {
-        self.cohort.end > 0 && reaches.into_iter().flatten().all(|it| it.starts_in(self.area))
-    }
-}
 
 /// The events of one entry, being sorted out to subscribers.
 #[derive(Debug)]
@@ -208,7 +135,7 @@ impl<'a> Edition<'a> {
             self.shared.hand_out(self.audience, self.subscribers);
             0
         };
-        for (rank, at) in self.audience.within(first, farthest) {
+        for (rank, at) in self.audience.around([before, after], first, farthest) {
             let them = &mut self.subscribers[at];
             let reaches = them.interest().is_reached_by(after);
             let reached = them.interest().is_reached_by(before);
@@ -371,8 +298,7 @@ impl Shared {
             [(&mut self.up_to_date, &audience.sharing), (&mut self.cohort, &audience.cohort)];
         for (gathered, ranks) in both.into_iter().filter(|(gathered, _)| !gathered.is_empty()) {
             let events = Bytes::copy_from_slice(gathered);
-            let them = &audience.by_distance[ranks.clone()];
-            them.iter().for_each(|&(_, at)| subscribers[at].share(events.clone()));
+            audience.positions(ranks.clone()).for_each(|at| subscribers[at].share(events.clone()));
             gathered.clear();
         }
     }

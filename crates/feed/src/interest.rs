@@ -62,6 +62,12 @@ pub(crate) struct Reach {
 }
 
 impl Reach {
+    /// The place of the object itself.
+    #[inline]
+    pub fn start(self) -> [u32; 2] {
+        self.from.min
+    }
+
     /// Whether the object itself is in `area`.
     #[inline]
     pub fn starts_in(self, area: Area) -> bool {

@@ -14,6 +14,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod audience;
 mod backfill;
 mod cohort;
 mod config;

@@ -8,7 +8,7 @@ use meridian_world::{Backoff, Bounds, HashMap, Land, Moment, RegionId, ServerId,
 
 use crate::{
     Ask, Bundle, Config, Delivery, Edition, Interest, Takeover,
-    edition::Audience,
+    audience::Audience,
     interest::Ruler,
     message::{PageKind, short_name},
     snapshots::Snapshots,
@@ -332,7 +332,7 @@ impl Publisher {
     }
 
     fn send_events(&mut self, region: &Region, reached: usize, kind: PageKind) {
-        for at in self.audiences[&region.id()].nearest(reached) {
+        for at in self.audiences[&region.id()].positions(0..reached) {
             let subscriber = &mut self.subscribers[at];
             if subscriber.has_events() {
                 subscriber.send_events(region, kind);

@@ -110,7 +110,7 @@ struct Subtree {
 impl Appraiser<'_> {
     /// Appraises the first of `commands`, and returns the rest.
     fn read<'a>(&mut self, commands: &'a [u8]) -> Option<&'a [u8]> {
-        if let Some(mut batch) = BatchReader::open(commands) {
+        if let Some(mut batch) = BatchReader::skim(commands) {
             self.appraisal.batch = Some((batch.heading.gateway, batch.heading.number));
             let mut requests = Vec::new();
             while batch.read(&mut requests).ok()? {
@@ -177,7 +177,7 @@ impl Appraiser<'_> {
         let (Change { id, edit, .. }, forest) = (change, self.forest);
         self.told.take_if(|(it, _)| it != id);
         let is_plain = change.plain_move().is_some();
-        if is_plain && !leaves && self.newly_reaches.is_none() {
+        if is_plain && !leaves && self.is_told_alone(*id, edit) {
             return 0;
         }
         let new_parent = edit.parent().and_then(|it| forest.get(it)).map_or(0, telling);
@@ -213,17 +213,37 @@ impl Appraiser<'_> {
         told.saturating_sub(earlier) + walk
     }
 
-    /// Whether an update would have all of its object's group sent to a mirror that lacks it.
+    /// Whether mirrors would be sent nothing but a plain move, within the region. This spares a look at the
+    /// object's data, which lies in several places that are all cold.
+    #[inline]
+    fn is_told_alone(&self, id: ObjectId, edit: &Edit) -> bool {
+        // A child that has never had children can widen its group only by growing.
+        let is_like_a_root =
+            |it: &Record| it.links.is_none() && edit.size_mm().is_none() || it.parent().is_none();
+        let is_alone = |it: &Record| is_like_a_root(it) && !self.root_enters(it, edit);
+        self.newly_reaches.is_none() || self.forest.get(id).is_none_or(is_alone)
+    }
+
+    /// Whether an update of a root would have all of its group sent to a mirror that lacks it.
+    #[inline]
+    fn root_enters(&self, record: &Record, edit: &Edit) -> bool {
+        let (Some(newly_reaches), Edit::Update(patch), Some(pose)) =
+            (self.newly_reaches, edit, record.pose())
+        else {
+            return false;
+        };
+        newly_reaches([pose, patch.applied_to(pose)].map(|it| record.bounds_at(it)))
+    }
+
+    /// The same for any object.
     fn enters_a_mirror(&self, record: &Record, edit: &Edit) -> bool {
+        let Some(parent) = record.parent_here() else { return self.root_enters(record, edit) };
         let (Some(newly_reaches), Edit::Update(patch), Some(pose)) =
             (self.newly_reaches, edit, record.pose())
         else {
             return false;
         };
         let moved = patch.applied_to(pose);
-        let Some(parent) = record.parent_here() else {
-            return newly_reaches([pose, moved].map(|it| record.bounds_at(it)));
-        };
         let root = self.forest.root_of(parent);
         let path_mm = edit.attachment().offset.map_or(0, |it| it.length_mm());
         root.record.bounds().is_some_and(|old| {

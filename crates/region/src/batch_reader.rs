@@ -38,6 +38,13 @@ impl<'a> BatchReader<'a> {
         Some(Self { heading, items_left, unpacker: Unpacker::default(), rest })
     }
 
+    /// The same, but only the [outline](crate::short_move::OUTLINE) of each short move is true. It must not be served.
+    pub fn skim(commands: &'a [u8]) -> Option<Self> {
+        let mut reader = Self::open(commands)?;
+        reader.unpacker.skims = true;
+        Some(reader)
+    }
+
     /// No more requests than this are left, once the first few have been read.
     pub fn most_left(&self) -> usize {
         self.items_left.min(self.rest.len()) + self.unpacker.rows_left()

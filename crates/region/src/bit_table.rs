@@ -98,6 +98,16 @@ impl<'a, const N: usize> Rows<'a, N> {
         Some(Self { layout, bytes, next_bit: 0 })
     }
 
+    /// The same rows, in which all columns but the `wanted` ones have their least value. That is quicker to read.
+    pub fn only(mut self, wanted: &[usize]) -> Self {
+        let Layout { columns, count, .. } = &mut self.layout;
+        let all = &columns.clone()[..std::mem::take(count)];
+        for column in all.iter().filter(|it| wanted.contains(&it.at)) {
+            (columns[*count], *count) = (*column, *count + 1);
+        }
+        self
+    }
+
     /// How many rows are left.
     pub fn len(&self) -> usize {
         (8 * self.bytes.len() - self.next_bit) / self.layout.row_bits()

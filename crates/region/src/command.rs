@@ -144,7 +144,7 @@ impl Command {
     pub fn is_sound(mut encoded: &[u8], land: &Land) -> bool {
         let mut requests = Vec::new();
         while !encoded.is_empty() {
-            if let Some(mut batch) = BatchReader::open(encoded) {
+            if let Some(mut batch) = BatchReader::skim(encoded) {
                 loop {
                     match batch.read(&mut requests) {
                         Ok(true) if requests.iter().all(|request| request.fits(land)) => {}

@@ -44,6 +44,8 @@ pub(crate) struct Unpacker<'a> {
     tables: [Option<Rows<'a, COLUMNS>>; 2],
     /// The rows that the last item calls for, and that have yet to be unpacked.
     run: Option<(Mover, usize)>,
+    /// Only the [outline](short_move::OUTLINE) of each short move is wanted.
+    pub skims: bool,
 }
 
 impl<'a> Unpacker<'a> {
@@ -57,7 +59,9 @@ impl<'a> Unpacker<'a> {
                 requests.last_mut().ok_or(Garbled)?.replaced = Some(Box::new(it.into_owned()));
             }
             Item::Table(mover, table) => {
-                self.tables[mover as usize] = Some(Rows::open(table).ok_or(Garbled)?);
+                let rows = Rows::open(table).ok_or(Garbled)?;
+                self.tables[mover as usize] =
+                    Some(if self.skims { rows.only(&short_move::OUTLINE) } else { rows });
             }
             Item::Moves(mover, count) => {
                 let left = self.tables[mover as usize].as_ref().map_or(0, Rows::len);

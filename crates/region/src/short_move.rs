@@ -10,6 +10,9 @@ use crate::{Asker, Lead, Operation, Pace, Request, Submission, WriterId};
 pub(crate) const COLUMNS: usize = 19;
 pub(crate) type Row = [u64; COLUMNS];
 
+/// The columns by which a move is checked and appraised: its id, place, sequence number, flags and size.
+pub(crate) const OUTLINE: [usize; 7] = [0, 1, 2, 3, 5, 8, 11];
+
 const AS_AVATAR: u64 = 1;
 const HAS_ROTATION: u64 = 2;
 
