@@ -115,6 +115,7 @@ impl Appraiser<'_> {
             let mut requests = Vec::new();
             while batch.read(&mut requests).ok()? {
                 self.add(&requests);
+                self.appraisal.requests += batch.skip(|it| self.is_free(it));
             }
             return Some(batch.rest);
         }
@@ -126,15 +127,27 @@ impl Appraiser<'_> {
         Some(rest)
     }
 
+    /// Whether a plain move surely takes no work and adds no freight.
+    #[inline(always)]
+    fn is_free(&self, plain_move: &Submission) -> bool {
+        let (land, change) = (self.region.land(), &plain_move.change);
+        change.edit.place().is_some_and(|it| land.region_at(it) == self.region.id())
+            && (self.newly_reaches.is_none() || self.forest.table().is_known_light(change.id))
+    }
+
     fn add(&mut self, requests: &[Request]) {
         if self.newly_reaches.is_some() {
             let ids = || requests.iter().filter_map(|it| it.operation.object());
             ids().for_each(|id| self.forest.prefetch_position(id));
-            ids().for_each(|id| self.forest.prefetch_record(id));
+            let unknown = || ids().filter(|&id| !self.forest.table().is_known_light(id));
+            unknown().for_each(|id| self.forest.prefetch_record(id));
+            unknown().for_each(|id| self.forest.prefetch_parts(id));
         }
         for Request { operation, .. } in requests {
             let (mut work, mut freight) = (operation.cost().work, 0);
-            if let Operation::Change(it) = operation {
+            if let Operation::Change(it) = operation
+                && !(it.plain_move().is_some() && self.is_free(it))
+            {
                 let destination = self.region.destination_of(it);
                 let leaves = destination.is_some() && it.change.edit.place().is_some();
                 work += self.of_change(&it.change, &it.asker, leaves);
@@ -177,13 +190,12 @@ impl Appraiser<'_> {
         let (Change { id, edit, .. }, forest) = (change, self.forest);
         self.told.take_if(|(it, _)| it != id);
         let is_plain = change.plain_move().is_some();
-        if is_plain && !leaves && self.is_told_alone(*id, edit) {
-            return 0;
-        }
         let new_parent = edit.parent().and_then(|it| forest.get(it)).map_or(0, telling);
-        let Some(record) = forest.get(*id).filter(|it| it.is_in_group() || telling(it) > 0) else {
+        let Some(record) = forest.get(*id) else { return new_parent };
+        if !record.is_in_group() && telling(record) == 0 {
+            forest.table().note_light(*id);
             return new_parent;
-        };
+        }
         let root = record.parent().map_or(*id, |_| forest.root_of(*id).id);
         if let Edit::Emit(_) = edit {
             return self.subtree(root).descendants;
@@ -213,37 +225,17 @@ impl Appraiser<'_> {
         told.saturating_sub(earlier) + walk
     }
 
-    /// Whether mirrors would be sent nothing but a plain move, within the region. This spares a look at the
-    /// object's data, which lies in several places that are all cold.
-    #[inline]
-    fn is_told_alone(&self, id: ObjectId, edit: &Edit) -> bool {
-        // A child that has never had children can widen its group only by growing.
-        let is_like_a_root =
-            |it: &Record| it.links.is_none() && edit.size_mm().is_none() || it.parent().is_none();
-        let is_alone = |it: &Record| is_like_a_root(it) && !self.root_enters(it, edit);
-        self.newly_reaches.is_none() || self.forest.get(id).is_none_or(is_alone)
-    }
-
-    /// Whether an update of a root would have all of its group sent to a mirror that lacks it.
-    #[inline]
-    fn root_enters(&self, record: &Record, edit: &Edit) -> bool {
-        let (Some(newly_reaches), Edit::Update(patch), Some(pose)) =
-            (self.newly_reaches, edit, record.pose())
-        else {
-            return false;
-        };
-        newly_reaches([pose, patch.applied_to(pose)].map(|it| record.bounds_at(it)))
-    }
-
-    /// The same for any object.
+    /// Whether an update would have all of its object's group sent to a mirror that lacks it.
     fn enters_a_mirror(&self, record: &Record, edit: &Edit) -> bool {
-        let Some(parent) = record.parent_here() else { return self.root_enters(record, edit) };
         let (Some(newly_reaches), Edit::Update(patch), Some(pose)) =
             (self.newly_reaches, edit, record.pose())
         else {
             return false;
         };
         let moved = patch.applied_to(pose);
+        let Some(parent) = record.parent_here() else {
+            return newly_reaches([pose, moved].map(|it| record.bounds_at(it)));
+        };
         let root = self.forest.root_of(parent);
         let path_mm = edit.attachment().offset.map_or(0, |it| it.length_mm());
         root.record.bounds().is_some_and(|old| {

@@ -6,7 +6,7 @@
 use meridian_world::{ServerId, Stamp};
 
 use crate::{
-    Request,
+    Request, Submission,
     command::SERVE,
     packing::{Garbled, REPLACED, Unpacker},
 };
@@ -48,6 +48,12 @@ impl<'a> BatchReader<'a> {
     /// No more requests than this are left, once the first few have been read.
     pub fn most_left(&self) -> usize {
         self.items_left.min(self.rest.len()) + self.unpacker.rows_left()
+    }
+
+    /// Passes over some of the short moves that come next, if they are trivial, and says how many.
+    #[inline]
+    pub fn skip(&mut self, is_trivial: impl Fn(&Submission) -> bool) -> usize {
+        self.unpacker.skip_in_run(is_trivial)
     }
 
     /// Puts the next few requests in place of the last, and says whether there were any.

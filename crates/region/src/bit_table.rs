@@ -116,11 +116,24 @@ impl<'a, const N: usize> Rows<'a, N> {
     /// There must be one left.
     #[inline(always)]
     pub fn take(&mut self) -> [u64; N] {
+        let row = self.peek();
+        self.skip();
+        row
+    }
+
+    /// The same goes for this.
+    #[inline(always)]
+    pub fn skip(&mut self) {
+        self.next_bit += self.layout.row_bits();
+    }
+
+    /// And for this.
+    #[inline(always)]
+    pub fn peek(&self) -> [u64; N] {
         let mut row = self.layout.least;
         for &Column { at, offset, mask, .. } in self.layout.columns() {
             row[at] = row[at].wrapping_add(bits_from(self.bytes, self.next_bit + offset) & mask);
         }
-        self.next_bit += self.layout.row_bits();
         row
     }
 }

@@ -64,6 +64,7 @@ mod horizon;
 mod id_order;
 mod id_table;
 mod inheritance;
+mod light_records;
 mod line;
 mod locks;
 mod merged;

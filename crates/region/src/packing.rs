@@ -3,7 +3,7 @@
 //! Each is decoded four times, and its bytes are copied a dozen. Nearly all are plain moves. So those
 //! go into [tables](crate::bit_table) at the start, and the list of items only says how many come next.
 
-use std::{borrow::Cow, fmt};
+use std::{borrow::Cow, fmt, mem::ManuallyDrop};
 
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
@@ -12,7 +12,7 @@ use serde::{
 use smallvec::SmallVec;
 
 use crate::{
-    Operation, Replaced, Request, WriterId,
+    Operation, Replaced, Request, Submission, WriterId,
     bit_table::{self, Packed, Rows},
     short_move::{self, COLUMNS, Mover},
 };
@@ -87,6 +87,22 @@ impl<'a> Unpacker<'a> {
         self.run = (count > most).then(|| (mover, count - most));
     }
 
+    /// Passes over those rows while they are trivial, and says how many. It leaves the last, which the next item may add to.
+    #[inline]
+    pub fn skip_in_run(&mut self, is_trivial: impl Fn(&Submission) -> bool) -> usize {
+        let Some((mover, count)) = &mut self.run else { return 0 };
+        let rows = self.tables[*mover as usize].as_mut().expect("a run has a table");
+        let (before, is_services) = (*count, *mover == Mover::Service);
+        // It owns nothing, and to drop it would have it built in memory.
+        let peek =
+            |rows: &Rows<_>| ManuallyDrop::new(short_move::submission_of(rows.peek(), is_services));
+        while *count > 1 && is_trivial(&peek(rows)) {
+            rows.skip();
+            *count -= 1;
+        }
+        before - *count
+    }
+
     /// How many rows its tables have left.
     pub fn rows_left(&self) -> usize {
         self.tables.iter().flatten().map(Rows::len).sum()
@@ -153,7 +169,7 @@ mod tests {
 
     use super::*;
     use crate::{
-        Asker, Batch, Command, Pace, Player, Submission,
+        Asker, Batch, Command, Pace, Player,
         batch_reader::{BatchReader, Heading},
     };
 

@@ -12,6 +12,7 @@ use crate::{
     IdTable,
     cut::Mark,
     effort::Effort,
+    light_records::LightRecords,
     paged_list::PagedList,
     record::Record,
     snapshot::{PART_RECORDS, PartialSnapshot, Tail},
@@ -30,6 +31,8 @@ pub(crate) struct RecordTable {
     /// The same goes for these.
     marks: Vec<Mark>,
     effort: Effort,
+    /// A record leaves this whenever it may be changed or moved.
+    light: LightRecords,
 }
 
 /// An index into the records, plus one. That lets the table mark its empty slots in no more room.
@@ -76,6 +79,7 @@ impl RecordTable {
         let position = self.positions.remove(id)?;
         self.keep(position.index()..position.index() + 1);
         self.keep(self.records.len() - 1..self.records.len());
+        self.light.remove(position.index());
         let (_, record) = self.records.swap_remove(position.index());
         if let Some(&(moved, _)) = self.records.get(position.index()) {
             self.positions.insert(moved, position);
@@ -153,6 +157,17 @@ impl RecordTable {
         record.body.iter().for_each(|body| prefetch(body.data.extras()));
     }
 
+    /// Whether `id` was [noted](Self::note_light) as light, and hasn't been changed since. It reads no record.
+    #[inline]
+    pub fn is_known_light(&self, id: ObjectId) -> bool {
+        self.positions.get(id).is_some_and(|it| self.light.has(it.index()))
+    }
+
+    #[inline]
+    pub fn note_light(&self, id: ObjectId) {
+        self.find(id).into_iter().for_each(|at| self.light.insert(at));
+    }
+
     /// A hint that `id` is about to be looked up many times.
     #[inline]
     pub fn focus_on(&mut self, id: ObjectId) {
@@ -162,6 +177,7 @@ impl RecordTable {
     #[inline]
     fn change(&mut self, at: usize) -> &mut Record {
         self.keep(at..at + 1);
+        self.light.remove(at);
         &mut self.records[at].1
     }
 
@@ -188,6 +204,7 @@ impl RecordTable {
 
     fn push(&mut self, id: ObjectId, record: Record) -> usize {
         self.positions.insert(id, Position::new(self.records.len()));
+        self.light.remove(self.records.len());
         self.records.push((id, record));
         self.records.len() - 1
     }

@@ -96,6 +96,13 @@ pub enum Operation {
 }
 
 impl Operation {
+    /// Its object, if it is a plain move.
+    #[inline]
+    pub(crate) fn plainly_moved(&self) -> Option<ObjectId> {
+        let Self::Change(it) = self else { return None };
+        it.plain_move().map(|_| it.change.id)
+    }
+
     /// The parcel or ban that it would put in force.
     #[inline]
     pub fn ruling(&self) -> Option<&Ruling> {
@@ -211,17 +218,28 @@ impl Submission {
         self.change.plain_move().filter(|_| self.proviso.is_none())
     }
 
+    #[inline(always)]
     fn is_avatars_move(&self) -> bool {
         self.as_avatar && self.plain_move().is_some()
+    }
+
+    /// All that [`Self::fits`] asks of one that has a [short form](crate::short_move).
+    #[inline(always)]
+    pub(crate) fn fits_as_a_plain_move(&self, land: &Land) -> bool {
+        self.change.validate_pose(land).is_ok() && self.says_enough()
+    }
+
+    #[inline(always)]
+    fn says_enough(&self) -> bool {
+        !matches!(self.asker, Asker::Avatar(_)) || self.is_avatars_move()
     }
 
     pub(crate) fn fits(&self, land: &Land) -> bool {
         let is_astray =
             matches!(self.lead, Lead::In(region) | Lead::InOrBeyond(region) if !land.has(region));
-        let says_enough = !matches!(self.asker, Asker::Avatar(_)) || self.is_avatars_move();
         let is_suited =
             self.proviso.iter().all(|it| it.suits(&self.change.edit) && it.validate().is_ok());
-        self.change.validate(land).is_ok() && !is_astray && says_enough && is_suited
+        self.change.validate(land).is_ok() && !is_astray && self.says_enough() && is_suited
     }
 }
 

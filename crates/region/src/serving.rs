@@ -90,7 +90,11 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             }
         }
         for request in requests {
+            // A plain move leaves a record as light as it was.
+            let moved = request.operation.plainly_moved().filter(|_| E::HEARD);
+            let light = moved.filter(|&id| self.commit.forest.table().is_known_light(id));
             let answer = self.answer(request);
+            light.into_iter().for_each(|id| self.commit.forest.table().note_light(id));
             if E::HEARD {
                 self.answers.push(answer);
             }

@@ -12,6 +12,7 @@ pub(crate) type Row = [u64; COLUMNS];
 
 /// The columns by which a move is checked and appraised: its id, place, sequence number, flags and size.
 pub(crate) const OUTLINE: [usize; 7] = [0, 1, 2, 3, 5, 8, 11];
+const WRITER: usize = 12;
 
 const AS_AVATAR: u64 = 1;
 const HAS_ROTATION: u64 = 2;
@@ -81,9 +82,15 @@ pub(crate) fn row_of(request: &Request) -> Row {
 /// Undoes [`row_of`]. A `service` is named apart from its rows.
 #[inline(always)]
 pub(crate) fn request_of(row: Row, service: Option<WriterId>) -> Request {
+    let submission = submission_of(row, service.is_some());
+    Request::new(service.unwrap_or(WriterId(row[WRITER])), Operation::Change(submission))
+}
+
+#[inline(always)]
+pub(crate) fn submission_of(row: Row, is_services: bool) -> Submission {
     let [id, x, y, z, yaw, sequence, retry_depth, age_ms, flags, pitch, roll, size, rest @ ..] =
         row;
-    let [writer, at, waited_us, held_up_ms, speed, teleport_gap_s, spare_teleports] = rest;
+    let [_writer, at, waited_us, held_up_ms, speed, teleport_gap_s, spare_teleports] = rest;
     let pace = || {
         Some(Pace {
             speed_mm_per_s: NonZeroU32::new(speed as u32)?,
@@ -102,7 +109,7 @@ pub(crate) fn request_of(row: Row, service: Option<WriterId>) -> Request {
         data: None,
         extras: None,
     };
-    let submission = Submission {
+    Submission {
         change: Change { id: ObjectId(id), edit: Edit::Update(patch), expected: None },
         sequence,
         retry_depth,
@@ -111,7 +118,6 @@ pub(crate) fn request_of(row: Row, service: Option<WriterId>) -> Request {
         veto: None,
         lead: Lead::Unknown,
         proviso: None,
-        asker: if service.is_some() { Asker::Service } else { Asker::Avatar(pace()) },
-    };
-    Request::new(service.unwrap_or(WriterId(writer)), Operation::Change(submission))
+        asker: if is_services { Asker::Service } else { Asker::Avatar(pace()) },
+    }
 }

@@ -161,5 +161,10 @@ fn a_command_or_an_answer_that_does_not_fit_the_land_is_unsound() {
     for command in [batch(1, [change(1, set_data(MAX_DATA_BYTES + 1))]), Command::TakeOver] {
         assert!(!Command::is_sound(&command.encode(), &LAND));
     }
+    for stray in [0, 63, 64, 150, 299] {
+        let moves = (0..300).map(|at| change(at + 1, move_to(if at == stray { B } else { A })));
+        let encoded = batch(1, moves).encode();
+        assert_eq!([LAND, narrow].map(|land| Command::is_sound(&encoded, &land)), [true, false]);
+    }
     assert_eq!([LAND, narrow].map(|land| Answer::Elsewhere(B).fits(&land)), [true, false]);
 }

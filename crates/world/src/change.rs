@@ -351,15 +351,24 @@ impl Change {
             .then_some(patch)
     }
 
-    /// Checks everything that can be checked without knowing the object.
-    pub fn validate(&self, land: &Land) -> Result<(), Refusal> {
+    /// Checks its id, its place and its size, which is all that can be wrong with a [plain move](Self::plain_move).
+    #[inline(always)]
+    pub fn validate_pose(&self, land: &Land) -> Result<(), Refusal> {
         if !self.id.is_legal() {
             Err(Refusal::BadId)
         } else if self.edit.place().is_some_and(|place| !land.contains(place)) {
             Err(Refusal::OffLand)
         } else if self.edit.size_mm().is_some_and(|size| !(1..=MAX_SIZE_MM).contains(&size)) {
             Err(Refusal::BadSize)
-        } else if self.edit.data().is_some_and(|data| data.len() > MAX_DATA_BYTES) {
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Checks everything that can be checked without knowing the object.
+    pub fn validate(&self, land: &Land) -> Result<(), Refusal> {
+        self.validate_pose(land)?;
+        if self.edit.data().is_some_and(|data| data.len() > MAX_DATA_BYTES) {
             Err(Refusal::DataTooLong)
         } else if self.expected.is_some()
             && self.edit.extras_patch().and(self.edit.private()).is_some()

@@ -18,7 +18,9 @@ use meridian_region::{
 };
 use meridian_view::{Config, DigestKey, HeldSet, Key, Scratch, View, Viewer};
 use meridian_workloads::{Kind, Recipe, Schedule, Script};
-use meridian_world::{Area, Bounds, HashMap, Land, Moment, ObjectId, RegionId, ServerId, Stamp, World};
+use meridian_world::{
+    Area, Bounds, HashMap, Land, Moment, ObjectId, RegionId, ServerId, Stamp, World,
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -152,7 +154,8 @@ fn add_audience(args: &Args, publisher: &mut Publisher, region: &Region) {
     let eighth = (whole.max[0] + 1) / 8;
     let square = |n: u32| {
         let along = n / 4 % 8 * eighth;
-        let min = [[along, 0], [0, along], [along, 7 * eighth], [7 * eighth, along]][n as usize % 4];
+        let min =
+            [[along, 0], [0, along], [along, 7 * eighth], [7 * eighth, along]][n as usize % 4];
         Area { min, max: min.map(|it| it + eighth - 1) }
     };
     let areas = (0..args.helpers).map(|_| whole).chain((0..args.neighbours).map(square));

@@ -126,6 +126,20 @@ fn a_full_batch_is_sent_back_with_quotes_only_if_its_objects_make_it_dear() {
 }
 
 #[test]
+fn objects_that_were_found_light_are_dear_again_once_they_have_grown() {
+    let mut region = town();
+    let moves = Command::Serve(batch(0, ids(SMALL, 1000).cycle().take(8000), &move_to(60_000)));
+    let quotes = |region: &Region| offer(&mut Drafts::default(), region, &moves.encode()).unwrap();
+    assert!(quotes(&region).is_empty());
+    let fill = Edit::Update(Patch { data: Some([7; 1024][..].into()), ..Patch::default() });
+    let mut growth = batch(0, ids(SMALL + 100, 900), &fill);
+    growth.requests.iter_mut().for_each(|it| it.writer = WriterId(4));
+    region.apply(&Entry::encode(Stamp(2), &Command::Serve(growth).encode()), &mut Unheard);
+    let are_free = quotes(&region).remove(0).2.into_iter().map(|it| it == Answer::Quote(0));
+    assert!(are_free.eq((0..8000).map(|at| at % 1000 < 100)));
+}
+
+#[test]
 fn many_gateways_together_leave_an_owner_a_bounded_backlog_and_none_is_kept_out() {
     let (region, mut drafts) = (town(), Drafts::default());
     let is_taken = |drafts: &mut Drafts, gateway| {
