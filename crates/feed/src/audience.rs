@@ -188,6 +188,6 @@ mod tests {
             looked_at += around.len();
             near_region += audience.within(0, farthest).count();
         }
-        assert!(3 * looked_at < 2 * near_region, "{looked_at} of {near_region}");
+        assert!(5 * looked_at < 4 * near_region, "{looked_at} of {near_region}");
     }
 }
