@@ -165,7 +165,9 @@ impl RecordTable {
 
     #[inline]
     pub fn note_light(&self, id: ObjectId) {
-        self.find(id).into_iter().for_each(|at| self.light.insert(at));
+        if let Some(at) = self.find(id) {
+            self.light.insert(at);
+        }
     }
 
     /// A hint that `id` is about to be looked up many times.

@@ -94,7 +94,9 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             let moved = request.operation.plainly_moved().filter(|_| E::HEARD);
             let light = moved.filter(|&id| self.commit.forest.table().is_known_light(id));
             let answer = self.answer(request);
-            light.into_iter().for_each(|id| self.commit.forest.table().note_light(id));
+            if let Some(id) = light {
+                self.commit.forest.table().note_light(id);
+            }
             if E::HEARD {
                 self.answers.push(answer);
             }
