@@ -98,6 +98,16 @@ impl<'a, const N: usize> Rows<'a, N> {
         Some(Self { layout, bytes, next_bit: 0 })
     }
 
+    /// The same rows, in which all columns but the `wanted` ones have their least value. That is quicker to read.
+    pub fn only(mut self, wanted: &[usize]) -> Self {
+        let Layout { columns, count, .. } = &mut self.layout;
+        let all = &columns.clone()[..std::mem::take(count)];
+        for column in all.iter().filter(|it| wanted.contains(&it.at)) {
+            (columns[*count], *count) = (*column, *count + 1);
+        }
+        self
+    }
+
     /// How many rows are left.
     pub fn len(&self) -> usize {
         (8 * self.bytes.len() - self.next_bit) / self.layout.row_bits()
@@ -106,11 +116,24 @@ impl<'a, const N: usize> Rows<'a, N> {
     /// There must be one left.
     #[inline(always)]
     pub fn take(&mut self) -> [u64; N] {
+        let row = self.peek();
+        self.skip();
+        row
+    }
+
+    /// The same goes for this.
+    #[inline(always)]
+    pub fn skip(&mut self) {
+        self.next_bit += self.layout.row_bits();
+    }
+
+    /// And for this.
+    #[inline(always)]
+    pub fn peek(&self) -> [u64; N] {
         let mut row = self.layout.least;
         for &Column { at, offset, mask, .. } in self.layout.columns() {
             row[at] = row[at].wrapping_add(bits_from(self.bytes, self.next_bit + offset) & mask);
         }
-        self.next_bit += self.layout.row_bits();
         row
     }
 }
