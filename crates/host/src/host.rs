@@ -397,15 +397,6 @@ impl Host {
         self.slots.is_hurried(self.timeouts.real_now())
     }
 
-    /// Whether this process is short of CPU. Its other threads must then wait whenever the host has work.
-    pub fn is_starved(&self) -> bool {
-        use meridian_mesh::sw;
-        if sw("nohf") { return false; }
-        if sw("hfneed") { return self.lateness.is_starved() && (self.verdict.is_delayed_by_work() || self.thrift() == meridian_replication::Thrift::Entries); }
-        if sw("hfuntil") { return self.lateness.is_starved() && (!self.verdict.is_slow() || self.thrift() == meridian_replication::Thrift::Entries); }
-        self.lateness.is_starved()
-    }
-
     /// Whether its disk is so much slower than its peers' that its copies are to go to them.
     pub fn is_disk_crawling(&self) -> bool {
         self.verdict.sheds_copies() && self.verdict.cause() == Some(Cause::Disk)
@@ -518,13 +509,6 @@ impl Host {
     /// A slow server that its peers call back takes its regions again, however lately it was found slow.
     fn is_giving_regions_away(&self) -> bool {
         self.is_handing_over() && self.verdict.is_slow() && !self.owned.is_empty()
-    }
-
-    fn is_choking(&self) -> bool {
-        use meridian_mesh::sw;
-        let is_late = self.timeouts.real_now() - self.next_tick >= timing::TICK;
-        self.lateness.cpu().is_meagre() && (sw("dropslow") && is_late || !self.verdict.is_slow() && (sw("drop") && is_late || sw("dropsus") && self.verdict.is_delayed_by_work()))
-            && self.mesh.median_load(Load(0)) < Load::BEHIND
     }
 
     fn hurry(&mut self) {
@@ -756,8 +740,11 @@ impl Host {
                 let news = News::Message(from, sent, message);
                 self.to_front.push_back(ToFront { clock: self.clock, news });
             }
-            Message::Host(ForHost::Replication(it)) if it.payload_bytes() > 0 && self.is_choking() => {}
             Message::Host(ForHost::Replication(message)) => {
+                let now = self.timeouts.real_now();
+                if message.payload_bytes() > 0 && self.verdict.drops_entries(now, &self.lateness) {
+                    return;
+                }
                 if message.is_electoral() {
                     self.hurry();
                 }

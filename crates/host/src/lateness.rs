@@ -113,6 +113,11 @@ impl Lateness {
         self.cpu.supply()
     }
 
+    /// Whether a turn that begins `now` is a whole viewers' tick late.
+    pub fn has_missed_ticks(&self, now: Moment) -> bool {
+        now - self.last_tick >= self.tick + timing::TICK
+    }
+
     /// Whether its threads have lately been behind for want of a CPU, and not for having too much to do.
     pub fn is_starved(&self) -> bool {
         self.last_tick < self.starved_until
@@ -140,16 +145,31 @@ mod tests {
         lateness.own_load()
     }
 
-    #[test]
-    fn a_host_that_runs_for_half_the_time_wakes_late_though_it_has_no_load() {
-        for (strides_ms, wakes_late) in [([19, 21, 20], false), ([5, 20, 35], true)] {
-            let (mut lateness, mut now) = (Lateness::new(Moment(0), timing::STEP), Moment(0));
-            for stride_ms in strides_ms.repeat(10) {
-                now = now + Duration::from_millis(stride_ms);
-                lateness.note_tick(now);
-            }
-            assert_eq!((lateness.wakes_late(), lateness.own_load()), (wakes_late, Load(0)));
+    /// What a host gets of four cores, if its ticks are so far apart, and its turns take and use so many ms in each.
+    fn supply(strides_ms: [u64; 3], [took, used, all_used]: [u64; 3]) -> Supply {
+        let (mut lateness, mut now) = (Lateness::new(Moment(0), timing::STEP), Moment(0));
+        let ms = Duration::from_millis;
+        for (turns, stride_ms) in (1..).zip(strides_ms.repeat(50)) {
+            now = now + ms(stride_ms);
+            lateness.note_turn(ms(took));
+            lateness.note_tick(now);
+            let (process, host) = (ms(all_used * turns), ms(used * turns));
+            lateness.note_cpu_time(now, CpuTime { process, host, cores: 4.0 });
         }
+        lateness.cpu()
+    }
+
+    #[test]
+    fn cpu_is_withheld_from_a_host_that_wakes_late_or_is_stopped_in_its_turns() {
+        let withheld = |strides_ms, turn| supply(strides_ms, turn).withheld.0;
+        assert_eq!(withheld([19, 21, 20], [5, 5, 20]), 0);
+        assert!(withheld([5, 20, 35], [1, 1, 4]) > 75);
+        assert!((60..70).contains(&withheld([20; 3], [15, 5, 20])));
+    }
+
+    #[test]
+    fn a_server_that_uses_most_of_its_cores_may_be_waiting_for_itself() {
+        assert_eq!([20, 70].map(|all| supply([20; 3], [15, 5, all]).is_used_up), [false, true]);
     }
 
     #[test]

@@ -30,9 +30,9 @@ mod succession;
 mod verdict;
 mod wall_clocks;
 
+pub use cpu_watch::CpuTime;
 pub use expiry::{RollCall, RollCallAnswer};
 pub use host::{Config, Host, HostCounters, search::Search};
 pub use message::{ForFront, ForHost, Instruction, Message, News, Peers, ToFront, ToHost};
 pub use stamp_clock::StampClock;
 pub use wall_clocks::DayClock;
-pub use cpu_watch::CpuTime;

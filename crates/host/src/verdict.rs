@@ -27,6 +27,8 @@ const MOST_SLOW_ROUND_TRIPS: u32 = 3;
 const FAR_QUICKER: u32 = 4;
 /// For so long without a break, most peers must be slow to reach.
 const TIME_TO_CONFIRM: Duration = Duration::from_millis(800);
+/// Late turns drop entries for this long at most, unless the server has come to stand out.
+const LONGEST_DROPPING: Duration = Duration::from_secs(1);
 /// The copies come back so long before the rest of the work. All at once would overload the server.
 const HEAD_START: Duration = timing::RECOVERY;
 /// A host that works for more of its time than this keeps packets waiting, whatever its network.
@@ -39,6 +41,9 @@ pub(crate) struct Verdict {
     cause: Option<Cause>,
     /// As of the last heartbeat.
     waits_for_cpu: bool,
+    do_most_keep_up: bool,
+    /// When a late turn last began to drop entries.
+    dropping_since: Option<Moment>,
     sheds_copies: bool,
     /// Until then it has only just been found slow, and puts off all the work that it can.
     handing_over_until: Moment,
@@ -75,8 +80,9 @@ impl Verdict {
             _ => None,
         };
         let waiting = lateness.waiting();
+        self.do_most_keep_up = mesh.median_load(Load(0)) < Load::BEHIND;
         // Such a server still gets through its work, so that goes only to servers that have room for it.
-        let own = match defect.filter(|_| mesh.median_load(Load(0)) < Load::BEHIND) {
+        let own = match defect.filter(|_| self.do_most_keep_up) {
             Some(waiting) => (load.max(Load::OVERLOADED), Some(waiting)),
             // It saves all the copies that come back at once, which keeps even a sound disk busy.
             None if self.outlier.is_just_back(now) => {
@@ -90,9 +96,9 @@ impl Verdict {
             .map(Waiting::cause)
             .or(self.cause.filter(|it| *it != Cause::Directory))
             .or(own.1.map(Waiting::cause))
-            .or(Some(Cause::Cpu));
+            .unwrap_or(Cause::Cpu);
         let old_map = (misses_a_newcomer && mesh.is_map_behind()).then_some(Cause::Directory);
-        self.set_cause(now, old_map.or(cause.filter(|_| self.outlier.is_slow())));
+        self.set_cause(now, old_map.or(self.outlier.is_slow().then_some(cause)));
 
         let rest_left = self.outlier.rest_left(now);
         let sheds_copies =
@@ -151,6 +157,21 @@ impl Verdict {
     /// A slow disk or network delays no heartbeat.
     pub fn is_delayed_by_work(&self) -> bool {
         self.outlier.is_suspect() && self.waits_for_cpu
+    }
+
+    /// Whether to drop the entries that other leaders send, as if they were lost.
+    ///
+    /// A starved host would save in each turn all that came during the last, so that each took several times as long,
+    /// and its verdict needs three. Its first late turn comes before any meter has risen.
+    pub fn drops_entries(&mut self, now: Moment, lateness: &Lateness) -> bool {
+        if self.is_slow() || !self.do_most_keep_up || !lateness.cpu().is_meagre() {
+            return false;
+        }
+        // A host that is late at every turn, and is never found slow, must still get on.
+        self.dropping_since.take_if(|since| now - *since >= timing::RECOVERY);
+        self.is_delayed_by_work()
+            || lateness.has_missed_ticks(now)
+                && now - *self.dropping_since.get_or_insert(now) < LONGEST_DROPPING
     }
 
     pub fn cause(&self) -> Option<Cause> {

@@ -21,7 +21,7 @@ pub struct Supply {
 impl Supply {
     /// Whether so little comes that a server which is behind can only be so for want of CPU.
     pub fn is_meagre(self) -> bool {
-        self.millicores < LEAST_MILLICORES && (crate::sw("nowith") || Self::default().is_quicker_than(self))
+        self.millicores < LEAST_MILLICORES && Self::default().is_quicker_than(self)
     }
 
     /// Whether work takes a third longer on the `other`'s machine, or more.
@@ -29,10 +29,4 @@ impl Supply {
         let speed = |it: Self| Load::FULL.0.saturating_sub(it.withheld.0);
         3 * speed(self) >= 4 * speed(other)
     }
-}
-
-/// TRIAL
-pub fn sw(name: &str) -> bool {
-    static ON: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("SW").unwrap_or_default());
-    ON.split(',').any(|it| it == name)
 }

@@ -3,7 +3,7 @@
 //! Each is decoded four times, and its bytes are copied a dozen. Nearly all are plain moves. So those
 //! go into [tables](crate::bit_table) at the start, and the list of items only says how many come next.
 
-use std::{borrow::Cow, fmt};
+use std::{borrow::Cow, fmt, mem::ManuallyDrop};
 
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
@@ -12,7 +12,7 @@ use serde::{
 use smallvec::SmallVec;
 
 use crate::{
-    Operation, Replaced, Request, WriterId,
+    Operation, Replaced, Request, Submission, WriterId,
     bit_table::{self, Packed, Rows},
     short_move::{self, COLUMNS, Mover},
 };
@@ -44,6 +44,8 @@ pub(crate) struct Unpacker<'a> {
     tables: [Option<Rows<'a, COLUMNS>>; 2],
     /// The rows that the last item calls for, and that have yet to be unpacked.
     run: Option<(Mover, usize)>,
+    /// Only the [outline](short_move::OUTLINE) of each short move is wanted.
+    pub skims: bool,
 }
 
 impl<'a> Unpacker<'a> {
@@ -57,7 +59,9 @@ impl<'a> Unpacker<'a> {
                 requests.last_mut().ok_or(Garbled)?.replaced = Some(Box::new(it.into_owned()));
             }
             Item::Table(mover, table) => {
-                self.tables[mover as usize] = Some(Rows::open(table).ok_or(Garbled)?);
+                let rows = Rows::open(table).ok_or(Garbled)?;
+                self.tables[mover as usize] =
+                    Some(if self.skims { rows.only(&short_move::OUTLINE) } else { rows });
             }
             Item::Moves(mover, count) => {
                 let left = self.tables[mover as usize].as_ref().map_or(0, Rows::len);
@@ -81,6 +85,22 @@ impl<'a> Unpacker<'a> {
         let service = self.writer.filter(|_| mover == Mover::Service);
         requests.extend((0..count.min(most)).map(|_| short_move::request_of(rows.take(), service)));
         self.run = (count > most).then(|| (mover, count - most));
+    }
+
+    /// Passes over those rows while they are trivial, and says how many. It leaves the last, which the next item may add to.
+    #[inline]
+    pub fn skip_in_run(&mut self, is_trivial: impl Fn(&Submission) -> bool) -> usize {
+        let Some((mover, count)) = &mut self.run else { return 0 };
+        let rows = self.tables[*mover as usize].as_mut().expect("a run has a table");
+        let (before, is_services) = (*count, *mover == Mover::Service);
+        // It owns nothing, and to drop it would have it built in memory.
+        let peek =
+            |rows: &Rows<_>| ManuallyDrop::new(short_move::submission_of(rows.peek(), is_services));
+        while *count > 1 && is_trivial(&peek(rows)) {
+            rows.skip();
+            *count -= 1;
+        }
+        before - *count
     }
 
     /// How many rows its tables have left.
@@ -149,7 +169,7 @@ mod tests {
 
     use super::*;
     use crate::{
-        Asker, Batch, Command, Pace, Player, Submission,
+        Asker, Batch, Command, Pace, Player,
         batch_reader::{BatchReader, Heading},
     };
 

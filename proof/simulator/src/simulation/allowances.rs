@@ -45,12 +45,15 @@ impl Simulation<'_> {
             let usual = busiest * 100.0 / f64::from(overload.load_percent);
             self.servers[server].cpu.set_usual_allowance(usual);
             self.servers[server].cpu.allow(self.agenda.now, percent.map_or(usual, left));
-            let speed = self.mischief.active(self.scenario).find_map(|(_, fault)| match fault {
-                #[cfg(test)]
-                Fault::Steal { servers, percent } if servers.contains(&server) => Some(*percent),
-                _ => None::<u32>,
-            });
-            self.servers[server].cpu.set_top_speed(f64::from(speed.unwrap_or(100)) / 100.0);
+            self.flush_host(server);
+        }
+    }
+
+    /// Leaves each core of these `servers` so much of its time.
+    #[cfg(test)]
+    pub(super) fn set_top_speed(&mut self, servers: &[usize], percent: u32) {
+        for &server in servers {
+            self.servers[server].cpu.set_top_speed(self.agenda.now, f64::from(percent) / 100.0);
             self.flush_host(server);
         }
     }

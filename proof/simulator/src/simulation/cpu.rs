@@ -28,8 +28,6 @@ pub(super) struct Cpu {
     credit_us: f64,
     /// The work that each thread has yet to do.
     left_us: [f64; 3],
-    /// Whether the other threads wait while the host has work.
-    is_host_first: bool,
     /// The work that each has done.
     used_us: [f64; 3],
     now: Moment,
@@ -46,7 +44,6 @@ impl Cpu {
             top_speed: 1.0,
             credit_us: 0.0,
             left_us: [0.0; 3],
-            is_host_first: false,
             used_us: [0.0; 3],
             now: Moment(0),
         }
@@ -61,12 +58,10 @@ impl Cpu {
         self.usual_cores = cores;
     }
 
-    pub fn set_top_speed(&mut self, share: f64) {
+    #[cfg(test)]
+    pub fn set_top_speed(&mut self, now: Moment, share: f64) {
+        self.advance(now);
         self.top_speed = share;
-    }
-
-    pub fn put_host_first(&mut self, is_first: bool) {
-        self.is_host_first = is_first;
     }
 
     /// Gives a thread more to do.
@@ -125,12 +120,10 @@ impl Cpu {
         self.running().count() as f64
     }
 
-    /// The threads that are getting on with their work.
+    /// The threads that have work.
     fn running(&self) -> impl Iterator<Item = usize> + use<> {
-        let (left_us, is_host_alone) =
-            (self.left_us, self.is_host_first && self.is_busy(Thread::Host));
-        (0..3)
-            .filter(move |&it| left_us[it] > 0.0 && (it == Thread::Host as usize || !is_host_alone))
+        let left_us = self.left_us;
+        (0..3).filter(move |&it| left_us[it] > 0.0)
     }
 
     /// The share of a core that each busy thread has.

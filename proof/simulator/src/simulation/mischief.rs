@@ -82,7 +82,7 @@ impl Simulation<'_> {
             Fault::Replan { .. } => self.replan(),
             Fault::Throttle { .. } => self.allot_cpu(),
             #[cfg(test)]
-            Fault::Steal { .. } => self.allot_cpu(),
+            Fault::Steal { servers, percent } => self.set_top_speed(servers, *percent),
             _ => {}
         }
     }
@@ -98,7 +98,7 @@ impl Simulation<'_> {
             }
             Fault::Throttle { .. } => self.allot_cpu(),
             #[cfg(test)]
-            Fault::Steal { .. } => self.allot_cpu(),
+            Fault::Steal { servers, .. } => self.set_top_speed(servers, 100),
             Fault::FailingDisk { server } => self.supervise(*server),
             Fault::ClockJump { server, by_us } => self.servers[*server].clock_offset_us -= by_us,
             Fault::Replan { .. } => self.replan(),
