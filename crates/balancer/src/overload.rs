@@ -168,7 +168,7 @@ impl Overload {
             level,
             load,
             round: is_in_rounds.then_some(round.max(self.lap)),
-            step: self.step.max(round / MOST_STEPS_A_ROUND),
+            step: if meridian_mesh::sw("nostep") { self.step } else { self.step.max(round / MOST_STEPS_A_ROUND) },
             silence: if now < self.warned_until { silence } else { timing::CLIENT_SILENCE },
             is_late: load > Load::FULL || is_cluster_overloaded,
             is_slow_to_read: level == OverloadLevel::PushingBack && load >= PUSHING_BACK_FROM,

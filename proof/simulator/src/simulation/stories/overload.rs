@@ -167,3 +167,69 @@ fn nor_does_one_with_a_few_slow_machines_and_long_round_trips() {
         assert_eq!(moves.map(Option::unwrap_or_default), [0; 2], "{city}");
     });
 }
+
+// TRIAL-BEGIN
+/// TRIAL="kind:size:howmany:percent:count[:skip] ..."
+#[test]
+#[ignore]
+fn trial() {
+    if let Ok(f) = std::env::var("MERIDIAN_LOG") {
+        tracing_subscriber::fmt().with_env_filter(tracing_subscriber::EnvFilter::new(f)).without_time().with_target(false).with_ansi(false).init();
+    }
+    for spec in std::env::var("TRIAL").unwrap().split(' ') {
+        let p = Vec::from_iter(spec.split(':'));
+        let n = |i: usize| p.get(i).map_or(0, |it| it.parse::<usize>().unwrap());
+        let (kind, size, many, percent) = (p[0], n(1), n(2), n(3) as u32);
+        let all = Vec::from_iter(0..many);
+        let cities = if kind == "seed" { Vec::from_iter((size..size + many).map(|it| (it, Scenario::with_overload(it as u64))).filter(|it| !it.1.faults.is_empty())) } else { Vec::from_iter(cities_of_size(size, &all, percent).skip(n(5)).take(n(4)).enumerate()) };
+        let rows = Vec::from_par_iter(cities.into_par_iter().with_max_len(1).map(|(i, mut city)| {
+            let from = city.faults[0].0.start;
+            let size = city.machines.len();
+            let lone = kind == "steal" || kind == "lone";
+            let victim = if lone { (i + n(5)) % size } else { 0 };
+            if lone {
+                city.healed = from + Duration::from_secs(10);
+                city.quiet = from + Duration::from_secs(12);
+                let q = city.quiet;
+                city.roles.iter_mut().for_each(|r| r.cues.retain(|(at, _)| *at < q));
+                let o = city.overload.as_mut().unwrap();
+                (o.excuses, o.load_percent) = (Vec::new(), 30);
+                let servers = Vec::from_iter((0..many).map(|it| (victim + it) % size));
+                if kind == "steal" { o.half_speed = (0..size).collect(); }
+                city.faults = vec![(from..city.healed, if kind == "steal" { Fault::Steal { servers, percent } } else { Fault::Throttle { servers, percent } })];
+            }
+            if kind == "crash" {
+                city.faults.push((city.faults[0].0.clone(), Fault::Crash { servers: vec![0], is_power_loss: false, lie: None }));
+            }
+            let mut sim = Simulation::new(&city);
+            sim.open();
+            sim.measure(city.overload.as_ref().unwrap().measured.clone());
+            sim.play_until(from);
+            let (mut slow, mut gone, mut top) = (vec![None; size], [None; 3], 0);
+            while sim.agenda.now < city.healed + Duration::from_secs(2) {
+                sim.play_until(sim.agenda.now + Duration::from_millis(50));
+                let t = (sim.agenda.now - from).as_millis();
+                for (s, it) in sim.servers.iter().enumerate() {
+                    let Some(it) = &it.process else { continue };
+                    if it.host.counters().slow_for.is_some() { slow[s].get_or_insert(t); }
+                    if s == victim {
+                        top = top.max(it.front.counters().load.0);
+                        let left = [it.host.owned_regions().count(), it.views.server().viewers().count(), it.front.counters().sessions.connections as usize];
+                        for k in 0..3 { if left[k] == 0 { gone[k].get_or_insert(t); } }
+                    }
+                }
+            }
+            let mut v = sim.finish();
+            v.report = Some(judge(v.history.as_ref().unwrap()));
+            let r = v.report.as_ref().unwrap();
+            if std::env::var("SHOW").is_ok() { println!("{city}{v}"); }
+            let pause = if lone { r.longest_pause_ms } else { r.overload.nearest_pause_ms };
+            let show = |v: &[Option<u128>]| Vec::from_iter(v.iter().map(|it| it.map_or("-".into(), |it| it.to_string()))).join(" ");
+            (pause, v.is_clean(), format!("  {} v{victim} pause {pause:.0} rec {:.0} top {top} slow [{}] gone [{}] {}", i + n(5), r.overload.recovery_ms, show(&slow), show(&gone), v.failures().join(";") + &if kind == "seed" { format!(" {:?}", Vec::from_iter(city.faults.iter().map(|it| &it.1))) } else { String::new() }))
+        }));
+        let mean = rows.iter().map(|it| it.0).sum::<f64>() / rows.len() as f64;
+        println!("{spec}: mean {mean:.0} max {:.0} over5 {} unclean {}", rows.iter().map(|it| it.0).fold(0.0, f64::max), rows.iter().filter(|it| it.0 > 5000.0).count(), rows.iter().filter(|it| !it.1).count());
+        rows.iter().for_each(|it| println!("{}", it.2));
+    }
+}
+// TRIAL-END
