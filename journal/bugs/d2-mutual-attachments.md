@@ -57,7 +57,9 @@ by asking again and again for an attachment that is refused before it sets out. 
 
 **Cause.** The visitor followed the parent to its home, which knew that it was deleted, and then went back with no answer. The gateway asked that same home where the parent was, and sent the change a third time to have it refused.
 
-**Fix.** A region that has the last word on the parent refuses the visitor as `UNKNOWN_PARENT` on the spot. That is the very evidence that the gateway's search would bring, and it saves two commits.
+**Fix.** A region that has the deleted parent's record refuses the visitor as `UNKNOWN_PARENT` on the spot. That is the very evidence that the gateway's search would bring, and it saves two commits.
+
+**A first version was wrong.** It also refused where the home had no record and no pointer. In the entry that ends a census, that is true for a moment of a parent that is about to be restored. `7201269` and `7201294 --rules --economy` showed it.
 
 **Test.** `a_visitor_is_refused_on_the_spot_by_the_home_of_a_parent_that_has_been_deleted`, in `region/tests/excursions.rs`, and the seed.
 

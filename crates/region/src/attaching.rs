@@ -130,11 +130,11 @@ pub(crate) fn try_visit(
 ) -> Option<(RegionId, Visit)> {
     let attempt = visit.attempt();
     let missing = missing_parent(commit, attempt);
-    if let Some(parent) = missing.filter(|&it| commit.whereto(it).is_some()) {
+    if let Some(parent) = missing.filter(|&it| !commit.forest.has(it)) {
         return follow(commit, attempt, parent).zip(visit.next_hop());
     } else if commit.recall(attempt).is_none() {
         let permit = match missing {
-            // This region has the last word on the parent, so the gateway's search would only end here too.
+            // The parent's record is here and has no object, which is all that the gateway's search would find.
             Some(_) => Err(Refusal::UnknownParent),
             None => judge_visitor(commit, attempt)?,
         };
