@@ -170,6 +170,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [A quarter of the world on separate machines](packets-on-separate-machines.md) | Pings tell when a network is full, and bots can run beside their servers. One run in seven was valid. | measured |
 | [A bench for the whole world](benching-the-whole-world.md) | The checker and the conductor each fit one small machine. | argued; the choice is measured |
 | [The whole world on separate machines](full-size.md) | Both tries missed. They found a crash, starved links, and a team that grew without bound. A real loss of power lost nothing. | measured |
+| [Why the full-size city moved its views](the-city-at-rest.md) | The coordinator moved regions onto small machines, which took that for a rush. A rush now goes by avatars, and the coordinator by seats. | inferred from one run, and simulated |
 | [Where the time goes at full size](where-the-time-goes.md) | The city is late through a tail of slow machines, whose work moves too late. The concert is late throughout. Nothing was lost. | measured |
 | [A rig for machines that carry few packets](the-rig.md) | Bots' packets cross in batches with a fixed delay, crowds have machines of their own, and the bench seats the machines itself. | measured |
 | [Cheaper bots](cheaper-bots.md) | They take about 80% of the CPU that they did, against a goal of 65%. Most of the rest is the kernel's. | measured |

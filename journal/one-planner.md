@@ -60,7 +60,7 @@ A hop is 200 seats, which is over a cut's tolerance. Each cut then changed how b
 
 ## In larger clusters
 
-These are the simulator's concert of 20,000, with equal servers. `on_256_servers_the_city_enlists_no_helper_and_the_concert_at_most_24` plays the full size. It is ignored for its length, and **has never run to its end**.
+These are the simulator's concert of 20,000, with equal servers. The story of the full size had then never run to its end.
 
 | servers | helpers | |
 | --- | --- | --- |
@@ -69,7 +69,7 @@ These are the simulator's concert of 20,000, with equal servers. `on_256_servers
 | 64, with `--side 16` | 12 | clean |
 | 256, with `--side 32` | 11, when about 15,000 fans were in | stopped there, unchecked |
 
-**On 256 servers the city did enlist helpers:** six, in the half second in which all its players log in, and they went after 3 s. We think that the deciders had not yet heard of the other servers' growth, since idle peers speak only every few seconds. So that story would fail today.
+**On 256 servers the city did enlist helpers:** six, in the half second in which all its players log in, and they went after 3 s. We think that the deciders had not yet heard of the other servers' growth, since idle peers speak only every few seconds. [That is mended](the-city-at-rest.md).
 
 ## Wrong guesses
 

@@ -68,7 +68,7 @@ The workload is a stream of fixed length, so its limits are a request's time and
 - **Their work moved far too late.** Those two were found slow 47 and 52 s into the timed part, where the goal is 3 s. Both still had all of their 1,100 viewers some seconds before its end.
 - **One of them stopped altogether.** While it lost three quarters of its CPU, one step of its views took 11.7 s, and steps of its front 4.7 s. The changes that went in there took 16 s to commit, and were the run's worst misses.
   Losing three quarters doesn't explain so long a stall. We suspect [the rule that runs a starved server's host first](rounds.md), or a wait for a borrowed thread, and haven't traced it.
-- **The tail spreads.** 1,018 of the city's 1,024 witnesses had misses, and 63% of the misses went through no machine that was then losing a fifth. We haven't traced those. The city also named 45 helpers that it shouldn't need.
+- **The tail spreads.** 1,018 of the city's 1,024 witnesses had misses, and 63% of the misses went through no machine that was then losing a fifth. [Those were traced later](the-city-at-rest.md). The city also named 45 helpers that it shouldn't need.
 - **More work, and a fault.** With the concert, the crowd's first owner had a host that was 87% busy. The four slowest commits were on machines that lost under 5%: servers 1, 2, 3 and 6. Server 2 committed the crowd's changes after the kill, and its host took 20 ms a turn, against 0.6 elsewhere. We take 1 and 3 for the crowd's other copies, and didn't confirm it.
   The worst miss waited 3.2 s to commit there, and then 5.5 s for its viewer's turn on server 6, whose network held pings.
 

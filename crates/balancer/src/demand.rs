@@ -12,6 +12,10 @@ const GROWTH_MEMORY: Duration = Duration::from_secs(1);
 const VENUE_OVER_SERVER: f32 = 4.0;
 /// Nor are a few friends who come together.
 const FRIENDS: f32 = 4.0;
+/// If the decider's other regions are filling too, so may the whole world be. The other servers' counts take this long to show it.
+const NEWS_TIME: Duration = timing::HEARTBEAT.saturating_mul(3);
+/// Less than this is no growth, in seats.
+const LEAST_GROWTH_PER_S: f32 = 0.1;
 /// A rush is planned for as if it went on for so long. Its logins are dear, each later helper would move views, and one
 /// server lets in only about 300 a second, so that the count shows only a part of those who are waiting.
 const RUSH: Duration = Duration::from_secs(30);
@@ -26,17 +30,27 @@ const STUCK_PER_S: f32 = 0.03;
 pub(crate) struct Taken {
     /// By a crowd's.
     pub all: f32,
+    /// By one of those, on average.
+    pub each: f32,
+    /// How many avatars its region has, with or without views, if that is known.
+    pub avatars: Option<u32>,
     /// How many of its views are logins that have queued for long.
     pub queueing: f32,
     /// By all other views, on the mean server.
     pub elsewhere: f32,
+    /// The same on the decider.
+    pub beside: f32,
 }
 
 /// How a crowd's headcount has lately changed, and that of the rest of the world.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Trend {
     crowd: Growth,
+    avatars: Growth,
     elsewhere: Growth,
+    beside: Growth,
+    /// Since when the crowd has seemed to outgrow the rest.
+    ahead_since: Option<Moment>,
 }
 
 impl Trend {
@@ -44,11 +58,21 @@ impl Trend {
     pub fn demand(&mut self, now: Moment, taken: Taken, seats: f32) -> f32 {
         let usual_per_s = VENUE_OVER_SERVER * self.elsewhere.per_s(now, taken.elsewhere);
         let growth_per_s = self.crowd.per_s(now, taken.all);
-        let rush_per_s = (growth_per_s - usual_per_s - FRIENDS).max(0.0);
-        let for_a_rush = (rush_per_s * RUSH.as_secs_f32()).min(MOST_FOR_A_RUSH * seats);
+        let rush_of = |per_s: f32| (per_s - usual_per_s - FRIENDS).max(0.0);
+        self.ahead_since = (rush_of(growth_per_s) > 0.0).then(|| self.ahead_since.unwrap_or(now));
+        let fills_alone = self.beside.per_s(now, taken.beside) < LEAST_GROWTH_PER_S;
+        let is_rush = fills_alone || self.ahead_since.is_some_and(|then| now - then >= NEWS_TIME);
+        let rush_per_s = if is_rush { rush_of(growth_per_s) } else { 0.0 };
+        // Views also come from other servers, and grow dearer. Only new avatars can go on coming.
+        let avatars = taken.avatars.map(|it| (it as f32, self.avatars.per_s(now, it as f32)));
+        let [present, coming_per_s] =
+            <[f32; 2]>::from(avatars.unwrap_or_default()).map(|it| it * taken.each);
+        let most_after = |span: Duration| present + rush_of(coming_per_s) * span.as_secs_f32();
+        let for_a_rush =
+            (rush_per_s * RUSH.as_secs_f32()).min(most_after(RUSH)).min(MOST_FOR_A_RUSH * seats);
+        let soon = (taken.all + rush_per_s * LEAD.as_secs_f32()).min(most_after(LEAD));
         let is_stuck = taken.queueing > FRIENDS && growth_per_s < STUCK_PER_S * taken.all;
-        let unseen = if is_stuck { taken.all } else { rush_per_s * LEAD.as_secs_f32() };
-        for_a_rush.max(taken.all + unseen)
+        for_a_rush.max(if is_stuck { 2.0 * taken.all } else { taken.all.max(soon) })
     }
 }
 

@@ -17,6 +17,8 @@ pub struct Headcount {
     pub views: usize,
     /// How many of them are logins that have long waited for their first frames.
     pub queueing: usize,
+    /// How many avatars with sessions the region has, wherever their views are. It is unknown while the mirror loads.
+    pub avatars: Option<usize>,
     /// The seats that their frames take, whatever is in those.
     pub frames: f32,
     /// How many objects their sets have, all together.
@@ -29,7 +31,8 @@ impl Headcount {
     pub(crate) fn priced(self, region: RegionId, weights: &Weights) -> CrowdPart {
         let seats = Seats::from_count(self.frames + self.objects as f32 / weights.objects_in_a_set);
         let [views, queueing] = [self.views, self.queueing].map(|it| it as u32);
-        CrowdPart { region, views, queueing, seats, marks: self.marks }
+        let avatars = self.avatars.map(|it| it as u32);
+        CrowdPart { region, views, queueing, avatars, seats, marks: self.marks }
     }
 }
 
@@ -57,12 +60,15 @@ impl Counting {
     }
 
     /// Ends the count, and begins the next.
-    pub fn finish(&mut self) -> BTreeMap<RegionId, Headcount> {
+    pub fn finish(
+        &mut self,
+        avatars_in: impl Fn(RegionId) -> Option<usize>,
+    ) -> BTreeMap<RegionId, Headcount> {
         let finish = |(region, (count, mut positions)): (RegionId, (Headcount, Vec<u32>))| {
             positions.sort_unstable();
             let mark = |at| positions[(2 * at + 1) * positions.len() / (2 * CrowdPart::MARKS)];
             let marks = (!positions.is_empty()).then(|| std::array::from_fn(mark));
-            (region, Headcount { marks, ..count })
+            (region, Headcount { marks, avatars: avatars_in(region), ..count })
         };
         std::mem::take(&mut self.regions).into_iter().map(finish).collect()
     }

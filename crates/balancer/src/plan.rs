@@ -19,6 +19,8 @@ use crate::{
 
 /// A team grows once it lacks this part of its decider's seats. A mirror costs more than a few views do.
 const LEAST_LACK: f32 = 0.25;
+/// A server that has cores to spare bears this part more than its seats, on threads that it borrows, before it founds one.
+const LEAST_LACK_WITH_SPARE_CORES: f32 = 0.6;
 /// A large team must also lack this part of its own. Each step moves about a third of the views, so there are few.
 const LEAST_STEP: f32 = 0.2;
 /// A server is asked to help only if other views leave this part of its seats free, or if the crowd is so many times those.
@@ -52,21 +54,18 @@ pub(crate) struct Planner {
 pub(crate) struct Census<'a> {
     pub region: RegionId,
     pub decider: ServerId,
+    /// Whether the decider's machine has cores beyond those that its seats stand for.
+    pub has_spare_cores: bool,
     /// How many viewers an operator expects.
     pub booked: u32,
     pub heard: &'a Heard,
 }
 
 impl Planner {
-    /// What the count has gained so far was no growth.
-    pub fn forget_growth(&mut self) {
-        self.trend = Trend::default();
-    }
-
     /// The plan that follows the `last`.
     pub fn next(&mut self, now: Moment, last: Plan, census: &Census) -> Plan {
         let Plan { mut helpers, division } = last;
-        let Census { region, decider, booked, heard } = *census;
+        let Census { region, decider, booked, heard, .. } = *census;
         helpers.retain(|it| *it != decider && census.is_healthy(*it));
         let demand = self.trend.demand(now, census.taken(), census.account(decider).all);
         let demand = demand.max(SEATS_FOR_A_FAN * booked as f32);
@@ -100,10 +99,16 @@ impl Census<'_> {
     /// By the crowd's views on all servers, of which some may be leaving the team.
     pub fn taken(&self) -> Taken {
         let parts = || self.heard.values().filter_map(|it| it.part_of(self.region));
-        let others: f32 = self.heard.keys().map(|it| self.account(*it).other_views).sum();
-        let elsewhere = others / self.heard.len() as f32;
+        // In a large cluster, most servers' counts are too old to show that they are filling too.
+        let recent = || self.heard.iter().filter(|(_, said)| !said.is_old);
+        let others: f32 = recent().map(|(it, _)| self.account(*it).other_views).sum();
+        let elsewhere = others / recent().count() as f32;
         let queueing = parts().map(|it| it.queueing as f32).sum();
-        Taken { all: parts().map(|it| it.seats.count()).sum(), queueing, elsewhere }
+        let all: f32 = parts().map(|it| it.seats.count()).sum();
+        let each = all / parts().map(|it| it.views as f32).sum::<f32>().max(1.0);
+        let avatars = parts().filter_map(|it| it.avatars).max();
+        let beside = self.account(self.decider).other_views;
+        Taken { all, each, avatars, queueing, elsewhere, beside }
     }
 
     /// A helper will have about the decider's mirror, whether or not it has loaded that yet.
@@ -118,7 +123,9 @@ impl Census<'_> {
     /// The best outsiders, as many as it takes to meet the `demand`.
     fn recruits(&self, helpers: &[ServerId], demand: f32) -> Vec<ServerId> {
         let (mut supply, seats) = (self.supply(helpers), self.account(self.decider).all);
-        if demand <= supply + (LEAST_LACK * seats).max(LEAST_STEP * supply) {
+        let bears_more = helpers.is_empty() && self.has_spare_cores;
+        let least_lack = if bears_more { LEAST_LACK_WITH_SPARE_CORES } else { LEAST_LACK };
+        if demand <= supply + (least_lack * seats).max(LEAST_STEP * supply) {
             return Vec::new();
         }
         // In a city that is short of cores every server is full, and one more mirror would relieve none.
@@ -136,7 +143,15 @@ impl Census<'_> {
             // Deciders that choose at the same moment should choose different servers.
             let lot = (u64::from(self.region.0) << 32 | u64::from(it.0))
                 .wrapping_mul(0x9E37_79B9_7F4A_7C15);
-            (self.heard[&it].helping.len(), Reverse((8.0 * self.offer(it) / seats) as u32), lot)
+            let said = &self.heard[&it];
+            // An empty server may be one that keeps losing its CPU, and every decider would choose that.
+            let is_short_of_time = said.load >= Load::FULL || said.is_starved;
+            (
+                is_short_of_time,
+                said.helping.len(),
+                Reverse((8.0 * self.offer(it) / seats) as u32),
+                lot,
+            )
         });
         let is_needed = |it: &ServerId| {
             let lacks = supply < demand;

@@ -121,7 +121,9 @@ impl Coordinator {
         if is_calm {
             next.share_followers();
         }
-        self.balance.review(now, &mut next, is_calm);
+        let report_of = |id| survey.alive.get(ledger.listings.get(&id)?.profile.name.as_str());
+        let seats = |id| report_of(id).map_or(0, |report| report.health.seats);
+        self.balance.review(now, &mut next, is_calm, seats);
         (next != *ledger).then(|| {
             next.revision += 1;
             next

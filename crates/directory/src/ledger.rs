@@ -595,12 +595,17 @@ impl Ledger {
         self.planned_for = self.available().map(|(id, domain)| (id, domain.clone())).collect();
     }
 
-    /// Plans again, but only for the regions of busy owners. Evening out the rest would help nobody.
-    pub(crate) fn relieve(&mut self, loads: &[u64], is_busy: impl Fn(&ServerId) -> bool) {
+    /// Plans again, but only for each region that `may_move` from one owner to another. Evening out the rest would help nobody.
+    pub(crate) fn relieve(
+        &mut self,
+        loads: &[u64],
+        mut may_move: impl FnMut(usize, ServerId, ServerId) -> bool,
+    ) {
         let before = self.plan.clone();
         self.replan(loads);
-        for (servers, old) in self.plan.iter_mut().zip(before) {
-            if !old.first().is_some_and(&is_busy) {
+        for (region, (servers, old)) in self.plan.iter_mut().zip(before).enumerate() {
+            let owners = old.first().zip(servers.first());
+            if !owners.is_some_and(|(&from, &to)| may_move(region, from, to)) {
                 *servers = old;
             }
         }

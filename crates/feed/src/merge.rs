@@ -203,6 +203,8 @@ struct Progress {
     is_in_snapshot: bool,
     /// The objects whose teller it is, so that a snapshot costs its own size and not the mirror's.
     told: HashSet<ObjectId>,
+    /// How many of those have sessions.
+    avatars: usize,
 }
 
 impl<K: Copy> Merge<K> {
@@ -251,6 +253,10 @@ impl<K: Copy> Merge<K> {
     /// The region that last told of an object, unless it has given the object up.
     pub fn teller(&self, id: ObjectId) -> Option<RegionId> {
         self.objects.get(id).filter(|it| it.follows(it.teller)).map(|it| it.teller)
+    }
+
+    pub fn avatars_in(&self, region: RegionId) -> usize {
+        self.regions[region.index()].avatars
     }
 
     pub fn len(&self) -> usize {
@@ -374,6 +380,9 @@ impl<K: Copy> Merge<K> {
             if known.teller != page.region {
                 self.regions[known.teller.index()].told.remove(&id);
                 self.regions[page.region.index()].told.insert(id);
+                let is_avatar = usize::from(self.sessions.contains_key(&id));
+                self.regions[known.teller.index()].avatars -= is_avatar;
+                self.regions[page.region.index()].avatars += is_avatar;
             }
             if known.teller != page.region || known.is_departing || told.is_departing {
                 self.moves.push(arrival);
@@ -398,18 +407,21 @@ impl<K: Copy> Merge<K> {
         if let Some(&departure) = departure {
             self.handoffs.insert(id, Handoff { source: page.region, departure, since: now });
         }
-        details.inspect(|it| self.note_login(id, version, it));
+        details.inspect(|it| self.note_login(page.region, id, version, it));
     }
 
-    fn note_login(&mut self, id: ObjectId, version: Version, details: &Details) {
+    fn note_login(&mut self, teller: RegionId, id: ObjectId, version: Version, details: &Details) {
         match &details.private {
             Some(private) => self.private.insert(id, (version, private.clone())),
             None => self.private.remove(&id),
         };
-        match details.session {
+        let before = match details.session {
             Some(session) => self.sessions.insert(id, session),
             None => self.sessions.remove(&id),
         };
+        let avatars = &mut self.regions[teller.index()].avatars;
+        *avatars =
+            *avatars + usize::from(details.session.is_some()) - usize::from(before.is_some());
     }
 
     fn take_gone(
@@ -513,7 +525,7 @@ impl<K: Copy> Merge<K> {
 
     /// Returns the object's key, if the scene has it.
     fn forget(&mut self, id: ObjectId) -> Option<K> {
-        self.sessions.remove(&id);
+        let was_avatar = self.sessions.remove(&id).is_some();
         self.private.remove(&id);
         self.withheld.remove(id);
         self.handoffs.remove(id);
@@ -521,6 +533,7 @@ impl<K: Copy> Merge<K> {
         let known = self.objects.remove(id)?;
         self.moves.push((id, None));
         self.regions[known.teller.index()].told.remove(&id);
+        self.regions[known.teller.index()].avatars -= usize::from(was_avatar);
         known.key
     }
 
@@ -575,6 +588,8 @@ impl<K: Copy> Merge<K> {
                 assert!(known.stamp <= self.horizon, "{id} is from beyond the horizon");
                 count += 1;
             }
+            let avatars = progress.told.iter().filter(|id| self.sessions.contains_key(id));
+            assert_eq!(avatars.count(), progress.avatars, "the avatars of {region} are counted");
         }
         assert_eq!(count, self.objects.count(), "each object is listed under a region");
         let mut listed = self.orphans.iter().chain(self.handoffs.ids()).chain(self.sessions.keys());

@@ -52,6 +52,8 @@ pub struct CrowdPart {
     pub views: u32,
     /// How many of them are logins that have long waited for their first frames.
     pub queueing: u32,
+    /// How many avatars with sessions its mirror has in the region, once it has all.
+    pub avatars: Option<u32>,
     /// What they take.
     pub seats: Seats,
     /// Where they stand: rising positions on a curve through the region, with equally many views between any two.

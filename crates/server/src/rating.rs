@@ -31,8 +31,8 @@ const MOST_USEFUL_CORES: usize = 2;
 /// Where a server's rating comes from.
 pub(crate) enum Rater {
     Operator(u32),
-    /// The best so far.
-    Tries(Arc<AtomicU32>),
+    /// The best so far, on so many cores.
+    Tries(Arc<AtomicU32>, usize),
 }
 
 impl Rater {
@@ -57,13 +57,16 @@ impl Rater {
                 }
             }
         })?;
-        Ok(Self::Tries(rating))
+        Ok(Self::Tries(rating, cores))
     }
 
     pub fn rating(&self) -> Rating {
         match self {
             Self::Operator(seats) => Rating::Given(*seats),
-            Self::Tries(seats) => Rating::Measured(seats.load(Relaxed)),
+            Self::Tries(seats, cores) => Rating::Measured {
+                seats: seats.load(Relaxed),
+                has_spare_cores: *cores >= 2 * MOST_USEFUL_CORES,
+            },
         }
     }
 }

@@ -33,6 +33,8 @@ pub(crate) struct Observed {
     pub usage: Option<Usage>,
     pub unsettled_changes: u64,
     pub crashes: Vec<String>,
+    /// Servers on other machines that still ran after the run, and were not ready.
+    pub unready: Vec<String>,
     pub evidence: Evidence,
     pub loads: Vec<Vec<LoadSample>>,
     pub attacks: AttackTallies,
@@ -87,6 +89,8 @@ pub struct Figures {
     pub faults_injected: usize,
     pub faults: Vec<String>,
     pub crashes: Vec<String>,
+    /// Servers on other machines that still ran after the run, and were not ready.
+    pub unready: Vec<String>,
     pub hiccups: usize,
     pub server_cores: Option<f64>,
     pub server_cores_allowed: Option<usize>,
@@ -162,6 +166,7 @@ impl Figures {
             faults_injected: run.faults.len(),
             faults: run.faults.iter().map(describe).collect(),
             crashes: observed.crashes.clone(),
+            unready: observed.unready.clone(),
             hiccups: observed.evidence.hiccups.len(),
             server_cores: usage.map(|usage| usage.cores),
             server_cores_allowed: observed.cores_allowed(),
@@ -218,6 +223,9 @@ impl Figures {
         let failures = [
             (!self.crashes.is_empty())
                 .then(|| format!("servers ended that no fault names: {}", self.crashes.join(", "))),
+            (!self.unready.is_empty()).then(|| {
+                format!("servers still run, but are not ready: {}", self.unready.join(", "))
+            }),
             attacks(Verdict::Succeeded, "attacks succeeded"),
             attacks(Verdict::Untried, "attacks could not be tried"),
             (!broken.is_empty()).then(|| format!("promises were broken: {}", broken.join(", "))),
@@ -262,6 +270,7 @@ impl Figures {
         )?;
         self.write_servers(f)?;
         self.crashes.iter().try_for_each(|crash| writeln!(f, "  CRASHED  {crash}; see its log"))?;
+        self.unready.iter().try_for_each(|server| writeln!(f, "  UNREADY  {server}"))?;
         write!(f, "{}", self.network)?;
         writeln!(
             f,

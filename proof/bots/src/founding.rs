@@ -32,7 +32,22 @@ pub fn create_world(
     await_ready(ledger.listings.into_values().map(|it| it.profile.admin_url), PATIENCE, on_wait)
 }
 
-pub(crate) fn await_ready(
+/// Those of the `servers`, each a name and an admin URL, that are not ready within this time, and what each answers.
+pub(crate) fn unready(
+    servers: impl Iterator<Item = (String, String)>,
+    patience: Duration,
+) -> Vec<String> {
+    let deadline = Instant::now() + patience;
+    let failure = |(name, url)| {
+        let left = deadline.saturating_duration_since(Instant::now());
+        await_ready([url].into_iter(), left, || Ok(()))
+            .err()
+            .map(|error| format!("{name}: {error}"))
+    };
+    servers.filter_map(failure).collect()
+}
+
+fn await_ready(
     admin_urls: impl Iterator<Item = String>,
     patience: Duration,
     mut on_wait: impl FnMut() -> Result<()>,
@@ -51,4 +66,35 @@ pub(crate) fn await_ready(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io::{BufRead, BufReader, Write},
+        net::TcpListener,
+    };
+
+    use super::*;
+
+    /// The URL of a server that gives one answer.
+    fn answering(status: u16) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        thread::spawn(move || {
+            let (mut stream, _) = listener.accept().unwrap();
+            BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
+            write!(stream, "HTTP/1.1 {status} X\r\ncontent-length: 0\r\n\r\n").unwrap();
+        });
+        url
+    }
+
+    #[test]
+    fn every_server_that_is_not_ready_is_named_with_its_answer() {
+        let servers = [("a", 503), ("b", 200), ("c", 503)];
+        let servers = servers.map(|(name, status)| (name.to_owned(), answering(status)));
+        let unready = unready(servers.into_iter(), Duration::ZERO);
+        assert_eq!(Vec::from_iter(unready.iter().map(|it| &it[..1])), ["a", "c"]);
+        assert!(unready[0].contains("503"), "{unready:?}");
+    }
 }

@@ -12,6 +12,10 @@ mod recipe;
 mod scenario;
 mod simulation;
 
+#[cfg(test)]
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,

@@ -52,7 +52,7 @@ impl Cluster {
     fn new(map: Arc<Map>) -> Self {
         let start = |&id: &ServerId| {
             let mut balancer = Balancer::new(id, map.clone(), Weights::default());
-            balancer.set_rating(Rating::Measured(1000));
+            balancer.set_rating(Rating::Measured { seats: 1000, has_spare_cores: false });
             balancer
         };
         let servers = map.members.keys().map(start).collect();

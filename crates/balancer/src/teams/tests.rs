@@ -14,6 +14,7 @@ struct Stage {
     heard: Heard,
     now: Moment,
     bookings: BTreeMap<RegionId, u32>,
+    has_spare_cores: bool,
 }
 
 impl Stage {
@@ -23,16 +24,32 @@ impl Stage {
         let occupancy = Occupancy { seats: 1000, views, ..Occupancy::default() };
         let said = Presence { health: Health::Healthy, occupancy, ..Presence::default() };
         let heard = Heard::from_iter((0..256).map(|id| (ServerId(id), said.clone())));
-        let mut stage =
-            Self { teams: Teams::default(), heard, now: Moment(0), bookings: BTreeMap::new() };
+        let mut stage = Self {
+            teams: Teams::default(),
+            heard,
+            now: Moment(0),
+            bookings: BTreeMap::new(),
+            has_spare_cores: false,
+        };
         stage.set_fans(fans);
         stage
     }
 
-    fn set_fans(&mut self, views: u32) {
+    fn set_fans(&mut self, fans: u32) {
+        self.set_views(fans, fans);
+    }
+
+    fn set_views(&mut self, views: u32, avatars: u32) {
         let own = self.heard.get_mut(&DECIDER).unwrap();
         let seats = Seats::from_count(views as f32);
-        own.parts = vec![CrowdPart { region: REGION, views, queueing: 0, seats, marks: None }];
+        own.parts = vec![CrowdPart {
+            region: REGION,
+            views,
+            queueing: 0,
+            avatars: Some(avatars),
+            seats,
+            marks: None,
+        }];
         own.occupancy.views = seats;
     }
 
@@ -40,7 +57,13 @@ impl Stage {
     fn review(&mut self, count: usize) -> Vec<ServerId> {
         for _ in 0..count {
             self.now = self.now + Duration::from_millis(100);
-            self.teams.decide(self.now, (DECIDER, &[Some(DECIDER)]), &self.bookings, &self.heard);
+            self.teams.decide(
+                self.now,
+                (DECIDER, &[Some(DECIDER)]),
+                self.has_spare_cores,
+                &self.bookings,
+                &self.heard,
+            );
         }
         let team = self.teams.iter().flat_map(|(_, helpers)| helpers.to_vec());
         team.filter(|it| *it != DECIDER).collect()
@@ -67,11 +90,8 @@ fn a_large_team_keeps_ahead_of_its_crowd_in_a_few_large_steps() {
 fn a_rush_gets_eight_servers_seats_at_once_and_neither_a_trickle_nor_a_takeover_gets_a_helper() {
     let helpers = [(50, false), (3, false), (50, true)].map(|(each_tenth, takes_over)| {
         let mut stage = Stage::new(0, 1);
-        for usual in [ServerId(takes_over.into()), DECIDER] {
-            stage.teams.follow(DECIDER, &[Some(usual)], &stage.heard);
-        }
         for tenth in 1..=20 {
-            stage.set_fans(each_tenth * tenth);
+            stage.set_views(each_tenth * tenth, each_tenth * if takes_over { 20 } else { tenth });
             stage.review(1);
         }
         stage.review(0).len()
@@ -80,18 +100,66 @@ fn a_rush_gets_eight_servers_seats_at_once_and_neither_a_trickle_nor_a_takeover_
 }
 
 #[test]
+fn a_takeover_is_no_rush_however_long_its_views_take_to_come() {
+    let mut stage = Stage::new(0, 1);
+    for tenth in 1..=100 {
+        stage.set_views(10 * tenth, 1000);
+        assert_eq!(stage.review(1), []);
+    }
+}
+
+#[test]
+fn a_crowd_that_comes_back_after_a_restart_gets_its_whole_team_at_once_and_no_more() {
+    let mut stage = Stage::new(0, 0);
+    let sizes = Vec::from_iter((1..=100).map(|tenth| {
+        stage.set_views(50 * tenth, 5000);
+        1 + stage.review(1).len()
+    }));
+    assert_eq!([sizes[10], sizes[99]], [5, 5]);
+}
+
+#[test]
+fn a_server_with_cores_to_spare_bears_more_before_it_founds_a_team() {
+    let helpers = |fans| Stage { has_spare_cores: true, ..Stage::new(fans, 0) }.review(20).len();
+    assert_eq!([1550, 1650].map(helpers), [0, 1]);
+}
+
+#[test]
+fn a_server_that_is_short_of_time_is_asked_last_though_it_is_the_emptiest() {
+    let mut stage = Stage::new(1400, 500);
+    let emptiest = stage.heard.get_mut(&ServerId(9)).unwrap();
+    (emptiest.occupancy.views, emptiest.load) = (Seats(0), Load::FULL);
+    assert!(matches!(stage.review(1)[..], [helper] if helper != ServerId(9)));
+}
+
+#[test]
 fn logins_are_a_rush_only_if_the_other_servers_are_not_filling_too() {
     let helpers = [false, true].map(|others_too| {
         let mut stage = Stage::new(0, 0);
         for tenth in 1..=10 {
             let views = Seats::from_count(if others_too { 30.0 * tenth as f32 } else { 0.0 });
-            stage.heard.values_mut().for_each(|it| it.occupancy.views = views);
+            // It works with these, and the rest have not spoken since.
+            stage.heard.range_mut(..ServerId(9)).for_each(|(_, it)| it.occupancy.views = views);
+            stage.heard.range_mut(ServerId(9)..).for_each(|(_, it)| it.is_old = true);
             stage.set_fans(100 * tenth);
             stage.review(1);
         }
         stage.review(0).len()
     });
     assert_eq!(helpers, [7, 0]);
+}
+
+#[test]
+fn a_world_that_fills_all_at_once_is_no_rush_though_the_others_counts_come_late() {
+    let mut stage = Stage::new(0, 0);
+    for tenth in 0..20 {
+        let fans = 100 * tenth.min(3);
+        let others = Seats::from_count(if tenth > 2 { 300.0 } else { 0.0 });
+        stage.heard.values_mut().for_each(|it| it.occupancy.views = others);
+        stage.set_fans(fans);
+        stage.heard.get_mut(&DECIDER).unwrap().occupancy.views.0 += 100 * fans;
+        assert_eq!(stage.review(1), []);
+    }
 }
 
 #[test]

@@ -14,6 +14,8 @@ const SMOOTHING: f64 = 0.05;
 const TOLERANCE: f64 = 1.25;
 /// …and above this, which is about a core's work…
 const LIGHT_LOAD: f64 = 150_000.0;
+/// …and above this for each of its seats, which is half as much again as they are planned for…
+const LOAD_A_SEAT: f64 = 80.0;
 /// …for this long…
 const PATIENCE: Duration = Duration::from_secs(30);
 /// …and a new plan must bring the highest load down to this part of it.
@@ -45,17 +47,33 @@ impl Balance {
     }
 
     /// Relieves the busy servers, if there have been some for long while nothing else was going on.
-    pub fn review(&mut self, now: Moment, ledger: &mut Ledger, is_calm: bool) {
+    ///
+    /// None is given a region that it has no room for. Each has so many `seats`.
+    pub fn review(
+        &mut self,
+        now: Moment,
+        ledger: &mut Ledger,
+        is_calm: bool,
+        seats: impl Fn(ServerId) -> u32,
+    ) {
         let loads = self.loads();
         let mean = loads.iter().sum::<u64>() as f64 / ledger.available().count() as f64;
-        let mut busy = loads_by_owner(ledger, &loads);
-        busy.retain(|_, load| *load > LIGHT_LOAD.max(TOLERANCE * mean));
+        let most = |server| LIGHT_LOAD.max(LOAD_A_SEAT * f64::from(seats(server)));
+        let mut all = loads_by_owner(ledger, &loads);
+        let mut busy = all.clone();
+        busy.retain(|server, load| *load > most(*server).max(TOLERANCE * mean));
         if !is_calm || busy.is_empty() {
             self.uneven_since = None;
         } else if now - *self.uneven_since.get_or_insert(now) >= PATIENCE {
             self.uneven_since = None;
             let mut eased = ledger.clone();
-            eased.relieve(&loads, |owner| busy.contains_key(owner));
+            eased.relieve(&loads, |region, from, to| {
+                let taken = all.entry(to).or_default();
+                let then = *taken + loads[region] as f64;
+                let moves = busy.contains_key(&from) && (from == to || then <= most(to));
+                *taken = if moves && from != to { then } else { *taken };
+                moves
+            });
             if highest(&loads_by_owner(&eased, &loads)) <= WORTHWHILE * highest(&busy) {
                 *ledger = eased;
             }

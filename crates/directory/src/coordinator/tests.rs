@@ -30,6 +30,7 @@ struct Cluster {
     reports: Vec<(Report, Revision)>,
     stopped: Vec<usize>,
     loads: [u64; 16],
+    seats: [u32; 4],
     voters_of_last_region: usize,
 }
 
@@ -43,6 +44,7 @@ impl Cluster {
             reports: founders.into_iter().map(|report| (report, Revision(1))).collect(),
             stopped: Vec::new(),
             loads: [5000; 16],
+            seats: [0; 4],
             voters_of_last_region: 3,
         };
         assert_eq!(cluster.run(5), 0);
@@ -72,7 +74,9 @@ impl Cluster {
                     })
                 });
                 let is_ready = map.members.contains_key(&ServerId(server as u32));
-                report.health = Health { is_ready, owned: owned.collect(), ..Health::default() };
+                let seats = self.seats.get(server).copied().unwrap_or(0);
+                report.health =
+                    Health { is_ready, seats, owned: owned.collect(), ..Health::default() };
                 revision.0 += 1;
             }
             if let Some(next) = self.coordinator.review(self.now, &self.ledger, &self.reports) {
@@ -220,6 +224,17 @@ fn only_a_busy_server_gives_up_regions() {
     assert_eq!(cluster.run(600), 1);
     let after = cluster.ledger.map().placement;
     assert!((0..16).all(|region| after[region] == before[region] || busy.contains(&region)));
+}
+
+#[test]
+fn a_server_keeps_what_it_has_the_seats_for_and_is_given_no_more_than_that() {
+    let edits = [[4000; 4], [2000; 4], [2000, 4000, 4000, 4000]].map(|seats| {
+        let mut cluster = Cluster::new(4);
+        (cluster.seats, cluster.loads) = (seats, [30_000; 16]);
+        [0, 1, 4, 5].into_iter().for_each(|region| cluster.loads[region] = 75_000);
+        cluster.run(600)
+    });
+    assert_eq!(edits, [0, 0, 1]);
 }
 
 #[test]

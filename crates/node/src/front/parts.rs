@@ -59,7 +59,8 @@ impl<O: Outlet> Parts<O> {
         // It only reads, so it needs no name of its own.
         gateway.open(ConnectionId::SERVER, WriterId::new(0, false));
         let mut balancer = Balancer::new(me, map.clone(), settings.weights);
-        balancer.set_rating(meridian_balancer::Rating::Measured(settings.seats));
+        let Settings { seats, has_spare_cores, .. } = *settings;
+        balancer.set_rating(meridian_balancer::Rating::Measured { seats, has_spare_cores });
         Self {
             me,
             config,

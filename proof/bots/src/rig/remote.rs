@@ -49,8 +49,9 @@ pub struct RigOptions {
 
 impl RigOptions {
     /// The user's own `--seats` stands.
-    fn serve_args_with(&self, seats: Option<u32>) -> Vec<String> {
-        let seats = seats.filter(|_| !self.serve_args.iter().any(|it| it.starts_with("--seats")));
+    fn serve_args_with(&self, seats: u32) -> Vec<String> {
+        let seats =
+            Some(seats).filter(|_| !self.serve_args.iter().any(|it| it.starts_with("--seats")));
         self.serve_args.iter().cloned().chain(seats.map(|it| format!("--seats={it}"))).collect()
     }
 
@@ -76,6 +77,7 @@ pub struct Rig {
 struct Member {
     machine: Volunteer,
     name: String,
+    cores: usize,
     workers: usize,
     is_lost: bool,
     /// Whether a fault has stopped its server.
@@ -130,7 +132,7 @@ impl Rig {
                 directory_port,
                 secret: secret.clone(),
                 token_key: token_key.clone(),
-                more_args: self.options.serve_args_with(sizing.duties[here].seats),
+                more_args: self.options.serve_args_with(sizing.duties[here].seats_on(member.cores)),
             });
             member.tell(&Order::Take(Post {
                 machines: machines.clone(),
@@ -240,17 +242,16 @@ impl Rig {
         self.troubles.first().map_or(Ok(()), |first| bail!("{first}"))
     }
 
-    /// Ends the machines, and returns their troubles. It is one if a server never came back.
-    pub fn finish(mut self) -> Vec<String> {
+    /// Ends the machines. Returns their troubles, and the servers that run but have not become ready again.
+    pub fn finish(mut self) -> (Vec<String>, Vec<String>) {
         self.listen();
         let is_well = |it: &&Member| !it.is_out && !it.is_lost && it.cut_from.is_empty();
-        let urls = self.servers().iter().filter(is_well).map(Member::admin_url);
-        if self.troubles.is_empty()
-            && let Err(error) = founding::await_ready(urls, READY_AGAIN, || Ok(()))
-        {
-            return vec![format!("{error:#}")];
-        }
-        mem::take(&mut self.troubles)
+        let patience = if self.troubles.is_empty() { READY_AGAIN } else { Duration::ZERO };
+        let well = self.servers().iter().filter(is_well);
+        let unready = founding::unready(well.map(|it| (it.name.clone(), it.admin_url())), patience);
+        // One may have ended meanwhile.
+        self.listen();
+        (mem::take(&mut self.troubles), unready)
     }
 }
 
@@ -326,6 +327,7 @@ fn enlist(options: &RigOptions, sizing: &Sizing, watcher: Watcher) -> Result<Vec
         members.push(Member {
             machine,
             name,
+            cores: fitness.cores,
             workers,
             is_lost: false,
             is_out: false,

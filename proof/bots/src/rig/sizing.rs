@@ -28,8 +28,8 @@ const SEATS_A_FAN: f64 = 1.55;
 const OBJECTS_A_SEAT: f64 = 150.0;
 /// A server has room for so many times its own city, so that it asks for no help with that.
 const SEATS_OVER_OWN: f64 = 1.5;
-/// A server rates its machine at no more than this by itself.
-const MOST_SEATS: f64 = 4000.0;
+/// The smallest machine has as many as if it had so many cores for avatars.
+const LEAST_CORES_FOR_AVATARS: f64 = 1.0;
 const CHECKERS_CORES: usize = 8;
 /// When a server fails, all its viewers dial three others at once, and that wants every core.
 const VIEWERS_A_WORKER: usize = 250;
@@ -64,8 +64,17 @@ pub struct Limits {
 pub(super) struct Duty {
     pub cores: f64,
     pub workers: usize,
-    /// Its server's `--seats`, if its network is what limits those.
-    pub seats: Option<u32>,
+    /// The most seats that its server may have, if its network limits those.
+    seats_for_network: Option<u32>,
+}
+
+impl Duty {
+    /// Its server's `--seats`, on a machine of so many `cores`. The server would count the bots' cores as its own.
+    pub fn seats_on(self, cores: usize) -> u32 {
+        let for_avatars = (cores as f64 - CORES_OF_ANY_MACHINE).max(LEAST_CORES_FOR_AVATARS);
+        let seats = (for_avatars * AVATARS_A_CORE * SEATS_AN_AVATAR) as u32;
+        seats.min(self.seats_for_network.unwrap_or(seats))
+    }
 }
 
 /// The duties of a run: one for each server, and then those that play its crowds.
@@ -100,7 +109,7 @@ impl Sizing {
             let workers = (changes / CHANGES_PER_S_A_WORKER).ceil().max(1.0) as usize
                 + cast.viewers.len().div_ceil(VIEWERS_A_WORKER).clamp(1, limits.cores)
                 + (witnesses / WITNESSES_A_WORKER).ceil() as usize;
-            Duty { cores, workers, seats: None }
+            Duty { cores, workers, seats_for_network: None }
         };
         let mut duties = Vec::from_iter(casts.iter().map(duty));
         if fans > 0 {
@@ -208,7 +217,7 @@ fn prepare_for_crowd(duties: &mut [Duty], casts: &[Cast], fans: usize, fans_each
             duty.cores += CORES_FOR_HELPING;
         }
         let seats = of_a_helper.max(SEATS_OVER_OWN * SEATS_AN_AVATAR * cast.viewers.len() as f64);
-        duty.seats = (seats < MOST_SEATS).then_some(seats as u32);
+        duty.seats_for_network = Some(seats as u32);
     }
 }
 
@@ -268,13 +277,14 @@ mod tests {
     }
 
     #[test]
-    fn servers_have_seats_for_fewer_fans_on_a_narrower_network_and_rate_themselves_on_a_wide_one() {
+    fn servers_have_seats_for_fewer_fans_on_a_narrower_network_and_by_their_cores_on_a_wide_one() {
         let script = Recipe { scale: 0.1, ..Recipe::new(Workload::Concert) }.generate().unwrap();
-        let seats = |mb_per_s| {
-            Sizing::new(&script, 4, Links::Fixed(40), Limits { mb_per_s, ..LIMITS }).duties[0].seats
+        let duty = |mb_per_s| {
+            Sizing::new(&script, 4, Links::Fixed(40), Limits { mb_per_s, ..LIMITS }).duties[0]
         };
-        let more_fans = f64::from(seats(63).unwrap() - seats(42).unwrap()) / SEATS_A_FAN;
-        assert_eq!((more_fans.round(), seats(1000)), (200.0, None));
+        let more_fans = f64::from(duty(63).seats_on(8) - duty(42).seats_on(8)) / SEATS_A_FAN;
+        assert_eq!(more_fans.round(), 200.0);
+        assert_eq!([4, 8].map(|cores| duty(1000).seats_on(cores)), [2012, 5512]);
     }
 
     #[test]

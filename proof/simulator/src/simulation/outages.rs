@@ -108,10 +108,12 @@ impl Simulation<'_> {
     pub(super) fn note_outages(&mut self) {
         let (now, mut stopped) = (self.agenda.now, Vec::new());
         for (server, process) in self.servers.iter().map(|it| &it.process).enumerate() {
-            let heard = Vec::from_iter(process.iter().flat_map(|it| it.front.owners()));
+            let mut is_owned = vec![process.is_none(); self.scenario.world.land.region_count()];
+            let heard = process.iter().flat_map(|it| it.front.owners());
+            heard.for_each(|(region, _)| is_owned[region.index()] = true);
             for region in self.scenario.world.land.regions() {
                 let ownerless_since = &mut self.clients.outages.ownerless_since;
-                if process.is_none() || heard.iter().any(|it| it.0 == region) {
+                if is_owned[region.index()] {
                     ownerless_since.remove(&(server, region));
                 } else {
                     let since = *ownerless_since.entry((server, region)).or_insert(now);

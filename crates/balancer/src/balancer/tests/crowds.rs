@@ -28,8 +28,8 @@ struct Town {
     set_size: usize,
     moves: usize,
     lot: u64,
-    /// This server says that it is behind, though its views take little time.
-    behind: Option<ServerId>,
+    /// This server says that it has that load, though its views take little time.
+    behind: Option<(ServerId, Load)>,
     /// Whether sockets take time too, and the most while their frames are relayed.
     charges_fronts: bool,
     /// When each view left a server.
@@ -90,7 +90,9 @@ impl Town {
                     position,
                 );
             }
-            let views = countings.iter_mut().map(Counting::finish);
+            let mut avatars = vec![0; servers.len()];
+            self.viewers.iter().for_each(|it| avatars[region_at(it.0).index()] += 1);
+            let views = countings.iter_mut().map(|it| it.finish(|at| Some(avatars[at.index()])));
             let up = servers.iter().filter(|it| !down.contains(&it.me.0));
             let said = Vec::from_iter(up.map(|it| (it.me, it.presence().clone())));
             for (server, views) in servers.iter_mut().zip(views) {
@@ -100,7 +102,7 @@ impl Town {
                 let sockets = count + 2 * recent.filter(|it| it.1 == server.me).count();
                 let front =
                     Load((usize::from(self.charges_fronts) * sockets / SOCKETS_PER_PERCENT) as u16);
-                let load = if self.behind == Some(server.me) { Load::BEHIND } else { frames };
+                let load = self.behind.filter(|it| it.0 == server.me).map_or(frames, |it| it.1);
                 let mirrored = Vec::from_iter(server.mirrored_regions());
                 server.set_peers(said.iter().filter(|(id, _)| *id != server.me).cloned().collect());
                 server.note_step(*now, load, Busy { front, frames, ..Busy::default() }, false);
@@ -268,7 +270,7 @@ fn a_member_that_is_behind_is_sent_no_views() {
     let mut town = Town::of(8);
     town.gather(&[(3, 4000)]);
     let helper = town.team(RegionId(3)).into_iter().next_back().unwrap();
-    town.behind = Some(helper);
+    town.behind = Some((helper, Load::BEHIND));
     town.run(2);
     let held = |town: &Town| {
         BTreeSet::from_iter((0..town.viewers.len()).filter(|&it| town.viewers[it].1 == helper))
@@ -276,6 +278,17 @@ fn a_member_that_is_behind_is_sent_no_views() {
     let before = held(&town);
     town.gather(&[(3, 4000)]);
     assert!(held(&town).is_subset(&before));
+}
+
+#[test]
+fn no_view_moves_from_a_member_that_is_on_time_to_one_that_has_no_time_left() {
+    let mut town = Town::of(8);
+    town.gather(&[(3, 4000)]);
+    let helper = town.team(ARENA).into_iter().next_back().unwrap();
+    town.behind = Some((helper, Load::FULL));
+    town.viewers.retain(|it| it.1 != helper);
+    town.run(100);
+    assert_eq!(held(&town)[helper.0 as usize], 0);
 }
 
 /// The percentage of a crowd's viewers whose neighbour to the north has another server.
