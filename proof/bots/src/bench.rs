@@ -139,10 +139,8 @@ impl Bench {
         let ends = scraper.ends();
         let Returns { mut totals, machines, clock_error_us } = crew.finish()?;
         let injected = self.injected(injector, &clock, start)?;
-        let (crashes, unready) = rig.map_or_else(
-            || (injected.crashes(self.target.names(), &ends), Vec::new()),
-            Rig::finish,
-        );
+        let casualties =
+            rig.map_or_else(|| injected.casualties(self.target.names(), &ends), Rig::finish);
         let Injected { faults, mut excuses, splits, hiccups } = injected;
         excuses.extend(attackers_excuse);
         // A server that never came back would otherwise go unnoticed behind the other two copies.
@@ -170,8 +168,7 @@ impl Bench {
             threads: meter.threads(),
             totals,
             unsettled_changes,
-            crashes,
-            unready,
+            casualties,
             evidence,
             loads: metrics.loads(),
             attacks: attacks.unwrap_or_default(),

@@ -24,6 +24,15 @@ use crate::{
 
 const PRINTED_MISSES: usize = 8;
 
+/// The servers that were not well after a run, and that no fault accounts for.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Casualties {
+    /// Those that ended.
+    pub crashes: Vec<String>,
+    /// Those on other machines that still ran, and did not become ready.
+    pub unready: Vec<String>,
+}
+
 /// What was counted outside the history.
 pub(crate) struct Observed {
     pub servers: usize,
@@ -32,9 +41,7 @@ pub(crate) struct Observed {
     pub totals: Vec<Totals>,
     pub usage: Option<Usage>,
     pub unsettled_changes: u64,
-    pub crashes: Vec<String>,
-    /// Servers on other machines that still ran after the run, and were not ready.
-    pub unready: Vec<String>,
+    pub casualties: Casualties,
     pub evidence: Evidence,
     pub loads: Vec<Vec<LoadSample>>,
     pub attacks: AttackTallies,
@@ -88,9 +95,8 @@ pub struct Figures {
     pub moves_per_s: f64,
     pub faults_injected: usize,
     pub faults: Vec<String>,
-    pub crashes: Vec<String>,
-    /// Servers on other machines that still ran after the run, and were not ready.
-    pub unready: Vec<String>,
+    #[serde(flatten)]
+    pub casualties: Casualties,
     pub hiccups: usize,
     pub server_cores: Option<f64>,
     pub server_cores_allowed: Option<usize>,
@@ -165,8 +171,7 @@ impl Figures {
             moves_per_s: per_s(tally.moves),
             faults_injected: run.faults.len(),
             faults: run.faults.iter().map(describe).collect(),
-            crashes: observed.crashes.clone(),
-            unready: observed.unready.clone(),
+            casualties: observed.casualties.clone(),
             hiccups: observed.evidence.hiccups.len(),
             server_cores: usage.map(|usage| usage.cores),
             server_cores_allowed: observed.cores_allowed(),
@@ -221,10 +226,14 @@ impl Figures {
             (!names.is_empty()).then(|| format!("{what}: {}", names.join(", ")))
         };
         let failures = [
-            (!self.crashes.is_empty())
-                .then(|| format!("servers ended that no fault names: {}", self.crashes.join(", "))),
-            (!self.unready.is_empty()).then(|| {
-                format!("servers still run, but are not ready: {}", self.unready.join(", "))
+            (!self.casualties.crashes.is_empty()).then(|| {
+                format!("servers ended that no fault names: {}", self.casualties.crashes.join(", "))
+            }),
+            (!self.casualties.unready.is_empty()).then(|| {
+                format!(
+                    "servers still run, but are not ready: {}",
+                    self.casualties.unready.join(", ")
+                )
             }),
             attacks(Verdict::Succeeded, "attacks succeeded"),
             attacks(Verdict::Untried, "attacks could not be tried"),
@@ -269,8 +278,11 @@ impl Figures {
             self.viewer_bytes_per_s_max / 1000.0,
         )?;
         self.write_servers(f)?;
-        self.crashes.iter().try_for_each(|crash| writeln!(f, "  CRASHED  {crash}; see its log"))?;
-        self.unready.iter().try_for_each(|server| writeln!(f, "  UNREADY  {server}"))?;
+        self.casualties
+            .crashes
+            .iter()
+            .try_for_each(|crash| writeln!(f, "  CRASHED  {crash}; see its log"))?;
+        self.casualties.unready.iter().try_for_each(|server| writeln!(f, "  UNREADY  {server}"))?;
         write!(f, "{}", self.network)?;
         writeln!(
             f,

@@ -4,13 +4,14 @@ use meridian_checker::{Fault, Scope};
 use meridian_world::{Moment, timing};
 
 use super::Injected;
+use crate::figures::Casualties;
 
 impl Injected {
     /// Describes each of these `ends`, of a server by its number and when, that nothing in the log accounts for.
     ///
     /// A fault accounts for the servers that it names. One that names no server and no server's
     /// host may have hit any, so it accounts for all that ended in the time that it excuses.
-    pub fn crashes(&self, names: &[String], ends: &[(usize, Moment)]) -> Vec<String> {
+    pub fn casualties(&self, names: &[String], ends: &[(usize, Moment)]) -> Casualties {
         let is_aimed = |fault: &Fault| {
             let hosts = names.iter().filter_map(|name| Some(name.rsplit_once('-')?.0));
             hosts.chain(names.iter().map(String::as_str)).any(|name| has_word(fault, name))
@@ -25,7 +26,8 @@ impl Injected {
         };
         let ends = ends.iter().filter_map(|&(server, at)| Some((names.get(server)?, at)));
         let crashes = ends.filter(|&(name, at)| !is_planned(name, at));
-        crashes.map(|(name, at)| format!("{name} by {:.0} s", at.0 as f64 / 1e6)).collect()
+        let crashes = crashes.map(|(name, at)| format!("{name} by {:.0} s", at.0 as f64 / 1e6));
+        Casualties { crashes: crashes.collect(), unready: Vec::new() }
     }
 }
 
@@ -44,7 +46,7 @@ mod tests {
         let ends = [(0, 2), (0, 11), (1, 11), (1, 21), (1, 31), (1, 40), (1, 62)];
         let ends = ends.map(|(server, seconds)| (server, Moment(seconds * 1_000_000)));
         assert_eq!(
-            injected.crashes(&["east-0".into(), "west-0".into()], &ends),
+            injected.casualties(&["east-0".into(), "west-0".into()], &ends).crashes,
             ["east-0 by 2 s", "west-0 by 11 s", "west-0 by 21 s", "west-0 by 40 s"]
         );
     }

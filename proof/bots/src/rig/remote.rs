@@ -20,7 +20,8 @@ use super::{
     muster::{self, Volunteer},
 };
 use crate::{
-    Credentials, FaultPlan, Hiring, Progress, Stage, Watcher, faults::proxy::Way, founding,
+    Credentials, FaultPlan, Hiring, Progress, Stage, Watcher, faults::proxy::Way,
+    figures::Casualties, founding,
 };
 
 /// How long after the run a server may take to be ready.
@@ -243,7 +244,7 @@ impl Rig {
     }
 
     /// Ends the machines. Returns their troubles, and the servers that run but have not become ready again.
-    pub fn finish(mut self) -> (Vec<String>, Vec<String>) {
+    pub fn finish(mut self) -> Casualties {
         self.listen();
         let is_well = |it: &&Member| !it.is_out && !it.is_lost && it.cut_from.is_empty();
         let patience = if self.troubles.is_empty() { READY_AGAIN } else { Duration::ZERO };
@@ -251,7 +252,7 @@ impl Rig {
         let unready = founding::unready(well.map(|it| (it.name.clone(), it.admin_url())), patience);
         // One may have ended meanwhile.
         self.listen();
-        (mem::take(&mut self.troubles), unready)
+        Casualties { crashes: mem::take(&mut self.troubles), unready }
     }
 }
 
