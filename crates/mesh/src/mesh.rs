@@ -227,7 +227,8 @@ impl<M: Payload> Mesh<M> {
         for peer in self.peers.values_mut() {
             let load = self.beat.presence.load.max(peer.beat.presence.load);
             peer.review_backlog(now, load < Load::BEHIND);
-            peer.beat.presence.is_old = !peer.round_trip.is_fresh(self.now.steady);
+            peer.beat.presence.is_old =
+                !(peer.is_gone() || peer.round_trip.is_fresh(self.now.steady));
         }
         self.suspect_all_if_alone();
     }
