@@ -110,11 +110,12 @@ struct Subtree {
 impl Appraiser<'_> {
     /// Appraises the first of `commands`, and returns the rest.
     fn read<'a>(&mut self, commands: &'a [u8]) -> Option<&'a [u8]> {
-        if let Some(mut batch) = BatchReader::open(commands) {
+        if let Some(mut batch) = BatchReader::skim(commands) {
             self.appraisal.batch = Some((batch.heading.gateway, batch.heading.number));
             let mut requests = Vec::new();
             while batch.read(&mut requests).ok()? {
                 self.add(&requests);
+                self.appraisal.requests += batch.skip(|it| self.is_free(it));
             }
             return Some(batch.rest);
         }
@@ -126,15 +127,27 @@ impl Appraiser<'_> {
         Some(rest)
     }
 
+    /// Whether a plain move surely takes no work and adds no freight.
+    #[inline(always)]
+    fn is_free(&self, plain_move: &Submission) -> bool {
+        let (land, change) = (self.region.land(), &plain_move.change);
+        change.edit.place().is_some_and(|it| land.region_at(it) == self.region.id())
+            && (self.newly_reaches.is_none() || self.forest.table().is_known_light(change.id))
+    }
+
     fn add(&mut self, requests: &[Request]) {
         if self.newly_reaches.is_some() {
             let ids = || requests.iter().filter_map(|it| it.operation.object());
             ids().for_each(|id| self.forest.prefetch_position(id));
-            ids().for_each(|id| self.forest.prefetch_record(id));
+            let unknown = || ids().filter(|&id| !self.forest.table().is_known_light(id));
+            unknown().for_each(|id| self.forest.prefetch_record(id));
+            unknown().for_each(|id| self.forest.prefetch_parts(id));
         }
         for Request { operation, .. } in requests {
             let (mut work, mut freight) = (operation.cost().work, 0);
-            if let Operation::Change(it) = operation {
+            if let Operation::Change(it) = operation
+                && !(it.plain_move().is_some() && self.is_free(it))
+            {
                 let destination = self.region.destination_of(it);
                 let leaves = destination.is_some() && it.change.edit.place().is_some();
                 work += self.of_change(&it.change, &it.asker, leaves);
@@ -177,13 +190,12 @@ impl Appraiser<'_> {
         let (Change { id, edit, .. }, forest) = (change, self.forest);
         self.told.take_if(|(it, _)| it != id);
         let is_plain = change.plain_move().is_some();
-        if is_plain && !leaves && self.newly_reaches.is_none() {
-            return 0;
-        }
         let new_parent = edit.parent().and_then(|it| forest.get(it)).map_or(0, telling);
-        let Some(record) = forest.get(*id).filter(|it| it.is_in_group() || telling(it) > 0) else {
+        let Some(record) = forest.get(*id) else { return new_parent };
+        if !record.is_in_group() && telling(record) == 0 {
+            forest.table().note_light(*id);
             return new_parent;
-        };
+        }
         let root = record.parent().map_or(*id, |_| forest.root_of(*id).id);
         if let Edit::Emit(_) = edit {
             return self.subtree(root).descendants;
