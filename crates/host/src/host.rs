@@ -31,7 +31,7 @@ use meridian_world::{
 };
 
 use crate::{
-    ForFront, ForHost, Instruction, Message, News, Peers, StampClock, ToFront, ToHost,
+    CpuTime, ForFront, ForHost, Instruction, Message, News, Peers, StampClock, ToFront, ToHost,
     courier::Window,
     cuts::{Coordinator, Participant},
     disk_watch::DiskWatch,
@@ -356,8 +356,8 @@ impl Host {
         }
     }
 
-    /// How much CPU time the whole process has `used`. Say so several times a second.
-    pub fn handle_cpu_time(&mut self, now: Moment, used: Duration) {
+    /// How much CPU time has been `used`. Say so several times a second.
+    pub fn handle_cpu_time(&mut self, now: Moment, used: CpuTime) {
         self.lateness.note_cpu_time(now, used);
     }
 
@@ -395,11 +395,6 @@ impl Host {
     /// Whether input should be handled the moment it comes, rather than a few packets at a time.
     pub fn is_hurried(&self) -> bool {
         self.slots.is_hurried(self.timeouts.real_now())
-    }
-
-    /// Whether this process is short of CPU. Its other threads must then wait whenever the host has work.
-    pub fn is_starved(&self) -> bool {
-        self.lateness.is_starved()
     }
 
     /// Whether its disk is so much slower than its peers' that its copies are to go to them.
@@ -583,9 +578,8 @@ impl Host {
             health,
             load,
             host_busy: self.lateness.busy(),
-            millicores: self.lateness.millicores(),
+            cpu: self.lateness.cpu(),
             is_starved: self.lateness.is_starved(),
-            wakes_late: self.lateness.wakes_late(),
             write_ms: millis(self.disk_watch.write_time()),
             round_trip_ms: millis(self.verdict.round_trip()),
             sheds_copies: self.verdict.sheds_copies(),
@@ -747,6 +741,10 @@ impl Host {
                 self.to_front.push_back(ToFront { clock: self.clock, news });
             }
             Message::Host(ForHost::Replication(message)) => {
+                let now = self.timeouts.real_now();
+                if message.payload_bytes() > 0 && self.verdict.drops_entries(now, &self.lateness) {
+                    return;
+                }
                 if message.is_electoral() {
                     self.hurry();
                 }

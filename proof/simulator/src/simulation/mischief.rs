@@ -81,6 +81,8 @@ impl Simulation<'_> {
             Fault::Resets { percent } => self.reset_pipes(*percent),
             Fault::Replan { .. } => self.replan(),
             Fault::Throttle { .. } => self.allot_cpu(),
+            #[cfg(test)]
+            Fault::Steal { servers, percent } => self.set_top_speed(servers, *percent),
             _ => {}
         }
     }
@@ -95,6 +97,8 @@ impl Simulation<'_> {
                 servers.iter().for_each(|&server| self.supervise(server));
             }
             Fault::Throttle { .. } => self.allot_cpu(),
+            #[cfg(test)]
+            Fault::Steal { servers, .. } => self.set_top_speed(servers, 100),
             Fault::FailingDisk { server } => self.supervise(*server),
             Fault::ClockJump { server, by_us } => self.servers[*server].clock_offset_us -= by_us,
             Fault::Replan { .. } => self.replan(),
