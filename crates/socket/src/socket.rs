@@ -6,7 +6,9 @@ use std::{
     net::ToSocketAddrs,
 };
 
+use meridian_index::prefetch;
 use mio::{Registry, Token, event::Event, net::TcpStream};
+use smallvec::SmallVec;
 use tungstenite::{
     http::Uri,
     protocol::frame::{
@@ -26,6 +28,8 @@ const CLIENT_LIMIT_BYTES: usize = 1 << 30;
 /// Past this backlog pings go unanswered, or one who pings and never reads would fill the memory.
 const MAX_PONG_BACKLOG_BYTES: usize = 64 << 10;
 const MAX_HEADER_BYTES: usize = 14;
+/// Room for a move.
+const SHORT_FRAGMENT_BYTES: usize = 128;
 /// Copying a shorter message takes less time than the kernel does to gather its parts.
 const MOST_COPIED_BYTES: usize = 8 << 10;
 /// Under TLS, messages that are sent together can be read only once they have all come.
@@ -107,6 +111,30 @@ impl Socket {
     /// Whether [`Self::receive`] has something to say. No further event comes until it has said it.
     pub fn is_readable(&self) -> bool {
         self.stream.is_readable()
+    }
+
+    /// A hint that [`Self::handle_event`] will soon be called. A socket leaves the cache between two messages,
+    /// and most of it is two keys, of which each call needs at most one.
+    pub fn prefetch_for_event(&self) {
+        self.stream.prefetch_for_event();
+    }
+
+    /// The same for [`Self::receive`].
+    pub fn prefetch_for_receiving(&self) {
+        self.prefetch_framing();
+        self.stream.prefetch_for_reading();
+    }
+
+    /// The same for sending.
+    pub fn prefetch_for_sending(&self) {
+        self.prefetch_framing();
+        self.stream.prefetch_for_sending();
+    }
+
+    fn prefetch_framing(&self) {
+        prefetch(&self.upgrade);
+        prefetch(&self.decoder);
+        prefetch(&self.is_closed);
     }
 
     /// Whether both ends have agreed on WebSocket.
@@ -212,6 +240,9 @@ impl Socket {
         }
         let header = FrameHeader { opcode: OpCode::Data(Data::Binary), ..Default::default() };
         let mut room = [0; MAX_HEADER_BYTES];
+        // TLS gathers the parts as it copies them.
+        let most_copied =
+            if self.stream.is_encrypted() { MOST_JOINED_BYTES } else { MOST_COPIED_BYTES };
         buffer.clear();
         for [first, second] in messages {
             if buffer.len() >= MOST_JOINED_BYTES {
@@ -220,7 +251,7 @@ impl Socket {
             }
             let length = first.len() + second.len();
             buffer.extend_from_slice(encode_header(&header, length, &mut room));
-            if length < MOST_COPIED_BYTES {
+            if length < most_copied {
                 buffer.extend_from_slice(first);
                 buffer.extend_from_slice(second);
             } else {
@@ -269,7 +300,8 @@ impl Socket {
         let (header, mut room) = (FrameHeader { opcode, mask, ..Default::default() }, [0; _]);
         let head = encode_header(&header, payload.len(), &mut room);
         let Some(mask) = mask else { return self.write(&[head, payload].map(IoSlice::new)) };
-        let mut fragment = [head, payload].concat();
+        let mut fragment = SmallVec::<[u8; SHORT_FRAGMENT_BYTES]>::from_slice(head);
+        fragment.extend_from_slice(payload);
         apply_mask(&mut fragment[head.len()..], mask);
         self.write(&[IoSlice::new(&fragment)]);
     }
