@@ -2,14 +2,14 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meridian_checker::{ChangeLog, Contact, Player, Recorder, SightLog, StateLog};
+use meridian_checker::{ChangeLog, Contact, Player, Recorder, StateLog};
 use meridian_client::{CloseReason, Config, ConnectionId, Error, Event, Session, Status};
 use meridian_workloads::{Latency, Terms};
 use meridian_world::{
     Change, Edit, HashMap, Moment, ObjectId, Outcome, Place, Refusal, RegionId, Version,
 };
 
-use super::{eyes::Eyes, lines::News};
+use super::{eyes::Eyes, lines::News, tape::Tape};
 use crate::{
     calls::{self, CallLog},
     link::{FirstRefusal, Share},
@@ -26,6 +26,8 @@ pub struct Books {
     pub changes: Option<ChangeLog>,
     /// What bots have read back. It is made when first needed.
     pub states: Option<StateLog>,
+    /// Only witnesses have one.
+    pub tape: Option<Tape>,
     pub tally: Tally,
     pub first_refusal: Option<FirstRefusal>,
     pub calls: CallLog,
@@ -43,8 +45,8 @@ pub struct Books {
 }
 
 /// An avatar's session, or a shared one that drives objects.
-pub struct Bot<E> {
-    pub session: Session<E>,
+pub struct Bot {
+    pub session: Session<Eyes>,
     pub avatar: Option<ObjectId>,
     /// What it was sent during the timed part.
     pub timed_bytes: u64,
@@ -58,7 +60,6 @@ pub struct Bot<E> {
     /// Its unanswered changes that give an object another parent, and leave it where it is.
     rehangings: Vec<u64>,
     number: u64,
-    sights: Option<Box<SightLog>>,
     /// Each server that has welcomed it, and when.
     pub servers: Vec<(Moment, String)>,
     is_leaving: bool,
@@ -66,7 +67,7 @@ pub struct Bot<E> {
     has_less_detail: bool,
 }
 
-impl<E: Eyes> Bot<E> {
+impl Bot {
     /// Begins to connect, to the first few of `urls` at once.
     pub fn new(
         number: usize,
@@ -95,7 +96,6 @@ impl<E: Eyes> Bot<E> {
             player: share.passes.player(id).map(Box::new),
             rehangings: Vec::new(),
             number: number as u64,
-            sights: None,
             servers: Vec::new(),
             is_leaving: false,
             gives_up: share.gives_up && id.is_some(),
@@ -127,17 +127,19 @@ impl<E: Eyes> Bot<E> {
         }
         if let Edit::Login(..) = change.edit {
             *books.logins.entry(change.id).or_default() += 1;
-            let recorder = books.recorder.as_ref().filter(|_| E::CAN_WITNESS);
-            self.sights = recorder.map(|recorder| recorder.witness(change.id, scheduled).into());
-            if let (Some(sights), Some(round_trip)) = (&mut self.sights, self.round_trip) {
-                sights.round_trip(round_trip);
-            }
-            if let Some(sights) = self.sights.as_mut().filter(|_| self.has_less_detail) {
-                sights.less_detail(scheduled, true);
-            }
-            // The promises treat a narrow link as a budget of what it carries.
-            if let (Some(sights), Some(rate)) = (&mut self.sights, self.latency.bytes_per_s()) {
-                sights.budget(scheduled, rate.get());
+            if let (Some(recorder), Some(tape)) = (&books.recorder, &mut books.tape) {
+                let mut sights = recorder.witness(change.id, scheduled);
+                if let Some(round_trip) = self.round_trip {
+                    sights.round_trip(round_trip);
+                }
+                if self.has_less_detail {
+                    sights.less_detail(scheduled, true);
+                }
+                // The promises treat a narrow link as a budget of what it carries.
+                if let Some(rate) = self.latency.bytes_per_s() {
+                    sights.budget(scheduled, rate.get());
+                }
+                tape.note_login(self.number, sights);
             }
         }
         self.is_leaving |= change.edit.is_deletion() && self.avatar == Some(change.id);
@@ -170,8 +172,15 @@ impl<E: Eyes> Bot<E> {
             News::Message(message) => message,
         };
         self.session.handle_message(now, id, message, |eyes, frame| {
-            eyes.look(now, frame, self.sights.as_deref_mut())
-                .map(|count| books.tally.updates += count)
+            let (listing, looked) = (eyes.take_listing(), eyes.look(frame));
+            if let Some(tape) = &mut books.tape {
+                listing.inspect(|&it| tape.note_listing(self.number, it));
+                tape.note_frame(self.number, now, frame);
+                if let Err(why) = &looked {
+                    tape.note_refusal(self.number, now, why.clone());
+                }
+            }
+            looked.map(|count| books.tally.updates += count)
         });
         if self.avatar.is_some() {
             let bytes = wire_bytes(message);
@@ -290,8 +299,8 @@ impl<E: Eyes> Bot<E> {
         if let Some(log) = &mut books.changes {
             log.quit(self.number, now);
         }
-        if let Some(sights) = self.sights.take() {
-            sights.stop(now);
+        if let Some(tape) = &mut books.tape {
+            tape.note_stop(self.number, now);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, io, iter, mem, ops::Range, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use hdrhistogram::Histogram;
 use meridian_checker::Recorder;
 use meridian_index::prefetch;
@@ -14,8 +14,8 @@ use super::{
     Work,
     backlog::BacklogTimer,
     bot::{Books, Bot},
-    eyes::Eyes,
     network::{BotAction, Network},
+    tape::Tape,
 };
 use crate::{
     causes::{Route, Whereabouts},
@@ -53,7 +53,7 @@ struct Glance {
     unanswered: u64,
 }
 
-pub struct BotGroup<E> {
+pub struct BotGroup {
     share: Share,
     clock: Clock,
     schedule: Schedule,
@@ -61,7 +61,7 @@ pub struct BotGroup<E> {
     start: Option<Moment>,
     /// Each track's bot, once it has begun.
     players: Vec<Option<usize>>,
-    bots: Vec<Bot<E>>,
+    bots: Vec<Bot>,
     /// One for each bot that has been attended to.
     glances: Vec<Glance>,
     /// How many viewers each server had when they were last counted, and when that was.
@@ -90,13 +90,16 @@ pub struct BotGroup<E> {
     has_begun_scan: bool,
 }
 
-impl<E: Eyes> BotGroup<E> {
+impl BotGroup {
     pub fn new(share: Share, clock: Clock, recorder: Option<Recorder>) -> Result<Self> {
         let tracks = &share.script.tracks;
         let guarded =
             tracks.iter().filter(|it| matches!(it.kind, Kind::Rival { guarded: true, .. }));
         let newest = guarded.map(|track| (track.id, Version(0))).collect();
         let changes = recorder.as_ref().map(Recorder::changes);
+        let is_taped = share.role == Role::Witnesses && recorder.is_some();
+        let tape =
+            is_taped.then(Tape::new).transpose().context("can't keep the witnesses' frames")?;
         let mut actions = tracks.iter().flat_map(|track| track.actions.iter());
         let needs_doorman =
             actions.any(|it| matches!(it.act, Act::Right(Right::Access(_) | Right::Featured(_))));
@@ -120,7 +123,7 @@ impl<E: Eyes> BotGroup<E> {
                 share.crossings.clone(),
                 clock,
             )?,
-            books: Books { recorder, changes, newest, ..Books::default() },
+            books: Books { recorder, changes, tape, newest, ..Books::default() },
             unsent: Vec::new(),
             due: Vec::new(),
             actions: Vec::new(),
@@ -405,7 +408,7 @@ impl<E: Eyes> BotGroup<E> {
     }
 }
 
-impl<E: Eyes> Work for BotGroup<E> {
+impl Work for BotGroup {
     fn obey(&mut self, order: Order) {
         match order {
             Order::Start(start) => self.start = Some(start),
@@ -450,9 +453,14 @@ impl<E: Eyes> Work for BotGroup<E> {
         })
     }
 
+    fn wind_up(&mut self) -> Result<bool> {
+        let played = self.books.tape.as_mut().map_or(Ok(false), Tape::play_next);
+        played.context("can't keep the witnesses' frames")
+    }
+
     fn finish(self) -> Totals {
         let lateness = self.lateness_us.iter_recorded();
-        let route = |bot: &Bot<E>| Route { ids: Vec::new(), servers: bot.servers.clone() };
+        let route = |bot: &Bot| Route { ids: Vec::new(), servers: bot.servers.clone() };
         let mut routes = Vec::from_iter(self.bots.iter().map(route));
         for (track, player) in self.share.script.tracks.iter().zip(&self.players) {
             player.iter().for_each(|&bot| routes[bot].ids.push(track.id));

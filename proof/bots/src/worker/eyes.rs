@@ -1,66 +1,50 @@
-//! The two ways to read a frame.
+//! What a bot keeps of its set.
 
-use meridian_checker::SightLog;
+use std::hash::{DefaultHasher, Hash, Hasher};
+
 use meridian_client::Holder;
-use meridian_protocol::{
-    Malformed,
-    frame::{Event, Set, Skimmer},
-};
-use meridian_world::Moment;
+use meridian_protocol::{Malformed, frame::Skimmer};
 
-/// What a bot keeps of its set.
-pub trait Eyes: Holder {
-    /// Whether they see enough to be a witness's.
-    const CAN_WITNESS: bool;
-
-    /// Applies a frame, and says how many enters, updates and leaves it held.
-    fn look(
-        &mut self,
-        at: Moment,
-        frame: &[u8],
-        log: Option<&mut SightLog>,
-    ) -> Result<u64, Malformed>;
+/// Follows which objects are in a set, and no more. A witness's frames are decoded in full from its [tape](super::tape).
+#[derive(Default)]
+pub struct Eyes {
+    skimmer: Skimmer,
+    /// The set as it was renumbered since the last frame.
+    listing: Option<Listing>,
 }
 
-impl Eyes for Skimmer {
-    const CAN_WITNESS: bool = false;
+/// A hash of all that a `Watch` says of a set.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Listing(u64);
 
-    fn look(
-        &mut self,
-        _: Moment,
-        frame: &[u8],
-        _: Option<&mut SightLog>,
-    ) -> Result<u64, Malformed> {
-        self.apply(frame).map(|counts| (counts.enters + counts.updates + counts.leaves).into())
+impl Listing {
+    pub fn of(ids: &[u64], versions: &[u64], parents: &[u64]) -> Self {
+        let mut hasher = DefaultHasher::new();
+        (ids, versions, parents).hash(&mut hasher);
+        Self(hasher.finish())
     }
 }
 
-impl Eyes for Set {
-    const CAN_WITNESS: bool = true;
+impl Eyes {
+    pub fn take_listing(&mut self) -> Option<Listing> {
+        self.listing.take()
+    }
 
-    fn look(
-        &mut self,
-        at: Moment,
-        frame: &[u8],
-        log: Option<&mut SightLog>,
-    ) -> Result<u64, Malformed> {
-        let mut count = 0;
-        let Some(log) = log else { return self.apply(frame, |_| count += 1).map(|_| count) };
-        let applied = self.apply(frame, |event| {
-            count += 1;
-            match event {
-                Event::Enter(object) => log.enter(object),
-                Event::Update(object) => log.update(object),
-                Event::Leave(id) => log.leave(id),
-                Event::Settings(settings) => log.settings(settings),
-                Event::Emitted(id, payload) => log.heard(id, payload),
-                Event::Dropped(count) => log.dropped(count),
-            }
-        });
-        match &applied {
-            Ok(avatar_version) => log.frame(at, *avatar_version),
-            Err(Malformed(why)) => log.malformed(at, why),
-        }
-        applied.map(|_| count)
+    /// Applies a frame, and says how many enters, updates and leaves it held.
+    pub fn look(&mut self, frame: &[u8]) -> Result<u64, Malformed> {
+        let counts = self.skimmer.apply(frame)?;
+        Ok((counts.enters + counts.updates + counts.leaves).into())
+    }
+}
+
+impl Holder for Eyes {
+    fn renumber(&mut self) -> (Vec<u64>, Vec<u64>) {
+        let (ids, versions) = self.skimmer.renumber();
+        self.listing = Some(Listing::of(&ids, &versions, &self.skimmer.parents_of(&ids)));
+        (ids, versions)
+    }
+
+    fn parents_of(&self, ids: &[u64]) -> Vec<u64> {
+        self.skimmer.parents_of(ids)
     }
 }

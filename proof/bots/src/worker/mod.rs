@@ -7,12 +7,12 @@ mod by_line;
 mod eyes;
 mod lines;
 mod network;
+mod tape;
 
 use std::{fs, io::Read, net::UdpSocket, ops::Range, path::Path, thread, time::Duration};
 
 use anyhow::{Context, Result};
 use meridian_checker::Recorder;
-use meridian_protocol::frame::{Set, Skimmer};
 use meridian_world::Moment;
 
 pub(crate) use self::backlog::{Backlog, MAX_UNREAD};
@@ -36,6 +36,10 @@ trait Work {
     /// Does what there is to do, and says when to come again.
     fn turn(&mut self, now: Moment) -> Result<Moment>;
     fn pulse(&self) -> Result<Pulse>;
+    /// Does some of what it has put off until the run's end, and says whether there was any.
+    fn wind_up(&mut self) -> Result<bool> {
+        Ok(false)
+    }
     fn finish(self) -> Totals;
 }
 
@@ -93,20 +97,9 @@ fn play(
     };
     let mut totals = match share.role {
         Role::Meter => run(Metering::new(&share), clock, link, pulse_every, on_start),
-        Role::Witnesses => run(
-            BotGroup::<Set>::new(share, clock, recorder.clone())?,
-            clock,
-            link,
-            pulse_every,
-            on_start,
-        ),
-        _ => run(
-            BotGroup::<Skimmer>::new(share, clock, recorder.clone())?,
-            clock,
-            link,
-            pulse_every,
-            on_start,
-        ),
+        _ => {
+            run(BotGroup::new(share, clock, recorder.clone())?, clock, link, pulse_every, on_start)
+        }
     }?;
     totals.machine_log = monitor.map(Monitor::finish).transpose()?;
     if let Some(recorder) = recorder {
@@ -131,6 +124,9 @@ fn run(
     loop {
         match link.try_receive().context("the conductor has gone")? {
             Some(Order::Finish) => {
+                while work.wind_up()? {
+                    link.send(&Word::Pulse(work.pulse()?))?;
+                }
                 let mut totals = work.finish();
                 totals.whereabouts.hold_ups = hold_ups;
                 return Ok(totals);
