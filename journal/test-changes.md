@@ -1337,3 +1337,8 @@ A model tester that had written none of these changes read the old tests and the
 | A loss by the history's `lost` line | The old checker was wrong. The line must fall between the two states, and the version must still leap |
 | The restored state is told by its fingerprint | The old checker guessed. With no match it guesses as before |
 | A refused change during a recovery may have written its private values | The old checker was wrong. It is the very condition that other fields have |
+
+## The test of where rustls copies from
+
+`data_is_sealed_whole_in_the_fewest_records_and_never_from_where_its_copy_would_be_slow` tested a function that went when [records were sealed in place](cheaper-sockets.md). `data_is_sealed_in_the_fewest_records` asserts the same
+of whole data and of the count of records, now against rustls's reader. Nothing asserts the copy's alignment, which is a constant offset.

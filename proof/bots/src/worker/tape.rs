@@ -144,3 +144,78 @@ fn show(
     log.frame(at, avatar_version);
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use meridian_checker::Recorder;
+    use meridian_client::Holder;
+    use meridian_world::ObjectId;
+
+    use super::{super::eyes::Eyes, *};
+
+    /// Object 7 enters at version 3, with handle 0.
+    const ENTER: &[u8] = &[1, 0, 0, 0, 1, 0, 7, 3, 1, 1, 1, 9, 0, 0, 0, 0, 0, 0, 0, 0];
+    const LEAVE: &[u8] = &[1, 0, 1, 0, 0, 0, 0];
+    /// It drops the first object of a set that has been renumbered.
+    const DROP: &[u8] = &[1, 1, 0, 0, 0, 0, 0];
+
+    /// The first word of each line in the logs of bots 0 and 1.
+    fn logs(record: impl FnOnce(&mut Tape)) -> Vec<String> {
+        let folder = tempfile::tempdir().unwrap();
+        let (recorder, mut tape) =
+            (Recorder::create(folder.path(), "part").unwrap(), Tape::new().unwrap());
+        (0..2).for_each(|bot| tape.note_login(bot, recorder.witness(ObjectId(bot), Moment(0))));
+        record(&mut tape);
+        while tape.play_next().unwrap() {}
+        let read = |name| fs::read_to_string(folder.path().join("part").join(name)).unwrap();
+        let words = |text: String| {
+            Vec::from_iter(text.lines().filter_map(|line| line.split(' ').next())).join(" ")
+        };
+        ["1-avatar-0.sights", "2-avatar-1.sights"].map(read).map(words).into()
+    }
+
+    #[test]
+    fn each_witness_has_its_own_frames_in_its_log() {
+        let logs = logs(|tape| {
+            for (bot, frame) in [(0, ENTER), (1, ENTER), (0, LEAVE)] {
+                tape.note_frame(bot, Moment(5), frame);
+            }
+            tape.note_stop(1, Moment(6));
+        });
+        assert_eq!(logs, ["watch + frame - frame", "watch + frame stop"]);
+    }
+
+    #[test]
+    fn a_frame_that_a_bot_takes_and_a_player_would_not_is_malformed() {
+        let mut eyes = Eyes::default();
+        let wrong_leave = &[1, 0, 1, 5, 0, 0, 0];
+        let mut second = ENTER.to_vec();
+        second[5..7].copy_from_slice(&[1, 8]);
+        let mut third = ENTER.to_vec();
+        third[5..7].copy_from_slice(&[2, 9]);
+        let logs = logs(|tape| {
+            for frame in [ENTER, &second, &third, wrong_leave] {
+                eyes.look(frame).unwrap();
+                tape.note_frame(0, Moment(5), frame);
+            }
+        });
+        assert_eq!(logs[0], "watch + frame + frame + frame malformed stop");
+    }
+
+    #[test]
+    fn a_bot_must_have_listed_the_set_that_a_player_would() {
+        let mut eyes = [Eyes::default(), Eyes::default()];
+        eyes[0].look(ENTER).unwrap();
+        let logs = logs(|tape| {
+            for (bot, eyes) in (0..).zip(&mut eyes) {
+                tape.note_frame(bot, Moment(5), ENTER);
+                eyes.renumber();
+                tape.note_listing(bot, eyes.take_listing().unwrap());
+                tape.note_frame(bot, Moment(6), DROP);
+            }
+        });
+        assert_eq!(logs, ["watch + frame - frame", "watch + frame malformed stop"]);
+    }
+}

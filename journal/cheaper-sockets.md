@@ -1,0 +1,50 @@
+# Cheaper fronts and bots
+
+## Problem
+
+In `concert --servers 8 --tls --wobble 20` the fronts took 8.1 cores and the bots 8.4, of the 30 that [the whole run wanted](the-concert-at-the-edge.md).
+
+## The kernel's part
+
+The concert has 24,688 viewers, so its 247,000 sends a second are ten for each, and none is spare. For each viewer and tick, each end makes one `send`, one `recv` that finds data, and has one event.
+
+A C program did only that, with no TLS: 4,000 connections, with 5 kB one way and 70 bytes the other, at phases drawn by lot. On four cores of a busy Ice Lake, two variants ran side by side, twice.
+
+| | server, µs a tick | client | segments that each sends |
+| --- | --- | --- | --- |
+| BBR, the machine's default | 15.5; 15.2 | 14.3; 14.9 | 1.6 to 1.7 |
+| Reno | 15.1; 14.0 | 14.3; 14.5 | 1.6 |
+
+That is 3.7 cores at each end, which is nearly all that the fronts and the bots spend in the kernel. Bare acknowledgements are 15% of it, and epoll about 10%. The rest is mostly waiting for each socket's memory.
+An end acknowledges alone when its own next message is over 40 ms away, which is 6 times in 10. No option lengthens that wait: the kernel bounds it by the round trip. `SO_RESERVE_MEM` was refused on this machine.
+
+## Records in place, again
+
+We [had left records to rustls](the-fronts-cpu.md#choice), for 4% of the city's CPU. In the concert its layers, their copies and their waits for boxed keys were about a tenth of a front, and of a bot.
+So rustls again hands over the keys, by its interface for kernels, and ring seals and opens each record in the thread's buffer. A frame is copied once on its way to the kernel, and not three times. A socket's keys lie inside it, and only the one that is needed is fetched ahead.
+
+It is the code of f43861c4, with three changes. A key is replaced at the limit that rustls gives for its suite. More than 32 records in a row that bring no data end the connection. And a sealed record must show the kind of data.
+The tests hold both ends to rustls's own records, with every suite.
+
+We didn't try aws-lc's AVX-512 code. The cipher is 4% of a front, and the machine on which the concert is judged has no AVX-512.
+
+## Witnesses decode after the run
+
+200 witnesses took a tenth of the bots' CPU, to decode their frames and write them as text. Now a witness skims its frames as any bot does, and appends them to a file with the times at which it read them.
+Afterwards a player's `Set` decodes each one into the same history. It is also renumbered wherever the bot was, and must list the same set, which nothing checked in a run before.
+A frame that only a `Set` refuses no longer ends the session during the run. The history has it as `malformed` all the same.
+
+## Both together
+
+`concert --servers 8 --tls --wobble 20 --seconds 20`, on 32 threads of an EPYC, in turn. The host kept the machine waiting in the first two pairs, so only the last says much.
+
+| seed | | core-seconds withheld | misses | servers' cores | bots' | millions of updates a second |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6900 | 27aba636 | 429 | 10.3 million; invalid | 13.4 | 6.6 | 65 |
+| | aa90df07 | 349 | 12.0 million; invalid | 15.8 | 6.9 | 118 |
+| 6901 | 27aba636 | 107 | 7.4 million | 17.2 | 8.3 | 157 |
+| | aa90df07 | 68 | 638,000 | 18.0 | 7.9 | 183 |
+| 6902 | 27aba636 | 22 | 924,000 | 17.9 | 8.9 | 182 |
+| | aa90df07 | 9 | 195,000 | 18.3 | 7.9 | 186 |
+
+**Each front's thread was 85 to 93% busy in the last pair, both times, while six cores were idle.**
