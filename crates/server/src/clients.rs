@@ -484,6 +484,7 @@ impl Clients {
 
 /// Tells each socket of its event, and returns their keys.
 fn note_events(events: &Events, sockets: &mut Sockets) -> Vec<usize> {
+    events.iter().for_each(|event| sockets.prefetch_for_event(event.token().0));
     let note = |event: &Event| {
         sockets.get_mut(event.token().0)?.handle_event(event);
         Some(event.token().0)

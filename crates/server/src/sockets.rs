@@ -104,6 +104,10 @@ impl Sockets {
         self.all.get_mut(key)?.as_mut()
     }
 
+    pub fn prefetch_for_event(&self, key: usize) {
+        self.all.get(key).into_iter().flatten().for_each(Socket::prefetch_for_event);
+    }
+
     /// Reads once from each socket. The `keys` must rise.
     pub fn read(&mut self, keys: &[usize], workers: &impl Workers) -> Vec<Reads> {
         self.readers.resize_with(workers.count(), Reader::default);

@@ -38,13 +38,15 @@ const MOST_JOINED_BYTES: usize = 1 << 10;
 const BYTES_A_MESSAGE: usize = 8 << 10;
 
 /// A WebSocket. Dropping it closes the connection.
+// Here and in its parts, what every call needs comes first, and the keys last.
+#[repr(C)]
 pub struct Socket {
-    stream: Stream,
     upgrade: Option<Box<Upgrade>>,
     decoder: Decoder,
     is_closed: bool,
     close_code: CloseCode,
     leaves_pings: bool,
+    stream: Stream,
 }
 
 impl Socket {

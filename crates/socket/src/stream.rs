@@ -30,13 +30,14 @@ impl Buffer {
 }
 
 /// A TCP connection, perhaps under TLS.
+#[repr(C)]
 pub struct Stream {
     wire: Wire,
-    tls: Option<TlsChannel>,
     /// Whether the kernel has more.
     is_readable: bool,
     /// The end of the stream is waiting behind whatever is unread.
     is_ending: bool,
+    tls: Option<TlsChannel>,
 }
 
 impl Stream {

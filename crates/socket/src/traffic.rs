@@ -23,9 +23,8 @@ const MAX_MESSAGE_BYTES: usize = 160 << 10;
 const WARNING: u8 = 1;
 const FATAL: u8 = 2;
 
+#[repr(C)]
 pub(crate) struct Traffic {
-    sealing: Key,
-    opening: Key,
     records_a_key: u64,
     idle_records: u8,
     /// The other end has asked for a new key. One answers any number of requests.
@@ -35,6 +34,8 @@ pub(crate) struct Traffic {
     /// The start of a ticket or a KeyUpdate.
     message: Vec<u8>,
     schedule: Box<KeySchedule>,
+    opening: Key,
+    sealing: Key,
 }
 
 impl Traffic {

@@ -36,6 +36,10 @@ impl Bindings {
         self.len
     }
 
+    pub fn end(&self) -> *const u8 {
+        self.open.as_ptr_range().end
+    }
+
     #[inline]
     pub fn push(&mut self, handle: Handle, Member { id, named, parent }: Member) {
         let chunk = self.make_room();

@@ -147,6 +147,11 @@ impl Skimmer {
             .renumber(bound.iter().map(|(_, member)| member), |member| (member.id, member.named))
     }
 
+    /// Where the next enter and the next leave will be jotted down, for a caller that fetches memory ahead.
+    pub fn ends(&self) -> [*const u8; 2] {
+        [self.bound.end(), self.left.as_ptr_range().end.cast()]
+    }
+
     /// How many objects are in the set.
     pub fn len(&self) -> usize {
         self.len

@@ -331,8 +331,13 @@ impl BotGroup {
     }
 
     fn look_ahead(&self, calls: usize) {
-        if let Some(bot) = self.network.look_ahead(calls) {
+        self.network.look_ahead(calls);
+        if let Some(bot) = self.network.to_be_told(calls) {
             prefetch(&self.bots[bot]);
+        }
+        // The bot before that has been fetched by now.
+        if let Some(bot) = calls.checked_sub(1).and_then(|it| self.network.to_be_told(it)) {
+            self.bots[bot].session.set().prefetch();
         }
     }
 

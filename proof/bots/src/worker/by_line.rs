@@ -43,6 +43,10 @@ impl<T> ByLine<T> {
         }
     }
 
+    pub fn of_bot(&self, bot: usize) -> impl Iterator<Item = &T> {
+        self.0.get(bot).into_iter().flatten().map(|(_, value)| value)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (LineId, &T)> {
         self.0.iter().enumerate().flat_map(|(bot, own)| {
             own.iter().map(move |&(connection, ref value)| (LineId { bot, connection }, value))

@@ -3,6 +3,7 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use meridian_client::Holder;
+use meridian_index::prefetch_at;
 use meridian_protocol::{Malformed, frame::Skimmer};
 
 /// Follows which objects are in a set, and no more. A witness's frames are decoded in full from its [tape](super::tape).
@@ -28,6 +29,14 @@ impl Listing {
 impl Eyes {
     pub fn take_listing(&mut self) -> Option<Listing> {
         self.listing.take()
+    }
+
+    /// A hint that a frame is about to come.
+    pub fn prefetch(&self) {
+        const LINE_BYTES: usize = 64;
+        for end in self.skimmer.ends() {
+            prefetch_at(end, LINE_BYTES);
+        }
     }
 
     /// Applies a frame, and says how many enters, updates and leaves it held.

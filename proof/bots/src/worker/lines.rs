@@ -184,7 +184,9 @@ impl Lines {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(true),
             polled => polled?,
         }
-        self.events.iter().for_each(|event| self.prefetch(LineId::of(event.token()).bot));
+        for event in &self.events {
+            self.prefetch(LineId::of(event.token()).bot, Socket::prefetch_for_event);
+        }
         for event in &self.events {
             let id = LineId::of(event.token());
             if let Some(Line { socket: Some(socket), is_held, .. }) = self.lines.get_mut(id)
@@ -202,8 +204,9 @@ impl Lines {
         self.ready.iter().rev().copied()
     }
 
-    pub fn prefetch(&self, bot: usize) {
-        self.lines.prefetch(bot);
+    /// Has `fetch` fetch a part of each of a bot's sockets.
+    pub fn prefetch(&self, bot: usize, fetch: impl Fn(&Socket)) {
+        self.lines.of_bot(bot).filter_map(|line| line.socket.as_ref()).for_each(fetch);
     }
 
     pub fn next_ready(&mut self) -> Option<LineId> {

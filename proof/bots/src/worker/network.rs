@@ -13,6 +13,7 @@ use std::{
 
 use meridian_client::Action;
 use meridian_index::prefetch;
+use meridian_socket::Socket;
 use meridian_workloads::Latency;
 use meridian_world::Moment;
 
@@ -130,20 +131,21 @@ impl Network {
         }
     }
 
-    /// Fetches what it has of one bot's connections.
+    /// Fetches what it needs to send for one bot.
     pub fn prefetch(&self, bot: usize) {
-        self.lines.prefetch(bot);
+        self.lines.prefetch(bot, Socket::prefetch_for_sending);
         self.paths.prefetch(bot);
     }
 
-    /// Fetches what [`Self::advance`] will need after so many more calls. Returns the bot that will
-    /// then be told anything.
-    pub fn look_ahead(&self, calls: usize) -> Option<usize> {
+    /// Fetches what [`Self::advance`] will need after so many more calls.
+    pub fn look_ahead(&self, calls: usize) {
         let due = &self.in_flight.due;
         let Some((id, transit)) = due.get(calls) else {
-            let id = self.lines.ready().nth(calls - due.len())?;
-            self.prefetch(id.bot);
-            return self.in_flight.transits.is_empty().then_some(id.bot);
+            if let Some(id) = self.lines.ready().nth(calls - due.len()) {
+                self.lines.prefetch(id.bot, Socket::prefetch_for_receiving);
+                self.paths.prefetch(id.bot);
+            }
+            return;
         };
         self.prefetch(id.bot);
         let message = match transit {
@@ -152,7 +154,18 @@ impl Network {
             _ => &[],
         };
         message.iter().step_by(64).take(4).for_each(prefetch);
-        matches!(transit, Transit::Inbound(_)).then_some(id.bot)
+    }
+
+    /// The bot that [`Self::advance`] may tell something after so many more calls.
+    pub fn to_be_told(&self, calls: usize) -> Option<usize> {
+        let due = &self.in_flight.due;
+        match due.get(calls) {
+            Some((id, transit)) => matches!(transit, Transit::Inbound(_)).then_some(id.bot),
+            None if self.in_flight.transits.is_empty() => {
+                self.lines.ready().nth(calls - due.len()).map(|id| id.bot)
+            }
+            None => None,
+        }
     }
 
     /// Does what a bot's session asks, once that has crossed the bot's `latency`.
