@@ -2,16 +2,21 @@
 //!
 //! Each server judges only itself, from its peers' heartbeats. When most are behind, none stands
 //! out, and nothing moves. A server that rests counts as behind, so at most half ever rest.
+//!
+//! There are two ways to stand out. A server that is overloaded while it waits for something does so within three
+//! heartbeats. One that only *lags*, with all its time taken, does so if its machine withholds far more CPU than most.
 
 use std::time::Duration;
 
 use meridian_world::{Cause, Moment, timing};
 
-use crate::{Load, Presence};
+use crate::{Load, Presence, Supply};
 
 /// It must stand out at so many heartbeats in a row. If its peers have all become slow too, that
 /// gives them time to say so, however slow the heartbeats are.
 const HEARTBEATS_TO_CONFIRM: u32 = 3;
+/// A server that only lags must stand out for this long without a break. A pause is forgotten sooner.
+const LAG_TO_CONFIRM: Duration = timing::LOAD_MEMORY;
 /// A peer that gets over so many times as much CPU is better off, however much it has to do.
 const FAR_MORE_CPU: u16 = 4;
 
@@ -29,8 +34,8 @@ enum State {
 /// What a machine is kept waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Waiting {
-    /// It gets only so many thousandths of a core.
-    Cpu(u16),
+    /// It gets only so much CPU.
+    Cpu(Supply),
     /// Its disk is slow, and nothing else is.
     Disk,
     /// Its round trips are long, though its host is attentive.
@@ -59,11 +64,15 @@ struct Comparison {
     /// Those that keep up, and have more of what this server waits for. One that keeps up because
     /// it has little to do may be just as short.
     faster: usize,
+    /// Those that have time to spare, on machines that withhold far less of their CPU.
+    at_ease: usize,
+    /// Whether one of those uses more CPU than this server gets.
+    is_ease_proven: bool,
 }
 
 impl Comparison {
     fn new<'a>(
-        own: Load,
+        (own, supply): (Load, Supply),
         waiting: Option<Waiting>,
         peers: impl Iterator<Item = &'a Presence>,
     ) -> Self {
@@ -73,18 +82,21 @@ impl Comparison {
                 counts.resting += 1;
                 continue;
             };
-            let has_more = !matches!(waiting, Some(Waiting::Cpu(own)) if peer.millicores <= own);
+            let cpu = if let Some(Waiting::Cpu(own)) = waiting { Some(own) } else { None };
+            let has_more = cpu.is_none_or(|own| peer.cpu.millicores > own.millicores);
             counts.working += 1;
+            let is_at_ease = load < Load::FULL && peer.cpu.is_quicker_than(supply);
+            counts.at_ease += usize::from(is_at_ease);
+            counts.is_ease_proven |= is_at_ease && peer.cpu.millicores > supply.millicores;
             // It may be behind only because it has just taken on a slow server's work. But if this
             // server keeps up, it uses little CPU because it needs little.
-            let has_far_more = |own| peer.millicores / FAR_MORE_CPU > own;
-            if own >= Load::BEHIND && matches!(waiting, Some(Waiting::Cpu(it)) if has_far_more(it))
-            {
+            let has_far_more = |own: Supply| peer.cpu.millicores / FAR_MORE_CPU > own.millicores;
+            if own >= Load::BEHIND && cpu.is_some_and(has_far_more) {
                 counts.faster += 1;
                 continue;
             }
-            let is_behind =
-                load >= Load::BEHIND || peer.is_starved || (peer.wakes_late && !has_more);
+            let is_as_short = cpu.is_some_and(|own| !(has_more || peer.cpu.is_quicker_than(own)));
+            let is_behind = load >= Load::BEHIND || peer.is_starved || is_as_short;
             counts.behind += usize::from(is_behind);
             counts.overloaded += usize::from(load >= Load::OVERLOADED);
             counts.faster += usize::from(!is_behind && has_more);
@@ -98,6 +110,11 @@ impl Comparison {
         self.faster > in_trouble || (in_trouble == 0 && self.working > 0)
     }
 
+    /// A bare majority is not enough: when all lose a little, those with the least work still keep up.
+    fn are_mostly_at_ease(&self) -> bool {
+        3 * self.at_ease > 2 * (self.working + self.resting)
+    }
+
     fn are_mostly_overloaded(&self) -> bool {
         2 * self.overloaded > self.working
     }
@@ -106,6 +123,8 @@ impl Comparison {
 /// One server's judgement of itself.
 pub struct Outlier {
     state: State,
+    /// Since when it has stood out by lagging.
+    lags_since: Option<Moment>,
     rest: Duration,
     returned_at: Option<Moment>,
     reviewed_at: Option<Moment>,
@@ -120,6 +139,7 @@ impl Default for Outlier {
     fn default() -> Self {
         Self {
             state: State::Working { strikes: 0 },
+            lags_since: None,
             rest: timing::FIRST_REST_WHEN_SLOW,
             returned_at: None,
             reviewed_at: None,
@@ -157,15 +177,15 @@ impl Outlier {
 
     /// Compares this machine's `own` load with those of its `peers`, once a heartbeat.
     ///
-    /// It stands out only if it is `waiting` for something, rather than working. A crowd
+    /// It stands out only if it is `waiting` for something or has a poor `supply` of CPU, rather than working. A crowd
     /// or a rush of logins would overload the next server just as well.
     pub fn review<'a>(
         &mut self,
         now: Moment,
-        (own, waiting): (Load, Option<Waiting>),
+        (own, supply, waiting): (Load, Supply, Option<Waiting>),
         peers: impl Iterator<Item = &'a Presence>,
     ) {
-        let peers = Comparison::new(own, waiting, peers);
+        let peers = Comparison::new((own, supply), waiting, peers);
         let settles_at = self.settles_at.get_or_insert(now + timing::RECOVERY);
         if peers.are_mostly_overloaded() {
             *settles_at = (now + timing::SETTLING_AFTER_OVERLOAD).max(*settles_at);
@@ -175,7 +195,13 @@ impl Outlier {
         let is_suspect = self.state != State::Working { strikes: 0 };
         let is_still_late = is_suspect && gap >= 2 * timing::HEARTBEAT;
         let is_starved = (own >= Load::OVERLOADED || is_still_late) && waiting.is_some();
-        let stands_out = is_starved && now >= *settles_at && peers.are_better_off();
+        let is_settled = now >= *settles_at;
+        let stands_out = is_starved && is_settled && peers.are_better_off();
+        // Peers that all use less than it gets may have nothing to spare, so the busiest server bears more.
+        let bearable = if peers.is_ease_proven { Load::FULL } else { Load::BEHIND };
+        let lags = own >= bearable && !supply.is_used_up && peers.are_mostly_at_ease();
+        self.lags_since = (lags && is_settled).then(|| self.lags_since.unwrap_or(now));
+        let has_lagged = self.lags_since.is_some_and(|since| now - since >= LAG_TO_CONFIRM);
         self.is_returning &= self.is_slow();
         self.state = match self.state {
             State::Resting { .. } if own >= Load::BEHIND && !self.is_returning => {
@@ -188,8 +214,8 @@ impl Outlier {
                 self.returned_at = Some(now);
                 State::Working { strikes: 0 }
             }
-            _ if !stands_out => State::Working { strikes: 0 },
-            State::Working { strikes } if strikes + 1 < HEARTBEATS_TO_CONFIRM => {
+            _ if !(stands_out || has_lagged) => State::Working { strikes: 0 },
+            State::Working { strikes } if !has_lagged && strikes + 1 < HEARTBEATS_TO_CONFIRM => {
                 State::Working { strikes: strikes + 1 }
             }
             State::Working { .. } => {
@@ -210,14 +236,20 @@ mod tests {
     use super::*;
     use crate::Health;
 
-    const STARVED: Option<Waiting> = Some(Waiting::Cpu(100));
+    const STARVED: Option<Waiting> = Some(Waiting::Cpu(cpu(100, 80)));
+    /// A supply that plays no part.
+    const AMPLE: Supply = cpu(1000, 0);
+
+    const fn cpu(millicores: u16, withheld_percent: u16) -> Supply {
+        Supply { millicores, withheld: Load(withheld_percent), is_used_up: false }
+    }
 
     /// A peer at this load, which uses 400 thousandths of a core.
     fn busy(load: u16) -> Presence {
         Presence {
             health: Health::Healthy,
             load: Load(load),
-            millicores: 400,
+            cpu: cpu(400, 0),
             ..Presence::default()
         }
     }
@@ -232,7 +264,7 @@ mod tests {
         own: (u16, Option<Waiting>),
         peers: &[Presence],
     ) -> bool {
-        (0..10).for_each(|_| outlier.review(Moment(0), (Load(own.0), own.1), peers.iter()));
+        (0..10).for_each(|_| outlier.review(Moment(0), (Load(own.0), AMPLE, own.1), peers.iter()));
         outlier.is_slow()
     }
 
@@ -246,7 +278,8 @@ mod tests {
         let (mut outlier, mut returns) = (settled(), Vec::new());
         for second in 0..500 {
             let was_slow = outlier.is_slow();
-            let own = if was_slow { (Load(idle_load), None) } else { (Load(900), STARVED) };
+            let own =
+                if was_slow { (Load(idle_load), AMPLE, None) } else { (Load(900), AMPLE, STARVED) };
             outlier.review(Moment(second * 1_000_000), own, [busy(30)].iter());
             returns.extend((was_slow && !outlier.is_slow()).then_some(second));
         }
@@ -264,7 +297,7 @@ mod tests {
 
     #[test]
     fn peers_that_keep_up_by_having_little_to_do_prove_nothing() {
-        let idle = Presence { millicores: 40, ..busy(5) };
+        let idle = Presence { cpu: cpu(40, 0), ..busy(5) };
         let peers = [idle.clone(), idle, busy(400)];
         assert!(!is_slow((900, STARVED), &peers));
         assert!(is_slow((900, STARVED), &peers[..2]), "nobody else is in trouble");
@@ -276,7 +309,7 @@ mod tests {
     #[test]
     fn the_busiest_server_is_not_slow_while_its_idle_peers_are_kept_waiting_too() {
         let peers =
-            |millicores| [(); 3].map(|()| Presence { millicores, wakes_late: true, ..busy(20) });
+            |millicores| [(); 3].map(|()| Presence { cpu: cpu(millicores, 80), ..busy(20) });
         assert!(!is_slow((900, STARVED), &peers(40)));
         assert!(is_slow((900, STARVED), &peers(200)), "they get more all the same");
     }
@@ -285,8 +318,41 @@ mod tests {
     fn peers_that_are_behind_with_far_more_cpu_are_still_better_off() {
         let resting = Presence { health: Health::Slow, ..busy(5) };
         let peers = [resting, busy(400), busy(400), busy(30)];
-        assert!(is_slow((2000, Some(Waiting::Cpu(20))), &peers));
+        assert!(is_slow((2000, Some(Waiting::Cpu(cpu(20, 95)))), &peers));
         assert!(!is_slow((2000, STARVED), &peers));
+    }
+
+    /// After how many heartbeats a server with this `load` and `supply` is slow, among peers with those.
+    fn lags_after((load, supply): (u16, Supply), peers: [(u16, u16); 3]) -> Option<u64> {
+        let peers =
+            peers.map(|(load, withheld)| Presence { cpu: cpu(1000, withheld), ..busy(load) });
+        let mut outlier = settled();
+        (0..50).find(|beat| {
+            outlier.review(Moment(beat * 100_000), (Load(load), supply, None), peers.iter());
+            outlier.is_slow()
+        })
+    }
+
+    #[test]
+    fn a_server_that_lags_is_slow_if_its_machine_withholds_far_more_than_most() {
+        let robbed = cpu(900, 60);
+        assert_eq!(lags_after((110, robbed), [(40, 30), (60, 0), (90, 10)]), Some(5));
+        assert_eq!(lags_after((90, robbed), [(40, 0); 3]), None, "it is on time");
+        assert_eq!(lags_after((200, cpu(1800, 15)), [(40, 0); 3]), None, "it has much to do");
+        assert_eq!(
+            lags_after((110, robbed), [(40, 50), (40, 0), (40, 0)]),
+            None,
+            "another loses too"
+        );
+        assert_eq!(
+            lags_after((110, robbed), [(100, 0), (40, 0), (40, 0)]),
+            None,
+            "another is full"
+        );
+        let busiest = [110, 160].map(|load| lags_after((load, cpu(1200, 60)), [(40, 0); 3]));
+        assert_eq!(busiest, [None, Some(5)]);
+        let full = Supply { is_used_up: true, ..robbed };
+        assert_eq!(lags_after((200, full), [(40, 0); 3]), None, "its own threads fill its cores");
     }
 
     #[test]
@@ -296,7 +362,7 @@ mod tests {
             for (beat, load) in (0..).zip([900, 20, 900]) {
                 outlier.review(
                     Moment(beat * gap_ms * 1000),
-                    (Load(load), STARVED),
+                    (Load(load), AMPLE, STARVED),
                     [busy(30)].iter(),
                 );
             }
@@ -310,7 +376,7 @@ mod tests {
         let found_slow_at = |mut outlier: Outlier, peers_overloaded_until: u64| {
             (0..200).find(|&tenth| {
                 let peer = busy(if tenth < peers_overloaded_until { 900 } else { 30 });
-                outlier.review(Moment(tenth * 100_000), (Load(900), STARVED), [peer].iter());
+                outlier.review(Moment(tenth * 100_000), (Load(900), AMPLE, STARVED), [peer].iter());
                 outlier.is_slow()
             })
         };

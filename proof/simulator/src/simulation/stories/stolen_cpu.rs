@@ -1,0 +1,67 @@
+//! One machine of a city loses CPU. If its server falls behind, the others take all its work. If all lose it, none does.
+
+use meridian_world::Cause;
+use rayon::prelude::*;
+
+use super::{overload::cities_of_size, *};
+
+const SERVERS: usize = 6;
+const GLANCE: Duration = Duration::from_millis(100);
+
+/// Cities whose servers each use about a core, and have three times what they need but for the `fault`.
+fn cities(fault: &Fault) -> Vec<Scenario> {
+    let strike = |mut city: Scenario| {
+        let from = city.faults[0].0.start;
+        (city.healed, city.quiet) = (from + Duration::from_secs(7), from + Duration::from_secs(8));
+        city.roles.iter_mut().for_each(|role| role.cues.retain(|(at, _)| *at < city.quiet));
+        city.faults = vec![(from..city.healed, fault.clone())];
+        let overload = city.overload.as_mut().unwrap();
+        (overload.excuses, overload.load_percent) = (Vec::new(), 30);
+        overload.half_speed = (0..SERVERS).collect();
+        city
+    };
+    cities_of_size(SERVERS, &[], 0).take(2).map(strike).collect()
+}
+
+/// Plays until so many seconds into the fault, and returns the servers that were ever found slow.
+fn found_slow(simulation: &mut Simulation, seconds: u64) -> Vec<(usize, Cause)> {
+    let (scenario, mut found) = (simulation.scenario, Vec::new());
+    simulation.open();
+    simulation.measure(scenario.overload.as_ref().unwrap().measured.clone());
+    while simulation.agenda.now < scenario.faults[0].0.start + Duration::from_secs(seconds) {
+        simulation.play_until(simulation.agenda.now + GLANCE);
+        let processes = simulation.servers.iter().flat_map(|it| &it.process).enumerate();
+        found.extend(processes.filter_map(|(at, it)| Some((at, it.host.counters().slow_for?))));
+    }
+    found.dedup();
+    found
+}
+
+#[test]
+fn its_regions_views_and_clients_have_all_moved_within_3_s() {
+    let steals = [35, 25, 15].map(|percent| Fault::Steal { servers: vec![1], percent });
+    let quotas = [70, 50, 25].map(|percent| Fault::Throttle { servers: vec![1], percent });
+    let cities = Vec::from_iter(steals.iter().chain(&quotas).flat_map(cities));
+    cities.into_par_iter().for_each(|city| {
+        let mut simulation = Simulation::new(&city);
+        assert_eq!(found_slow(&mut simulation, 3), [(1, Cause::Cpu)], "{city}");
+        let slow = simulation.servers[1].process.as_ref().unwrap();
+        let left = [
+            slow.host.owned_regions().count(),
+            slow.views.server().viewers().count(),
+            slow.front.counters().sessions.connections,
+        ];
+        assert_eq!(left, [0; 3], "{city}");
+        let verdict = simulation.finish();
+        assert_kept(&verdict.history.unwrap(), &verdict.complaints, &city.to_string());
+    });
+}
+
+#[test]
+fn nothing_moves_while_it_keeps_up_or_while_all_lose_as_much() {
+    let faults = [(vec![1], 70), ((0..SERVERS).collect(), 30)];
+    let faults = faults.map(|(servers, percent)| Fault::Steal { servers, percent });
+    Vec::from_iter(faults.iter().flat_map(cities)).into_par_iter().for_each(|city| {
+        assert_eq!(found_slow(&mut Simulation::new(&city), 7), [], "{city}");
+    });
+}
