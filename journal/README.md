@@ -112,7 +112,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [What a crowded viewer costs](crowded-viewers.md) | A held set crosses fronts packed, and a crowded cell is served in few steps. A move costs half as much, and a frame a sixth less. | measured; five rivals built |
 | [The socket floor](socket-floor.md) | One thread on epoll, woken every 20 ms. | measured |
 | [Cheaper fronts and bots](cheaper-sockets.md) | Records are sealed in place again, and witnesses decode after the run. The kernel's part is at its floor. | measured |
-| [The fronts' CPU](the-fronts-cpu.md) | rustls sealed the records for a time, though our own code was 4% cheaper. jemalloc saves memory. | measured |
+| [The fronts' CPU](the-fronts-cpu.md) | rustls seals the records, though our own code was 4% cheaper. jemalloc saves memory. | measured |
 | [Sockets](sockets.md) | The kernel gives up on a link after 800 ms. | measured for links, argued for clients |
 | [Finding a server](finding-a-server.md) | A client races its attempts. | simulated |
 | [Sleeps and remounts](sleeps-and-remounts.md) | An SDK replaces a connection that it has not heard for a minute, and never sends a login that was cancelled. | argued; each fault has a test |

@@ -1338,11 +1338,6 @@ A model tester that had written none of these changes read the old tests and the
 | The restored state is told by its fingerprint | The old checker guessed. With no match it guesses as before |
 | A refused change during a recovery may have written its private values | The old checker was wrong. It is the very condition that other fields have |
 
-## The test of where rustls copies from
-
-`data_is_sealed_whole_in_the_fewest_records_and_never_from_where_its_copy_would_be_slow` tested a function that went when [records were sealed in place](cheaper-sockets.md). `data_is_sealed_in_the_fewest_records` asserts the same
-of whole data and of the count of records, now against rustls's reader. Nothing asserts the copy's alignment, which is a constant offset.
-
 ## Four alarms of the economy, and the trail of a viewer
 
 Nobody else has read these yet.

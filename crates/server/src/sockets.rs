@@ -119,7 +119,7 @@ impl Sockets {
             &mut self.readers,
             |_| SOCKETS_AT_A_TIME,
             |reader, sockets| {
-                let fetch = |(socket, _): &(&mut Socket, _)| socket.prefetch_for_receiving();
+                let fetch = |(socket, _): &(&mut Socket, _)| prefetch::<Socket>(socket);
                 one_ahead(sockets, fetch, |(socket, key)| reader.read(*key, socket));
             },
         );
@@ -147,7 +147,7 @@ impl Sockets {
             |_| SOCKETS_AT_A_TIME * usize::from(has_time()),
             |joined, sockets| {
                 let fetch = |(socket, run): &(&mut Socket, Option<&[Outgoing]>)| {
-                    socket.prefetch_for_sending();
+                    prefetch::<Socket>(socket);
                     for Outgoing { frame, .. } in run.unwrap_or_default() {
                         prefetch(&frame[..frame.len().min(*PREFETCHED_FRAME_BYTES)]);
                     }

@@ -6,16 +6,14 @@
 //! only for what the kernel would not take, or for a message that has half arrived.
 
 mod channel;
+mod end;
 mod framing;
 #[cfg(test)]
 mod fuzz;
-mod handshake;
 mod origins;
-mod record;
 mod socket;
 mod stream;
 mod tls;
-mod traffic;
 mod upgrade;
 
 pub use channel::TlsChannel;

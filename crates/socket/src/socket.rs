@@ -6,7 +6,6 @@ use std::{
     net::ToSocketAddrs,
 };
 
-use meridian_index::prefetch;
 use mio::{Registry, Token, event::Event, net::TcpStream};
 use smallvec::SmallVec;
 use tungstenite::{
@@ -38,15 +37,13 @@ const MOST_JOINED_BYTES: usize = 1 << 10;
 const BYTES_A_MESSAGE: usize = 8 << 10;
 
 /// A WebSocket. Dropping it closes the connection.
-// Here and in its parts, what every call needs comes first, and the keys last.
-#[repr(C)]
 pub struct Socket {
+    stream: Stream,
     upgrade: Option<Box<Upgrade>>,
     decoder: Decoder,
     is_closed: bool,
     close_code: CloseCode,
     leaves_pings: bool,
-    stream: Stream,
 }
 
 impl Socket {
@@ -115,28 +112,9 @@ impl Socket {
         self.stream.is_readable()
     }
 
-    /// A hint that [`Self::handle_event`] will soon be called. A socket leaves the cache between two messages,
-    /// and most of it is two keys, of which each call needs at most one.
+    /// A hint that [`Self::handle_event`] will soon be called, which needs little of a socket.
     pub fn prefetch_for_event(&self) {
         self.stream.prefetch_for_event();
-    }
-
-    /// The same for [`Self::receive`].
-    pub fn prefetch_for_receiving(&self) {
-        self.prefetch_framing();
-        self.stream.prefetch_for_reading();
-    }
-
-    /// The same for sending.
-    pub fn prefetch_for_sending(&self) {
-        self.prefetch_framing();
-        self.stream.prefetch_for_sending();
-    }
-
-    fn prefetch_framing(&self) {
-        prefetch(&self.upgrade);
-        prefetch(&self.decoder);
-        prefetch(&self.is_closed);
     }
 
     /// Whether both ends have agreed on WebSocket.
@@ -242,9 +220,6 @@ impl Socket {
         }
         let header = FrameHeader { opcode: OpCode::Data(Data::Binary), ..Default::default() };
         let mut room = [0; MAX_HEADER_BYTES];
-        // TLS gathers the parts as it copies them.
-        let most_copied =
-            if self.stream.is_encrypted() { MOST_JOINED_BYTES } else { MOST_COPIED_BYTES };
         buffer.clear();
         for [first, second] in messages {
             if buffer.len() >= MOST_JOINED_BYTES {
@@ -253,7 +228,7 @@ impl Socket {
             }
             let length = first.len() + second.len();
             buffer.extend_from_slice(encode_header(&header, length, &mut room));
-            if length < most_copied {
+            if length < MOST_COPIED_BYTES {
                 buffer.extend_from_slice(first);
                 buffer.extend_from_slice(second);
             } else {

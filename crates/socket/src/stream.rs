@@ -11,14 +11,18 @@ use meridian_index::prefetch;
 use mio::{Interest, Registry, Token, event::Event, net::TcpStream};
 use socket2::SockRef;
 
-use crate::{Ended, TlsChannel};
+use crate::{Ended, TlsChannel, channel::RECORD_BYTES};
 
-/// Room for one read. A thread needs only one, however many streams it has.
+const READ_BYTES: usize = 128 << 10;
+/// A read under TLS may also complete a record that an earlier one began.
+const DATA_BYTES: usize = READ_BYTES + RECORD_BYTES;
+
+/// Room for one read's data, and for the records that it came in. A thread needs only one, however many streams it has.
 pub struct Buffer(Box<[u8]>);
 
 impl Default for Buffer {
     fn default() -> Self {
-        Self(vec![0; 128 << 10].into())
+        Self(vec![0; DATA_BYTES + READ_BYTES].into())
     }
 }
 
@@ -30,14 +34,13 @@ impl Buffer {
 }
 
 /// A TCP connection, perhaps under TLS.
-#[repr(C)]
 pub struct Stream {
     wire: Wire,
+    tls: Option<TlsChannel>,
     /// Whether the kernel has more.
     is_readable: bool,
     /// The end of the stream is waiting behind whatever is unread.
     is_ending: bool,
-    tls: Option<TlsChannel>,
 }
 
 impl Stream {
@@ -76,23 +79,9 @@ impl Stream {
         self.is_readable || self.wire.failure.is_some()
     }
 
-    pub(crate) fn prefetch_for_sending(&self) {
-        prefetch(&self.wire);
-        self.tls.iter().for_each(TlsChannel::prefetch_for_sealing);
-    }
-
-    pub(crate) fn prefetch_for_reading(&self) {
-        self.prefetch_for_event();
-        self.tls.iter().for_each(TlsChannel::prefetch_for_opening);
-    }
-
     pub(crate) fn prefetch_for_event(&self) {
         prefetch(&self.wire);
         prefetch(&self.is_readable);
-    }
-
-    pub(crate) fn is_encrypted(&self) -> bool {
-        self.tls.is_some()
     }
 
     /// Whether a caller has hung up before its TLS handshake began, which would be wasted.
@@ -105,13 +94,18 @@ impl Stream {
         if self.is_abandoned() || self.tls.as_ref().is_some_and(TlsChannel::has_heard_goodbye) {
             return Err(Ended::Closed);
         }
-        let head_room = self.tls.as_ref().map_or(0, TlsChannel::head_room);
-        let mut count = self.read_wire(&mut buffer.0[head_room..])?;
-        if let Some(tls) = &mut self.tls {
-            count = tls.open(&mut buffer.0[..head_room + count], self.wire.sender())?;
-            self.is_readable |= tls.has_heard_goodbye();
-        }
-        Ok(&mut buffer.0[..count])
+        let (data, records) = buffer.0.split_at_mut(DATA_BYTES);
+        let count =
+            self.read_wire(if self.tls.is_some() { records } else { &mut data[..READ_BYTES] })?;
+        let Some(tls) = &mut self.tls else { return Ok(&mut data[..count]) };
+        let mut length = 0;
+        let deliver = |opened: &[u8]| {
+            data[length..][..opened.len()].copy_from_slice(opened);
+            length += opened.len();
+        };
+        tls.open(&mut records[..count], deliver, self.wire.sender())?;
+        self.is_readable |= tls.has_heard_goodbye();
+        Ok(&mut data[..length])
     }
 
     /// How many short TLS records have been read since the last call.
@@ -171,7 +165,7 @@ impl Stream {
     /// What is read from now on is not decrypted, and is only fit to be discarded.
     pub fn finish(&mut self) {
         if let Some(tls) = &mut self.tls {
-            tls.end(None, self.wire.sender());
+            tls.end(self.wire.sender());
         }
         if self.wire.unsent.is_empty() {
             // It fails only if the connection has already ended.

@@ -1,4 +1,4 @@
-//! Anybody can make a handshake, and so seal whatever records it likes.
+//! Anybody can make a handshake, and then send whatever it likes.
 
 use std::sync::{Arc, LazyLock};
 
@@ -19,9 +19,7 @@ static ENDS: LazyLock<(ServerTls, Vec<ClientTls>)> = LazyLock::new(|| {
     let clients = Vec::from_iter(ALL_VERSIONS.iter().map(|&version| {
         let client = ClientConfig::builder_with_provider(server.config().crypto_provider().clone());
         let client = client.with_protocol_versions(&[version]).unwrap();
-        let mut client = client.with_root_certificates(roots.clone()).with_no_client_auth();
-        client.enable_secret_extraction = true;
-        ClientTls(Arc::new(client))
+        ClientTls(Arc::new(client.with_root_certificates(roots.clone()).with_no_client_auth()))
     }));
     (server, clients)
 });
@@ -37,25 +35,21 @@ fn dial(tls: &ClientTls) -> (TlsChannel, Vec<u8>) {
 fn receive(end: &mut TlsChannel, records: &[u8], read_bytes: usize) -> Result<[Vec<u8>; 2], Error> {
     let [mut data, mut reply] = [Vec::new(), Vec::new()];
     for read in records.chunks(read_bytes) {
-        let mut bytes = [&vec![0; end.head_room()], read].concat();
-        let count = end.open(&mut bytes, |it| reply.extend(it))?;
-        data.extend(&bytes[..count]);
+        end.open(&mut read.to_vec(), |it| data.extend(it), |it| reply.extend(it))?;
     }
     Ok([data, reply])
 }
 
 /// Both ends after a handshake, in either order.
-fn connect(fuzzer: &mut Fuzzer) -> (Traffic, TlsChannel) {
+fn connect(fuzzer: &mut Fuzzer) -> [TlsChannel; 2] {
     let (client, mut flight) = dial(fuzzer.pick(&ENDS.1));
     let mut ends = [TlsChannel::accept(&ENDS.0).unwrap(), client];
     for turn in 0..4 {
         [_, flight] = receive(&mut ends[turn % 2], &flight, usize::MAX).unwrap();
     }
     ends.rotate_left(fuzzer.below(2));
-    let [TlsChannel { stage: Stage::Traffic(sender), .. }, receiver] = ends else {
-        panic!("a handshake takes four flights at most");
-    };
-    (sender, receiver)
+    assert!(ends.iter().all(|it| matches!(it.stage, Stage::Traffic)), "four flights are enough");
+    ends
 }
 
 #[test]
@@ -67,53 +61,33 @@ fn tls_hellos() {
     });
 }
 
-/// An input is a record's kind and then its content. Now and then it is also damaged once it is sealed.
+/// An input is a record's data. Now and then it is damaged once it is sealed.
 #[test]
 fn tls_records() {
-    const DATA: u8 = 23;
-    let others: [&[u8]; 8] = [
-        b"\x16\x18\0\0\x01\x01",
-        b"\x16\x18\0",
-        b"\x16\0\x01\0",
-        b"\x16\x04\0\0\x02ab\x04\0\0\x03c",
-        b"\x15\x01\x5a",
-        b"\x15\x01\0",
-        b"\x14\x01",
-        b"\0padded\x17\0\0",
-    ];
     fuzz("TLS records", |fuzzer| {
-        let (mut sender, mut receiver) = connect(fuzzer);
-        while !matches!(receiver.stage, Stage::Over) && !receiver.has_heard_goodbye() {
-            let other = *fuzzer.pick(&others);
-            let input = match fuzzer.below(16) {
-                0 => other.to_vec(),
-                1 => fuzzer.mutate(Grammar::Bytes, other),
-                _ => [vec![DATA], fuzzer.mutate(Grammar::Bytes, b"a move\0\0")].concat(),
-            };
-            let Some((&kind, content)) = input.split_first() else { continue };
-            let (content, mut sealed) = (&content[..content.len().min(16_384)], Vec::new());
-            sender.seal_any(kind, content, &mut sealed);
-            let record = match fuzzer.below(16) {
+        let [mut sender, mut receiver] = connect(fuzzer);
+        let mut is_intact = true;
+        while is_intact {
+            let (mut input, mut sealed) =
+                (fuzzer.mutate(Grammar::Bytes, b"a move\0\0"), Vec::new());
+            input.truncate(RECORD_BYTES);
+            sender.seal(&[IoSlice::new(&input)], |it| sealed.extend(it)).unwrap();
+            let record = match fuzzer.below(8) {
                 0 => fuzzer.mutate(Grammar::Bytes, &sealed),
                 _ => sealed.clone(),
             };
             let read_bytes = 1 + fuzzer.below(60);
+            is_intact = record == sealed;
             fuzzer.feed(&input, |_| {
-                let Ok([data, _]) = receive(&mut receiver, &record, read_bytes) else {
-                    return false;
-                };
-                match kind {
-                    _ if !record.starts_with(&sealed) => assert_eq!(data, b""),
-                    DATA => assert_eq!(data, content),
-                    // To TLS 1.3 that is padding, so the kind is in the content.
-                    0 => assert!(content.starts_with(&data)),
-                    _ => assert_eq!(data, b""),
+                let received = receive(&mut receiver, &record, read_bytes);
+                receiver.seal(&[IoSlice::new(b"an answer")], |_| {}).unwrap();
+                match &received {
+                    Err(_) => assert!(!is_intact && matches!(receiver.stage, Stage::Over)),
+                    Ok([data, _]) if record.starts_with(&sealed) => assert_eq!(*data, input),
+                    Ok([data, _]) => assert_eq!(data, b""),
                 }
-                true
+                received.is_ok()
             });
-            if record != sealed {
-                break;
-            }
         }
     });
 }

@@ -38,8 +38,7 @@ impl Pair {
             server.with_no_client_auth().with_cert_resolver(usual.cert_resolver.clone());
         let client = ClientConfig::builder_with_provider(provider);
         let client = client.with_protocol_versions(&[suite.version()]).unwrap();
-        let mut client = client.with_root_certificates(roots).with_no_client_auth();
-        (server.enable_secret_extraction, client.enable_secret_extraction) = (true, true);
+        let client = client.with_root_certificates(roots).with_no_client_auth();
         // So that the handshake's messages and the tickets span records.
         (server.send_tls13_tickets, server.max_fragment_size) = (2, Some(64));
         let (server, client) =
@@ -107,9 +106,7 @@ impl Pair {
     fn receive(&mut self, records: &[u8], read_bytes: usize) -> Result<Vec<u8>, Error> {
         let mut data = Vec::new();
         for read in records.chunks(read_bytes) {
-            let mut bytes = [&vec![0; self.ours.head_room()], read].concat();
-            let count = self.ours.open(&mut bytes, |it| self.sent.extend(it))?;
-            data.extend(&bytes[..count]);
+            self.ours.open(&mut read.to_vec(), |it| data.extend(it), |it| self.sent.extend(it))?;
             // It may have half of a ticket by now.
             self.send(b"")?;
         }
@@ -211,7 +208,7 @@ fn what_came_before_a_goodbye_is_read_at_both_ends() {
         let records = pair.their_records(b"");
         assert_eq!(pair.receive(&records, 1000).unwrap(), b"last");
         pair.send(b"last").unwrap();
-        pair.ours.end(None, |it| pair.sent.extend(it));
+        pair.ours.end(|it| pair.sent.extend(it));
         pair.send(b"too late").unwrap();
         assert_eq!(pair.they_read().unwrap(), b"last");
         assert!(pair.theirs.process_new_packets().unwrap().peer_has_closed());
@@ -250,28 +247,18 @@ fn a_goodbye_ends_a_stream_whose_tcp_stays_open() {
 }
 
 #[test]
-fn data_is_sealed_in_the_fewest_records() {
-    let mut pair = Pair::all().find(|it| it.is_tls13).unwrap();
-    for (length, records) in [(5000, 1), (16_384, 1), (16_385, 2), (300_000, 19)] {
-        pair.send(&vec![7; length]).unwrap();
-        assert_eq!(pair.sent.len(), length + records * (HEADER_BYTES + 17));
-        assert!(pair.they_read().unwrap() == vec![7; length]);
-    }
-}
-
-#[test]
-fn new_keys_without_end_and_with_no_data_between_them_end_the_connection() {
-    for mut pair in Pair::all().filter(|it| it.is_tls13) {
-        let mut renew = |data| {
-            pair.theirs.refresh_traffic_keys().unwrap();
-            let records = pair.their_records(data);
-            let received = pair.receive(&records, 1000);
-            // rustls asks for no new key until its last request is answered.
-            _ = (pair.send(b"x"), pair.they_read());
-            received.is_ok()
+fn data_is_sealed_whole_in_the_fewest_records_and_never_from_where_its_copy_would_be_slow() {
+    let buffer = Vec::from_iter((0..50_000).map(|i| (i % 251) as u8));
+    for (start, length) in (0..LONG_ALIGNMENT).flat_map(|it| [(it, 5000), (it, 40_000)]) {
+        let (data, mut records) = (&buffer[start..][..length], Vec::new());
+        let seal = |record: &[u8]| {
+            let is_in_place = buffer.as_ptr_range().contains(&record.as_ptr());
+            assert!(!is_in_place || !record.as_ptr().addr().is_multiple_of(LONG_ALIGNMENT));
+            records.push(record.to_vec());
+            Ok(())
         };
-        assert!((0..100).all(|_| renew(b"move")));
-        assert_eq!((0..100).take_while(|_| renew(b"")).count(), 32);
+        in_records(&[IoSlice::new(data)], seal).unwrap();
+        assert!(records.concat() == data && records.len() == length.div_ceil(RECORD_BYTES));
     }
 }
 

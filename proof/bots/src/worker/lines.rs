@@ -185,7 +185,8 @@ impl Lines {
             polled => polled?,
         }
         for event in &self.events {
-            self.prefetch(LineId::of(event.token()).bot, Socket::prefetch_for_event);
+            let lines = self.lines.of_bot(LineId::of(event.token()).bot);
+            lines.flat_map(|line| &line.socket).for_each(Socket::prefetch_for_event);
         }
         for event in &self.events {
             let id = LineId::of(event.token());
@@ -204,9 +205,8 @@ impl Lines {
         self.ready.iter().rev().copied()
     }
 
-    /// Has `fetch` fetch a part of each of a bot's sockets.
-    pub fn prefetch(&self, bot: usize, fetch: impl Fn(&Socket)) {
-        self.lines.of_bot(bot).filter_map(|line| line.socket.as_ref()).for_each(fetch);
+    pub fn prefetch(&self, bot: usize) {
+        self.lines.prefetch(bot);
     }
 
     pub fn next_ready(&mut self) -> Option<LineId> {

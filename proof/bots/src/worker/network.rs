@@ -13,7 +13,6 @@ use std::{
 
 use meridian_client::Action;
 use meridian_index::prefetch;
-use meridian_socket::Socket;
 use meridian_workloads::Latency;
 use meridian_world::Moment;
 
@@ -131,9 +130,9 @@ impl Network {
         }
     }
 
-    /// Fetches what it needs to send for one bot.
+    /// Fetches what it has of one bot's connections.
     pub fn prefetch(&self, bot: usize) {
-        self.lines.prefetch(bot, Socket::prefetch_for_sending);
+        self.lines.prefetch(bot);
         self.paths.prefetch(bot);
     }
 
@@ -142,8 +141,7 @@ impl Network {
         let due = &self.in_flight.due;
         let Some((id, transit)) = due.get(calls) else {
             if let Some(id) = self.lines.ready().nth(calls - due.len()) {
-                self.lines.prefetch(id.bot, Socket::prefetch_for_receiving);
-                self.paths.prefetch(id.bot);
+                self.prefetch(id.bot);
             }
             return;
         };
