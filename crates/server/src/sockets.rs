@@ -16,9 +16,7 @@ use meridian_world::{Workers, limits};
 
 const SOCKETS_AT_A_TIME: usize = 16;
 /// The processor fetches the rest of a longer frame by itself.
-static PREFETCHED_FRAME_BYTES: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-    std::env::var("TRIAL_FETCH").ok().and_then(|it| it.parse().ok()).unwrap_or(2048)
-});
+const PREFETCHED_FRAME_BYTES: usize = 2048;
 /// Room for an ordinary step's notices is kept from one step to the next.
 const KEPT_NOTICE_BYTES: usize = 256 << 10;
 
@@ -149,7 +147,7 @@ impl Sockets {
                 let fetch = |(socket, run): &(&mut Socket, Option<&[Outgoing]>)| {
                     prefetch::<Socket>(socket);
                     for Outgoing { frame, .. } in run.unwrap_or_default() {
-                        prefetch(&frame[..frame.len().min(*PREFETCHED_FRAME_BYTES)]);
+                        prefetch(&frame[..frame.len().min(PREFETCHED_FRAME_BYTES)]);
                     }
                 };
                 one_ahead(sockets, fetch, |(socket, run)| {
