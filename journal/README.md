@@ -111,7 +111,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [What one change costs](cost-of-a-change.md) | Regions and mirrors fetch their memory in bursts, and plain moves have short paths. | measured; four further options are noted |
 | [What a crowded viewer costs](crowded-viewers.md) | A held set crosses fronts packed, and a crowded cell is served in few steps. A move costs half as much, and a frame a sixth less. | measured; five rivals built |
 | [The socket floor](socket-floor.md) | One thread on epoll, woken every 20 ms. | measured |
-| [Cheaper fronts and bots](cheaper-sockets.md) | Records are sealed in place again, and witnesses decode after the run. The kernel's part is at its floor. | measured |
+| [Cheaper fronts and bots](cheaper-sockets.md) | A front with no slack shares short batches, and witnesses decode after the run. The kernel's part is at its floor. | measured |
 | [The fronts' CPU](the-fronts-cpu.md) | rustls seals the records, though our own code was 4% cheaper. jemalloc saves memory. | measured |
 | [Sockets](sockets.md) | The kernel gives up on a link after 800 ms. | measured for links, argued for clients |
 | [Finding a server](finding-a-server.md) | A client races its attempts. | simulated |

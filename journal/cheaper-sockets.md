@@ -21,7 +21,8 @@ An end acknowledges alone when its own next message is over 40 ms away, which is
 ## Records in place, again
 
 We [had left records to rustls](the-fronts-cpu.md#choice), for 4% of the city's CPU. In the concert its layers, their copies and their waits for boxed keys were about a tenth of a front, and of a bot.
-So rustls again hands over the keys, by its interface for kernels, and ring seals and opens each record in the thread's buffer. A frame is copied once on its way to the kernel, and not three times. A socket's keys lie inside it, and only the one that is needed is fetched ahead.
+In 119a7ebb rustls again hands over the keys, by its interface for kernels, and ring seals and opens each record in the thread's buffer. A frame is copied once on its way to the kernel, and not three times. A socket's keys lie inside it, and only the one that is needed is fetched ahead.
+**It was removed again** (e3625602), for the reason that it was before: it is 300 lines of protocol that we would have to keep secure.
 
 It is the code of f43861c4, with three changes. A key is replaced at the limit that rustls gives for its suite. More than 32 records in a row that bring no data end the connection. And a sealed record must show the kind of data.
 The tests hold both ends to rustls's own records, with every suite.
@@ -34,7 +35,7 @@ We didn't try aws-lc's AVX-512 code. The cipher is 4% of a front, and the machin
 Afterwards a player's `Set` decodes each one into the same history. It is also renumbered wherever the bot was, and must list the same set, which nothing checked in a run before.
 A frame that only a `Set` refuses no longer ends the session during the run. The history has it as `malformed` all the same.
 
-## Both together
+## Those two together
 
 `concert --servers 8 --tls --wobble 20 --seconds 20`, on 32 threads of an EPYC, in turn. The host kept the machine waiting in the first two pairs, so only the last says much.
 
@@ -48,3 +49,24 @@ A frame that only a `Set` refuses no longer ends the session during the run. The
 | | aa90df07 | 9 | 195,000 | 18.3 | 7.9 | 186 |
 
 **Each front's thread was 85 to 93% busy in the last pair, both times, while six cores were idle.**
+
+## A front with no slack
+
+A pool shared a batch only if that batch alone would take 9 ms, or a whole step when cores are scarce. A front has no such batch: it reads 600 sockets, and then sends frames in lots of 48. So its one thread filled up, frames queued behind it, and the views waited for it.
+
+Now a front that worked for over 60% of its last step gets one more thread for any batch of over 1.5 ms, if half a core is spare. That holds its thread near the threshold.
+
+These ran in turn on the same EPYC, for 15 s each, with 9597cfc2. That still has our own records, and a switch for the threshold. The host withheld 5 core-seconds from the second and third runs, and under 2 from the others.
+
+| seed | threshold | misses | sight lag at p99, ms | the fronts' threads | servers' cores |
+| --- | --- | --- | --- | --- | --- |
+| 6910 | none | 6,909 | 218 | 75 to 94% busy | 18.0 |
+| | 70% | 2,334 | 214 | 64 to 73% | 18.3 |
+| 6911 | none | 98,227 | 266 | 81 to 94% | 18.7 |
+| | 70% | 23 | 168 | 67 to 75% | 17.2 |
+| 6912 | none | 5 | 199 | 71 to 94% | 17.1 |
+| | 50% | **0** | 164 | 60 to 68% | 16.6 |
+| 6913 | none | 4,524 | 215 | 69 to 97% | 18.1 |
+| | 70% | **0** | 167 | 65 to 75% | 17.1 |
+
+We had expected to pay in cores. Three pairs took fewer, we think because late viewers cost more. 60% lies between the two that were tried.
