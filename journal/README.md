@@ -39,6 +39,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Groups in a census](census-of-groups.md) | Doubtful records stay in their groups, and only verdicts travel. | the old design fails a random test that the new one passes; one rival argued |
 | [Private properties](private-properties.md) | They are no part of the state that viewers are sent, and take no version. Also conditions and locks. | argued; planted leaks are caught |
 | [Deals](deals.md) | A trade is pledged in each record, and decided in one. The servers run it, and no SDK does. | measured; the rivals were argued |
+| [A journal of edits](edits.md) | A region lists what each step has done to its records, in its own state. A cursor is a stamp and a number. | measured; the rivals were argued |
 | [Stored formats](stored-formats.md) | Old log entries are replayed by a frozen copy of the old rules. | argued |
 | [An export of one instant](one-instant.md) | Owners pause for one round trip, and mark their regions. | three rivals argued; the choice is tested |
 | [Restoring an area](restoring-an-area.md) | A region deletes a group only if that still stands in the area. | argued; the choice is measured |

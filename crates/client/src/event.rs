@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use meridian_protocol::wire;
+use meridian_protocol::{Malformed, wire};
 use meridian_world::{
-    CutAnswer, DealRefusal, Layers, Object, ObjectId, Outcome, Properties, Refusal, RegionId,
-    SavedRule,
+    CutAnswer, DealRefusal, JournalEntry, Layers, Object, ObjectId, Outcome, Properties, Refusal,
+    RegionId, SavedRule,
 };
 
 use crate::{Call, CloseReason, Error, Failure};
@@ -62,6 +62,13 @@ pub enum Event {
         request: u64,
         /// Whether all its parts have been made, or else why none will be.
         outcome: Result<(), DealRefusal>,
+    },
+    /// A request to a journal has its answer.
+    Journal {
+        /// What [`Session::journal`](crate::Session::journal) returned.
+        request: u64,
+        /// The next entries, if it was a read.
+        result: Result<Vec<JournalEntry>, Refusal>,
     },
     /// A call or a send has its outcome.
     Talked {
@@ -135,6 +142,15 @@ pub struct Scan {
     pub rules: Vec<SavedRule>,
     /// In place of all those, the answer to a request about a cut.
     pub cut: Option<CutAnswer>,
+}
+
+impl Event {
+    pub(crate) fn of_journal(scanned: wire::Scanned) -> Result<Self, Malformed> {
+        let (request, refusal) = (scanned.request, scanned.refusal().meaning());
+        let entries =
+            scanned.journal.into_iter().map(TryInto::try_into).collect::<Result<_, _>>()?;
+        Ok(Self::Journal { request, result: refusal.map_or(Ok(entries), Err) })
+    }
 }
 
 impl From<wire::Reading> for Event {

@@ -43,6 +43,9 @@ pub use meridian_world::{
     Reserved, Rotation, RulesPatch, Ruling, SavedAvatar, SavedRule, Tenure, Threshold, Version,
     ViewSettings, World,
 };
+pub use meridian_world::{
+    EditKind, Editor, JournalCursor, JournalEdit, JournalEntry, JournalRequest,
+};
 #[cfg(feature = "tokio")]
 pub use sdk::{Client, Listener, News, Observer, UnreadCalls};
 pub use session::Session;

@@ -33,12 +33,14 @@ impl Pieces {
             more_follow,
             cut,
             part,
+            journal,
         } = page;
         let mut all = Scanned {
             request,
             refusal,
             cut,
             part,
+            journal,
             ..self.scans.remove(&request).unwrap_or_default()
         };
         all.owned.extend(owned);

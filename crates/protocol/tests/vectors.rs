@@ -255,6 +255,39 @@ fn a_deal_and_its_refusal_are_encoded_as_the_vectors_say() {
 }
 
 #[test]
+fn requests_to_a_journal_and_its_entries_are_encoded_as_the_vectors_say() {
+    use meridian_world::{EditKind, Editor, JournalEdit, JournalEntry, JournalRequest, RegionId};
+    let cursor = "3-4-5".parse().unwrap();
+    for (name, asked) in [
+        ("read_journal", JournalRequest::Read(Some(cursor))),
+        ("end_journal", JournalRequest::Keep(0)),
+    ] {
+        let journal = wire::Journal::new(1, RegionId(3), asked);
+        assert_eq!(journal.asked(), Ok(asked));
+        check(name, &wire::Request { kind: Some(Kind::Journal(journal)) }.encode_to_vec());
+    }
+    let (id, version, editor) = (ObjectId(7), Version(2), Editor::Player(Some("ada".into())));
+    let before =
+        Some(Object { id, version: Version(1), pose: Pose::default(), data: Data::default() });
+    let edit = JournalEdit {
+        kind: EditKind::Deleted,
+        id,
+        version,
+        revision: 9,
+        editor,
+        before,
+        after: None,
+    };
+    let entries = [None, Some(edit)].map(|edit| JournalEntry { cursor, edit });
+    let journal = Vec::from_iter(entries.iter().map(wire::JournalEntry::from));
+    assert!(journal.iter().map(|it| it.clone().try_into()).eq(entries.map(Ok)));
+    let (scans, mut message) =
+        (vec![wire::Scanned { request: 1, journal, ..Default::default() }], Vec::new());
+    join_notice(&Notice { scans, ..Notice::default() }, &mut message);
+    check("journal_entries", &message);
+}
+
+#[test]
 fn areas_are_encoded_as_the_vectors_say() {
     let area = meridian_world::Area { min: [0, 1], max: [300, u32::MAX] };
     check("submit_area", &submit_of([Edit::resubscribe(area, POSE.place)]));

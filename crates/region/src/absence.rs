@@ -178,6 +178,7 @@ fn place(forest: &mut Forest, tops: &[ObjectId]) -> Vec<Placed> {
             continue;
         }
         let stand_ins = forest[parent].absence_mut(ticket).and_then(|it| it.hanging.take());
+        forest.table_mut().note_stand_ins(&ids);
         forest.put(stand_ins.into_iter().flat_map(|it| it.0));
         forest.relink(ids[0], None, Some(parent));
         newest_first.extend(dated(forest, &ids[..1]));

@@ -60,6 +60,8 @@ pub enum Answer {
     Quote(u32),
     /// What has come of one step of a deal.
     Dealt(Box<crate::DealAnswer>),
+    /// The next entries of its journal. A request to keep one gets none.
+    Journal(Box<Result<Vec<meridian_world::JournalEntry>, Refusal>>),
 }
 
 /// What a service's read has found.
@@ -137,7 +139,7 @@ impl Answer {
         match self {
             Self::Decided(Decision::Spread(copy)) => copy.ruling.validate(land).is_ok(),
             Self::Dealt(it) => it.fits(),
-            Self::Decided(_) | Self::Quote(_) => true,
+            Self::Decided(_) | Self::Quote(_) | Self::Journal(_) => true,
             Self::Changed(_, region) | Self::Elsewhere(region) | Self::Forwarded(region) => {
                 land.has(*region)
             }

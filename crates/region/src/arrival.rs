@@ -52,6 +52,7 @@ impl<E: Effects> Arrivals<'_, '_, E> {
         };
         for handoff in handoffs {
             self.take(handoff, &heading);
+            self.commit.write_journal();
         }
         self.commit.effects.received(heading.source, admission);
     }
@@ -100,7 +101,11 @@ impl<E: Effects> Arrivals<'_, '_, E> {
         if let Some(affected) = exchange.end_census_if_due(forest, horizon) {
             effects.census_ended(affected);
         }
-        for mut group in parents_first(self.commit.exchange.take_restored()) {
+        let restored = self.commit.exchange.take_restored();
+        if !restored.is_empty() {
+            self.commit.journal.note_gap(self.commit.stamp);
+        }
+        for mut group in parents_first(restored) {
             for (_, record) in &mut group.0 {
                 record.retention.spare(self.commit.stamp);
                 if let Some(login) = record.login_mut() {

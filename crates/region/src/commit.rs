@@ -14,6 +14,7 @@ use crate::{
     gait::Gait,
     handoff::{Handoff, Visit},
     horizon::Horizon,
+    journal::Journal,
     passage,
     permit::{Permit, Site},
     proviso,
@@ -35,6 +36,7 @@ pub(crate) struct Commit<'a, E> {
     pub horizon: &'a mut Horizon,
     pub passers: &'a mut Passers,
     pub rulebook: &'a mut Rulebook,
+    pub journal: &'a mut Journal,
     pub effects: &'a mut E,
     #[cfg(feature = "planted-bugs")]
     pub bug: Option<crate::Bug>,
@@ -246,6 +248,9 @@ impl<E: Effects> Commit<'_, E> {
     #[inline(always)]
     fn keep_receipt(&mut self, attempt: Attempt, outcome: Outcome) -> Outcome {
         let (sequence, retry_depth) = (attempt.submission.sequence, attempt.submission.retry_depth);
+        if self.journal.is_on() && outcome.is_ok() {
+            self.journal.note_author(attempt, self.forest[attempt.id()].saved.account());
+        }
         let author = attempt.author();
         let receipt = Receipt::new(author, sequence, outcome, self.stamp);
         let receipts = &mut self.forest[attempt.id()].receipts;

@@ -367,6 +367,10 @@ impl Forest {
         self.0.get_mut(id)
     }
 
+    pub fn table_mut(&mut self) -> &mut RecordTable {
+        &mut self.0
+    }
+
     pub fn marks_mut(&mut self) -> &mut Vec<crate::cut::Mark> {
         self.0.marks_mut()
     }

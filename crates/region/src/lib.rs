@@ -17,7 +17,7 @@
 //! 5. `commit` publishes what was done, and hands off whatever now belongs elsewhere.
 //!
 //! The state has two main parts. The `forest` has the records that are here, and the `exchange` has
-//! all dealings with other regions. The `rulebook` has parcels and bans.
+//! all dealings with other regions. The `rulebook` has parcels and bans, and the `journal` lists edits.
 //! A region that an earlier release stored is replayed by `meridian-old-formats`, and taken over by `upgrade`.
 //! This crate knows nothing of Raft, servers' sockets or viewers.
 
@@ -64,6 +64,7 @@ mod horizon;
 mod id_order;
 mod id_table;
 mod inheritance;
+mod journal;
 mod line;
 mod locks;
 mod merged;
@@ -97,6 +98,7 @@ mod survey;
 mod takeover;
 mod tally;
 mod toll;
+mod touched;
 mod trespass;
 mod upgrade;
 mod whereabouts;

@@ -80,7 +80,9 @@ pub(crate) fn honour(commit: &mut Commit<impl Effects>, pledge: Box<Pledge>) -> 
         return DealAnswer::Done;
     }
     let submission = Submission::new(pledge.part.change(), commit.stamp.0);
-    match serving::serve_own(commit, attempt(&submission, commit.stamp)) {
+    let answer = serving::serve_own(commit, attempt(&submission, commit.stamp));
+    commit.journal.note_deal(&pledge.deal);
+    match answer {
         // If it has gone, it was away from a parent that was deleted with its children. That counts as after the deal.
         Answer::Changed(Ok(_) | Err(Refusal::UnknownId), _) => DealAnswer::Done,
         _ => {

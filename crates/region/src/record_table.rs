@@ -15,6 +15,7 @@ use crate::{
     paged_list::PagedList,
     record::Record,
     snapshot::{PART_RECORDS, PartialSnapshot, Tail},
+    touched::{Likeness, Touched},
 };
 
 pub(crate) type Records = PagedList<(ObjectId, Record)>;
@@ -29,6 +30,8 @@ pub(crate) struct RecordTable {
     snapshot: Option<Box<PartialSnapshot>>,
     /// The same goes for these.
     marks: Vec<Mark>,
+    /// Present while the region keeps a journal.
+    touched: Option<Box<Touched>>,
     effort: Effort,
 }
 
@@ -77,17 +80,19 @@ impl RecordTable {
         self.keep(position.index()..position.index() + 1);
         self.keep(self.records.len() - 1..self.records.len());
         let (_, record) = self.records.swap_remove(position.index());
+        self.touched.iter_mut().for_each(|it| it.note_removal(id, &record));
         if let Some(&(moved, _)) = self.records.get(position.index()) {
             self.positions.insert(moved, position);
         }
         Some(record)
     }
 
-    /// This also gives back memory that is no longer needed.
+    /// This also gives back memory that is no longer needed. No journal hears of it, so it must change no object.
     pub fn retain(&mut self, mut is_kept: impl FnMut(ObjectId, &mut Record) -> bool) {
         self.effort.add_visits(self.records.len());
         for at in (0..self.records.len()).rev() {
-            if !is_kept(self.records[at].0, self.change(at)) {
+            self.keep(at..at + 1);
+            if !is_kept(self.records[at].0, &mut self.records[at].1) {
                 self.remove(self.records[at].0);
             }
         }
@@ -115,6 +120,20 @@ impl RecordTable {
         self.effort
             .add_encodings(self.records.len().min(PART_RECORDS), snapshot.size_bytes() - before);
         self.snapshot.take_if(|_| is_whole).map(|it| it.into_bytes())
+    }
+
+    /// Sets whether it notes which records are [`Touched`].
+    pub fn watch(&mut self, is_on: bool) {
+        self.touched = is_on.then(|| self.touched.take().unwrap_or_default());
+    }
+
+    pub fn note_stand_ins(&mut self, ids: &[ObjectId]) {
+        self.touched.iter_mut().for_each(|it| it.note_stand_ins(ids));
+    }
+
+    pub fn pop_touched(&mut self) -> Option<(ObjectId, [Likeness; 2])> {
+        let Self { touched, positions, records, .. } = self;
+        touched.as_mut()?.pop(|id| Some(&records[positions.get(id)?.index()].1))
     }
 
     pub fn marks_mut(&mut self) -> &mut Vec<Mark> {
@@ -162,7 +181,11 @@ impl RecordTable {
     #[inline]
     fn change(&mut self, at: usize) -> &mut Record {
         self.keep(at..at + 1);
-        &mut self.records[at].1
+        let (id, record) = &mut self.records[at];
+        if let Some(touched) = &mut self.touched {
+            touched.note(*id, record);
+        }
+        record
     }
 
     #[inline]

@@ -103,7 +103,7 @@ impl Rulebook {
         let (listed, mut after_parcels) = (parcels.list(), Vec::new());
         append(&(parcels.are_in_use(), listed.len()), &mut bytes);
         append(&(bans, old_receipts, horizon, docket), &mut after_parcels);
-        Tail { before_parcels: bytes, parcels: listed, after_parcels }
+        Tail { before_parcels: bytes, parcels: listed, after_parcels, ..Tail::default() }
     }
 
     /// As its arbiter, makes a writer's numbered `request`, or answers it from its receipt.

@@ -91,6 +91,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         }
         for request in requests {
             let answer = self.answer(request);
+            self.commit.write_journal();
             if E::HEARD {
                 self.answers.push(answer);
             }
@@ -138,6 +139,9 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
                     Some(next) => Answer::Elsewhere(next),
                     None => Answer::Dealt(Box::new(step.take(self.commit))),
                 }
+            }
+            &Operation::Journal(request) => {
+                Answer::Journal(Box::new(self.commit.serve_journal(request, self.heading.sent)))
             }
             Operation::Touch(id) => self.touch(writer, *id),
             Operation::Read(id) | Operation::Locate(id) | Operation::Summon { id, .. } => {

@@ -4,9 +4,9 @@
 //! record is encoded either when its turn comes or just before it first changes, whichever is sooner.
 //! The snapshot then has every record as it was at the start, and their order doesn't matter.
 
-use std::{collections::VecDeque, hint::black_box, ops::Range};
+use std::{collections::VecDeque, hint::black_box, ops::Range, sync::Arc};
 
-use crate::{append, record_table::Records, rulebook::ListedParcel};
+use crate::{append, journal::Page, record_table::Records, rulebook::ListedParcel};
 
 /// A millisecond or two of work. An ordinary region is one part.
 pub(crate) const PART_RECORDS: usize = 8192;
@@ -17,11 +17,13 @@ const RECORDS_A_LOOK: usize = 64;
 const USUAL_RECORD_BYTES: usize = 128;
 
 /// What is to follow the records. Parcels may take hundreds of megabytes too, but share their memory with a copy.
+/// So do a journal's pages.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Tail {
     pub before_parcels: Vec<u8>,
     pub parcels: VecDeque<ListedParcel>,
     pub after_parcels: Vec<u8>,
+    pub journal: VecDeque<Arc<Page>>,
 }
 
 impl Tail {
@@ -31,7 +33,14 @@ impl Tail {
         while let Some(parcel) = self.parcels.pop_front_if(|_| bytes.len() < end) {
             append(&parcel, bytes);
         }
-        self.parcels.is_empty().then(|| bytes.append(&mut self.after_parcels)).is_some()
+        if !self.parcels.is_empty() {
+            return false;
+        }
+        bytes.append(&mut self.after_parcels);
+        while let Some(page) = self.journal.pop_front_if(|_| bytes.len() < end) {
+            append(&page, bytes);
+        }
+        self.journal.is_empty()
     }
 }
 

@@ -16,6 +16,7 @@ mod dealer;
 mod farewell;
 mod greeter;
 mod held_changes;
+mod journal;
 mod lease;
 mod line;
 mod logins;

@@ -465,4 +465,12 @@ pub enum Refusal {
     InDeal,
     #[error("a deal between other objects has been made with this id; choose another")]
     DuplicateDeal,
+    #[error("the region keeps no journal; a service must first turn that on")]
+    NoJournal,
+    #[error(
+        "the cursor is not that of an entry in this region's journal; pass one as it was given"
+    )]
+    BadCursor,
+    #[error("a region's journal keeps from 4,096 to 67,108,864 bytes, or 0 to turn it off")]
+    BadJournalSize,
 }

@@ -71,6 +71,8 @@ pub const KEPT_SCAN_BYTES: usize = 512 << 20;
 pub const CUT_PAGE_BYTES: usize = 512 << 10;
 /// A region's first page is small, so that a client can ask many regions at once before it knows their sizes.
 pub const FIRST_CUT_PAGE_BYTES: usize = 16 << 10;
+/// One read of a journal gives about this much, which is a millisecond of its owner's time at most.
+pub const JOURNAL_READ_BYTES: usize = 128 << 10;
 
 // From a view to its client.
 

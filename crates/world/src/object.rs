@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Data, Land, MAX_GROUP_RADIUS_MM, Offset, Place, Properties, number};
+use crate::{Data, Land, MAX_GROUP_RADIUS_MM, Offset, Place, Properties, SavedRule, number};
 
 /// The largest legal size. The smallest is 1 mm.
 pub const MAX_SIZE_MM: u32 = 500_000;
@@ -90,6 +90,30 @@ pub struct Object {
 }
 
 impl Object {
+    /// An avatar that is logged out. It has the version 0, and only what is `saved` for its next login.
+    pub fn logged_out(id: ObjectId, saved: impl IntoIterator<Item = SavedRule>) -> Self {
+        let (mut pose, mut data) = (Pose { size_mm: 0, ..Pose::default() }, Data::default());
+        data.edit_extras(|extras| extras.is_avatar = true);
+        for rule in saved {
+            match rule {
+                SavedRule::Avatar(_, it) => {
+                    pose.place = it.place.unwrap_or_default();
+                    it.impose_on(&mut pose.size_mm, &mut data);
+                    data.edit_extras(|extras| {
+                        extras.rules.edit(|rules| {
+                            (rules.reserved, rules.movement) = (it.reserved, it.movement)
+                        })
+                    });
+                }
+                SavedRule::Private(_, it) => {
+                    data.edit_extras(|extras| extras.rules.edit(|rules| rules.private = it))
+                }
+                _ => {}
+            }
+        }
+        Self { id, version: Version(0), pose, data }
+    }
+
     /// The same with its [private properties](crate::Private), for a client that may know them.
     pub fn with_private(mut self, private: &Properties) -> Self {
         if *private != self.data.extras().rules.private {

@@ -12,6 +12,7 @@ mod distance;
 mod findings;
 mod fingerprint;
 mod history;
+mod journal;
 mod line;
 mod misses;
 mod normal;
@@ -40,6 +41,7 @@ use crate::{
 };
 pub use crate::{
     history::{History, HistoryError},
+    journal::JournalRecord,
     misses::{Miss, MissedChange, MissedShare},
     overload::OverloadReport,
     recorder::{ChangeLog, Recorder, SightLog, StateLog},

@@ -34,6 +34,9 @@ pub struct Recipe {
     /// Have services trade gold for items, and audit the market in place of the usual checks.
     #[arg(long, conflicts_with_all = ["hostile", "overload", "tumble", "rules"])]
     pub deals: bool,
+    /// Add services that read the regions' journals of edits, and die as they do.
+    #[arg(long, conflicts_with = "overload")]
+    pub journal: bool,
     /// How far away the players are: `local`, `internet`, or a round trip in milliseconds.
     #[arg(long, value_name = "PROFILE", default_value_t = Links::Local)]
     pub links: Links,
@@ -51,6 +54,7 @@ impl Recipe {
             rules: false,
             deals: false,
             economy: false,
+            journal: false,
             links: Links::Local,
         }
     }
@@ -72,6 +76,7 @@ impl Recipe {
         };
         let scenario = Scenario { links: self.links, ..draw(self.seed) };
         let scenario = if self.economy { scenario.with_economy() } else { scenario };
+        let scenario = if self.journal { scenario.with_journal() } else { scenario };
         if self.restarts { scenario.with_orderly_restarts() } else { scenario }
     }
 }
@@ -95,6 +100,7 @@ impl fmt::Display for Recipe {
             (self.rules, "rules"),
             (self.deals, "deals"),
             (self.economy, "economy"),
+            (self.journal, "journal"),
         ] {
             if is_set {
                 write!(f, " --{flag}")?;

@@ -86,6 +86,13 @@ fn the_first_seeds_with_deals_make_and_lose_nothing() {
 }
 
 #[test]
+fn the_first_seeds_with_journals_list_each_edit_once() {
+    for flags in ["--rules --economy", "--tumble", "--deals"] {
+        check_first(10, &format!("0 --journal {flags}"));
+    }
+}
+
+#[test]
 fn the_first_seeds_with_a_revocation_in_a_split_keep_every_promise() {
     let first = Recipe { hostile: true, ..Recipe::plain(FIRST_SEED_WITH_REVOCATION) };
     check_recipes(first.onward().filter(|it| it.scenario().has_long_split()).take(8).collect());

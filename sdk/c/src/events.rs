@@ -11,6 +11,7 @@ use meridian_client::{self as sdk, Data, Error, Threshold, ViewSettings};
 
 use crate::{
     inbox::Answer,
+    journal::JournalEntry,
     status::Status,
     values::{Bytes, Object, mask},
 };
@@ -93,8 +94,9 @@ pub struct Revocation {
     pub layer: u32,
 }
 
-/// All that one region stores.
+/// All that one region stores, or else some of its journal.
 #[repr(C)]
+#[derive(Default)]
 pub struct Scan {
     pub owned: *const Object,
     pub owned_count: usize,
@@ -106,6 +108,9 @@ pub struct Scan {
     pub away_count: usize,
     pub revocations: *const Revocation,
     pub revocation_count: usize,
+    /// Only for `meridian_read_journal`.
+    pub journal: *const JournalEntry,
+    pub journal_count: usize,
 }
 
 /// One poll's events. It keeps alive whatever they point to and the scene doesn't hold.
@@ -215,6 +220,7 @@ impl Events {
                 self.replaced.push(object.data);
             }
             Ok(Answer::Scanned(scan)) => self.add(kind).scan = self.scan(scan),
+            Ok(Answer::Journal(entries)) => self.add(kind).scan = self.journal(entries),
             Ok(Answer::Talked(payload)) => _ = self.add_payload(kind, payload),
             Err(error) => self.add_error(kind, &error),
         }
@@ -256,15 +262,16 @@ impl Events {
             away_count,
             revocations,
             revocation_count,
+            ..Scan::default()
         };
         self.keep([scan]).0
     }
 
-    fn text(&mut self, text: String) -> *const c_char {
+    pub fn text(&mut self, text: String) -> *const c_char {
         self.keep(c_string(&text).into_bytes_with_nul()).0.cast()
     }
 
-    fn keep<T: 'static>(&mut self, items: impl IntoIterator<Item = T>) -> (*const T, usize) {
+    pub fn keep<T: 'static>(&mut self, items: impl IntoIterator<Item = T>) -> (*const T, usize) {
         let items = Vec::from_iter(items);
         let lent = (items.as_ptr(), items.len());
         self.others.push(Box::new(items));

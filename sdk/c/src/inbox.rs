@@ -57,6 +57,7 @@ pub enum Answer {
     Written(Option<Version>),
     Read(Object),
     Scanned(Box<Scan>),
+    Journal(Vec<meridian_client::JournalEntry>),
     /// A call's reply, or nothing for a send.
     Talked(Vec<u8>),
 }

@@ -53,6 +53,8 @@ pub enum Request {
     Scan(RegionId),
     Rule(Ruling),
     Transact(String, Vec<DealPart>),
+    KeepJournal(u64),
+    ReadJournal(RegionId, Result<Option<meridian_client::JournalCursor>, meridian_client::Refusal>),
     Call(Vec<u8>),
     Send(Addressee, Vec<u8>),
 }
@@ -231,6 +233,13 @@ fn ask(client: &Client, request: Request) -> LocalBoxFuture<'static, Result<Answ
             .transact(&deal, parts)
             .map_ok(|()| Answer::Written(Some(Version(0))))
             .boxed_local(),
+        Request::KeepJournal(bytes) => {
+            client.keep_journal(bytes).map_ok(|()| Answer::Written(Some(Version(0)))).boxed_local()
+        }
+        Request::ReadJournal(region, after) => {
+            let read = after.map(|it| client.read_journal(region, it));
+            async { Ok(Answer::Journal(read?.await?)) }.boxed_local()
+        }
         Request::Call(payload) => client.call(&payload).map_ok(Answer::Talked).boxed_local(),
         Request::Send(to, payload) => {
             client.send(to, &payload).map_ok(|()| Answer::Talked(Vec::new())).boxed_local()

@@ -47,6 +47,9 @@ pub enum Status {
     BadDeal = 50,
     InDeal = 51,
     DuplicateDeal = 52,
+    NoJournal = 60,
+    BadCursor = 61,
+    BadJournalSize = 62,
     /// For a reason that is newer than this library.
     Closed = 100,
     ClosedMalformed = 101,
@@ -116,7 +119,8 @@ impl From<Refusal> for Status {
             WrongVersion, Superseded, Unavailable, Forbidden, OverLimit, Forgotten, UnknownParent,
             WrongParent, Cycle, GroupTooLarge, BadLayer, TooManyLayers, BadThreshold, WrongKind,
             NotInControl, BadProperty, PropertiesTooLong, BadArea, BadOutfit, BadRule, NotOwner,
-            Reserved, TooFast, Moved, OnParcel, WrongValue, BadCondition, BadDeal, InDeal, DuplicateDeal)
+            Reserved, TooFast, Moved, OnParcel, WrongValue, BadCondition, BadDeal, InDeal, DuplicateDeal,
+            NoJournal, BadCursor, BadJournalSize)
     }
 }
 

@@ -27,8 +27,10 @@ fn the_header_is_current() {
 fn the_declarations_for_csharp_are_current() {
     let folder = tempfile::tempdir().unwrap();
     let file = folder.path().join("Native.g.cs");
-    let modules =
-        ["api", "change", "events", "glide", "options", "rules", "status", "talk", "values"];
+    let modules = [
+        "api", "change", "events", "glide", "journal", "options", "rules", "status", "talk",
+        "values",
+    ];
     let builder = csbindgen::Builder::default()
         .always_included_types([
             "Verb",
@@ -52,7 +54,9 @@ fn the_declarations_for_csharp_are_current() {
             "Bytes" | "Change" | "Event" | "Object" | "Options" | "Property" | "Scan" | "World" => {
                 format!("Native{name}")
             }
-            "Garment" | "Movement" | "Reserved" | "Rules" => format!("Native{name}"),
+            "Garment" | "JournalEntry" | "Movement" | "Reserved" | "Rules" => {
+                format!("Native{name}")
+            }
             // Unity has a type of that name.
             "Pose" => "ExactPose".to_owned(),
             _ => name,
@@ -70,7 +74,7 @@ fn the_declarations_for_csharp_are_current() {
             &format!("public partial struct {name}\n"),
         );
     }
-    for name in ["Status", "AccessVerb", "ControlVerb"] {
+    for name in ["Status", "AccessVerb", "ControlVerb", "EntryKind", "Editor"] {
         text = text.replace(&format!("internal enum {name} "), &format!("public enum {name} "));
     }
     assert_current("../csharp/Runtime/Native.g.cs", &text);

@@ -19,6 +19,8 @@ namespace Meridian
         public WorldObject Object;
         /// <summary>What a scan found.</summary>
         public Scan Scan;
+        /// <summary>What a read of a journal found.</summary>
+        public JournalEntry[] Journal;
         /// <summary>A service's reply to a call. It is empty for any other request.</summary>
         public byte[] Payload;
 
@@ -32,6 +34,7 @@ namespace Meridian
             Payload = Marshaller.Span(native->payload).ToArray();
             Object = new WorldObject(&native->@object, lender);
             Scan = native->scan == null ? null : new Scan(native->scan, lender);
+            Journal = native->scan == null ? null : JournalEntry.Copy(native->scan, lender);
         }
     }
 

@@ -23,7 +23,7 @@ namespace Meridian
     /// <see cref="Poll"/> from the game's loop: all events and callbacks run inside that. No method
     /// waits for the network. Each request returns the number that its answer will have.
     /// </summary>
-    public sealed unsafe class Client : IDisposable
+    public sealed unsafe partial class Client : IDisposable
     {
         /// <summary>The number under which the login in the options is answered.</summary>
         public const ulong LoginRequest = Native.LOGIN_REQUEST;

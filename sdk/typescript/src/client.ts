@@ -12,6 +12,8 @@ import {
 import { type DealPart, updatesOf } from "./deals.js";
 import { RefusedError, StoppedError } from "./errors.js";
 import type { ClientEvents } from "./events.js";
+import type { JournalEntry } from "./journal-entries.js";
+import * as journal from "./journal.js";
 import { Moves } from "./moves.js";
 import { budget, checkedOptions, type Options } from "./options.js";
 import type { Properties } from "./properties.js";
@@ -263,6 +265,24 @@ export class Client {
   async transact(dealId: string, parts: readonly DealPart[]): Promise<void> {
     const updates = updatesOf(dealId, parts);
     await this.#rule(`deal ${dealId}`, (n) => requests.transact(n, dealId, updates));
+  }
+
+  /** For a service: has every region keep a journal of about so many bytes. 0 turns them off, and empties them. */
+  keepJournal(bytesPerRegion: number): Promise<void> {
+    return journal.keep(this.#session, bytesPerRegion);
+  }
+
+  /**
+   * For a service or an operator: the next entries of a region's journal after a `cursor`, or else its
+   * first. There are none only if the reader has caught up.
+   */
+  readJournal(region: number, cursor?: string): Promise<JournalEntry[]> {
+    return journal.read(this.#session, region, cursor);
+  }
+
+  /** The same entries one by one, and all later ones as they come. It waits for a region that has stopped. */
+  journal(region: number, cursor?: string): AsyncGenerator<JournalEntry, never> {
+    return journal.follow(this.#session, region, cursor);
   }
 
   /** For a service: reserves an area for these accounts, in place of any that the same area had. */

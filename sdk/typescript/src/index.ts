@@ -18,6 +18,7 @@ export {
 } from "./errors.js";
 export type { ClientEvents } from "./events.js";
 export { Interpolator, type InterpolatorOptions } from "./interpolator.js";
+export type { JournalEdit, JournalEntry, JournalGap } from "./journal-entries.js";
 export type { Options } from "./options.js";
 export type { Garment, NewGarment, OutfitPatch } from "./outfits.js";
 export type { Expected, Properties, PropertyPatch } from "./properties.js";

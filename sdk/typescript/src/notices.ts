@@ -8,6 +8,7 @@ import {
   type Refusal,
   refusalOf,
 } from "./errors.js";
+import { type JournalEntry, readEntry } from "./journal-entries.js";
 import { type Garment, readGarmentMessage, readOffset, readRotation } from "./outfits.js";
 import { type PrivateProperties, readPrivateProperties, readProperty } from "./properties.js";
 import { type Reader } from "./reader.js";
@@ -62,6 +63,8 @@ export interface Answer<T> {
 
 export interface ScanPage extends Answer<Scan> {
   moreFollow?: boolean;
+  /** Present if it answers a read of a journal with any entries. */
+  journal?: JournalEntry[];
 }
 
 export interface Greeting {
@@ -232,6 +235,7 @@ function readScanned(message: Reader): ScanPage {
     9: (field) => (answer.moreFollow = field.varint() !== 0),
     11: (field) => readRuleInto(scan, field),
     80: (field) => (answer.part = field.varint()),
+    85: (field) => (answer.journal ??= []).push(readEntry(field, readObject)),
     8: (field) => {
       const revoked = { avatar: 0, layers: [] as number[] };
       field.fields({

@@ -1,3 +1,4 @@
+import type { JournalEntry } from "./journal-entries.js";
 import type { Answer, ScanPage } from "./notices.js";
 import type { Scan } from "./world.js";
 
@@ -24,7 +25,8 @@ export class Pieces {
   }
 
   /** Returns the whole answer, with its last page. */
-  addPage({ number, outcome, moreFollow, part }: ScanPage): Answer<Scan> | undefined {
+  addPage({ number, outcome, moreFollow, part, journal }: ScanPage): Answer<Scan | JournalEntry[]> | undefined {
+    if (journal) return { number, outcome: journal };
     const pages = this.#pages.get(number) ?? [];
     this.#pages.delete(number);
     if (typeof outcome === "string") return { number, outcome, part };

@@ -225,6 +225,12 @@ export function scan(request: number, region: number): Encoded {
   return message(5, [...number(1, request), ...number(2, region)]);
 }
 
+/** With `keepBytes` it sets the journal's size, and reads nothing. */
+export function journal(request: number, region: number, after: string, keepBytes?: number): Encoded {
+  const asked = keepBytes === undefined ? bytes(3, utf8.encode(after)) : optional(4, keepBytes);
+  return message(85, [...number(1, request), ...number(2, region), ...asked]);
+}
+
 /** With no `accounts` at all, it frees the parcel. */
 export function parcel(request: number, where: Area, accounts?: readonly string[]): Encoded {
   const terms = accounts?.flatMap((it) => message(2, utf8.encode(it))) ?? number(3, 1);

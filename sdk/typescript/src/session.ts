@@ -11,6 +11,7 @@ import {
 import { Listeners, throwLater } from "./events.js";
 import { type Close, NO_BYTES, type Notice, readNotice, type Redirect } from "./notices.js";
 import type { Options } from "./options.js";
+import type { JournalEntry } from "./journal-entries.js";
 import { Outbox } from "./outbox.js";
 import { Pieces } from "./pieces.js";
 import { OwnPrivate } from "./properties.js";
@@ -58,7 +59,7 @@ export class Session {
   });
   readonly ownPrivate = new OwnPrivate();
   readonly changes = new Outbox<number>();
-  readonly queries = new Outbox<WorldObject | Scan>();
+  readonly queries = new Outbox<WorldObject | Scan | JournalEntry[]>();
   /** A parcel, a ban or a deal may wait as long as a region has stopped, so none takes a read's place. */
   readonly rulings = new Outbox(this.queries);
   readonly talk = new Talk<Redirect>();

@@ -34,6 +34,7 @@ const ECONOMY = {
   "economy/purchase": "WRONG_VALUE\nAda has 70 left\n",
   "economy/trade": "It is bob's, who has 70 left\n",
   "economy/lock": "RESERVED\nRESERVED\n",
+  "journal/audit": "ada deleted a chest of oak\n",
 };
 
 function assertShown(name: string) {

@@ -314,6 +314,18 @@ test("a deal and its refusal are as the vectors say", () => {
   ]);
 });
 
+test("requests to a journal, and its entries, are as the vectors say", () => {
+  assert.equal(hex(requests.journal(1, 3, "3-4-5")), vector("read_journal"));
+  assert.equal(hex(requests.journal(1, 3, "", 0)), vector("end_journal"));
+  const [gap, edit] = readNotice(unhex(vector("journal_entries"))).scans[0]!.journal!;
+  assert.deepEqual(gap, { kind: "gap", cursor: "3-4-5" });
+  assert.ok(edit?.kind === "deleted");
+  assert.deepEqual(
+    { ...edit, before: edit.before?.version },
+    { kind: "deleted", cursor: "3-4-5", id: 7, version: 2, revision: 9, by: "player", account: "ada", before: 1 },
+  );
+});
+
 test("private properties are news only if they are newer, and differ", () => {
   const own = new OwnPrivate();
   const told = [

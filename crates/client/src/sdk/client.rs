@@ -523,7 +523,17 @@ impl Client {
         request: impl FnOnce(&mut State) -> Result<u64, Error>,
         waiting: fn(&mut State) -> &mut Waiting<T, E>,
     ) -> Asked<T, E> {
-        self.shared.act(|state| {
+        self.shared.ask(request, waiting)
+    }
+}
+
+impl Shared {
+    pub fn ask<T, E>(
+        &self,
+        request: impl FnOnce(&mut State) -> Result<u64, Error>,
+        waiting: fn(&mut State) -> &mut Waiting<T, E>,
+    ) -> Asked<T, E> {
+        self.act(|state| {
             let number = request(state)?;
             let (caller, answer) = oneshot::channel();
             waiting(state).insert(number, caller);

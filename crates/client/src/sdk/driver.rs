@@ -45,6 +45,7 @@ pub(super) struct State {
     pub reads: Waiting<Reading>,
     pub scans: Waiting<Box<Scan>>,
     pub deals: Waiting<(), DealRefusal>,
+    pub journals: Waiting<Vec<meridian_world::JournalEntry>>,
     pub talks: Waiting<Vec<u8>, Failure>,
     welcome: Option<oneshot::Sender<Result<(), Refusal>>>,
     sockets: HashMap<ConnectionId, (JoinHandle<()>, Arc<Pipe>)>,
@@ -78,6 +79,7 @@ impl Shared {
             reads: Waiting::default(),
             scans: Waiting::default(),
             deals: Waiting::default(),
+            journals: Waiting::default(),
             talks: Waiting::default(),
             welcome: Some(welcome),
             sockets: HashMap::default(),
@@ -228,6 +230,7 @@ impl State {
                 }
                 Event::Scanned { request, result } => resolve(&mut self.scans, request, result),
                 Event::Dealt { request, outcome } => resolve(&mut self.deals, request, outcome),
+                Event::Journal { request, result } => resolve(&mut self.journals, request, result),
                 Event::Talked { request, result } => resolve(&mut self.talks, request, result),
                 Event::Called(call) => self.audience.tell_or_keep(News::Called(call)),
                 Event::Message(payload) => self.audience.tell_or_keep(News::Message(payload)),
@@ -249,6 +252,7 @@ impl State {
                     self.moves = Moves::default();
                     self.talks.clear();
                     self.deals.clear();
+                    self.journals.clear();
                     (self.welcome, self.writes, self.reads, self.scans) = Default::default();
                 }
             }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use meridian_world::{
-    Change, Data, Deal, DealPart, Edit, Expected, Object, ObjectId, Patch, Pose, Properties,
-    Proviso, Refusal, SavedRule, Verdict, Version,
+    Change, Deal, DealPart, Edit, Expected, Object, ObjectId, Patch, Properties, Proviso, Refusal,
+    Verdict, Version,
 };
 
 use super::{client::answer, driver::Reading};
@@ -71,32 +71,9 @@ impl Client {
                 Ok(object) if !object.data.extras().is_avatar => Err(Refusal::WrongKind.into()),
                 // It is a player who asks.
                 Err(Refusal::UnknownId) if revoked.is_none() => Err(Refusal::Forbidden.into()),
-                Err(Refusal::UnknownId) => Ok(logged_out(id, saved)),
+                Err(Refusal::UnknownId) => Ok(Object::logged_out(id, saved)),
                 result => Ok(result?),
             }
         }
     }
-}
-
-fn logged_out(id: ObjectId, saved: Vec<SavedRule>) -> Object {
-    let (mut pose, mut data) = (Pose { size_mm: 0, ..Pose::default() }, Data::default());
-    data.edit_extras(|extras| extras.is_avatar = true);
-    for rule in saved {
-        match rule {
-            SavedRule::Avatar(_, it) => {
-                pose.place = it.place.unwrap_or_default();
-                it.impose_on(&mut pose.size_mm, &mut data);
-                data.edit_extras(|extras| {
-                    extras
-                        .rules
-                        .edit(|rules| (rules.reserved, rules.movement) = (it.reserved, it.movement))
-                });
-            }
-            SavedRule::Private(_, it) => {
-                data.edit_extras(|extras| extras.rules.edit(|rules| rules.private = it))
-            }
-            _ => {}
-        }
-    }
-    Object { id, version: Version(0), pose, data }
 }

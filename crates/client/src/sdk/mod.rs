@@ -7,6 +7,7 @@ mod clock;
 mod displacement;
 mod driver;
 mod economy;
+mod journal;
 mod moves;
 mod news;
 mod pipe;

@@ -215,6 +215,16 @@ impl<S: Holder> Session<S> {
         Ok(self.outbox.push_query(|request| Kind::Transact(wire::Transact::new(request, deal))))
     }
 
+    /// Queues a request to one region's journal, and returns its number.
+    pub fn journal(
+        &mut self,
+        region: RegionId,
+        asked: meridian_world::JournalRequest,
+    ) -> Result<u64, Error> {
+        self.check_room()?;
+        Ok(self.outbox.push_query(|it| Kind::Journal(wire::Journal::new(it, region, asked))))
+    }
+
     /// Queues a deal's outcome from a backup, and returns its number. It is answered as a scan is.
     pub fn restore_verdict(&mut self, verdict: Verdict) -> Result<u64, Error> {
         self.check_room()?;

@@ -285,6 +285,7 @@ impl<S: Holder> Session<S> {
                     Kind::Transact(_) => {
                         Event::Dealt { request, outcome: scanned.outcome_of_deal() }
                     }
+                    Kind::Journal(_) => Event::of_journal(scanned)?,
                     _ => scanned.into(),
                 });
             }

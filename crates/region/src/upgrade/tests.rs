@@ -94,9 +94,10 @@ fn check_conversion(snapshot: &[u8]) {
     };
     assert_eq!(without_added(text_of(&records, &["cargo"])), text_of(&old_records, &DROPPED));
 
-    let rest = without_added(text_of(&new, &["forest", "old", "bug", "cargo"]));
+    let rest = without_added(text_of(&new, &["forest", "journal", "old", "bug", "cargo"]));
     assert_eq!(rest, text_of(&old, &[&["forest", "older"], &DROPPED[..]].concat()));
     assert!(Region::restore(&new.snapshot()) == new);
+    assert!(format!("{new:?}").contains(&format!("{:?}", crate::journal::Journal::default())));
 }
 
 #[test]

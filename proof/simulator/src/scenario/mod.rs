@@ -7,6 +7,7 @@ mod chatter;
 pub(crate) mod faults;
 mod groups;
 pub(crate) mod hostile;
+pub(crate) mod journal;
 mod market;
 pub(crate) mod overload;
 pub(crate) mod players;

@@ -54,6 +54,10 @@ pub(crate) enum Cue {
     Improvise(Stage, u64),
     /// Sends a deal, new or old, by this luck.
     Trade(u64),
+    /// Has every region keep a journal of so many bytes.
+    KeepJournal(u64),
+    /// Reads on in the journal of a region, by this luck.
+    ReadJournal(u64),
     SetBudget(u32),
     SetLessDetail(bool),
     /// Goes without logging out.

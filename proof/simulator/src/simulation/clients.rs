@@ -332,6 +332,8 @@ impl Simulation<'_> {
                 improviser.deeds().into_iter().for_each(|deed| self.do_deed(index, role, deed));
             }
             &Cue::Trade(luck) => self.trade(index, luck),
+            &Cue::KeepJournal(bytes) => self.keep_journal(index, bytes),
+            &Cue::ReadJournal(luck) => self.read_journal(index, luck),
             Cue::SetBudget(bytes_per_s) => {
                 let client = &mut clients.all[index];
                 client.session.iter_mut().for_each(|session| session.set_budget(*bytes_per_s));
@@ -523,6 +525,7 @@ impl Simulation<'_> {
                 }
             }
             News::Dealt { request, outcome } => self.take_outcome(index, request, outcome),
+            News::Journal { request, result } => self.take_entries(index, request, result),
             News::Talked { .. } | News::Called(_) | News::Message(_) => {
                 unreachable!("no client talks")
             }

@@ -169,6 +169,10 @@ impl Stock {
         self.versions[&(id, self.newest.get(&id)?.0)].as_ref()
     }
 
+    pub fn states(&self) -> impl Iterator<Item = (&(ObjectId, Version), &Option<Object>)> {
+        self.versions.iter()
+    }
+
     pub fn region_of(&self, id: ObjectId) -> Option<RegionId> {
         self.newest.get(&id).map(|&(_, region)| region)
     }

@@ -49,18 +49,19 @@ impl Simulation<'_> {
         (3 + stretch) * GLANCE + self.scenario.links.longest_round_trip()
     }
 
+    pub(super) fn read_back(&mut self) {
+        self.scan_until_still();
+        self.clients.record_scans(&self.recorder);
+    }
+
     /// An abandoned avatar may expire at any time. So the world is read back until nothing has changed
     /// meanwhile, nor for as long before as a change may take to show.
-    pub(super) fn read_back(&mut self) {
+    pub(super) fn scan_until_still(&mut self) {
         loop {
             let began = self.agenda.now;
             self.scan_all_regions();
             let complaints = self.complaints.len();
-            self.wait_for("the world could not be read back", |simulation| {
-                Some(simulation.clients.waiting())
-                    .filter(|clients| !clients.is_empty())
-                    .map(|clients| format!("clients {clients:?}"))
-            });
+            self.await_answers("the world could not be read back");
             self.play_until(self.agenda.now + 2 * GLANCE);
             let changed_at = self.commits.stock.changed_at;
             let is_still =
@@ -69,9 +70,17 @@ impl Simulation<'_> {
                 if self.scenario.has_economy && self.complaints.len() == complaints {
                     self.audit_private_properties(began);
                 }
-                return self.clients.record_scans(&self.recorder);
+                return;
             }
         }
+    }
+
+    pub(super) fn await_answers(&mut self, complaint: &str) {
+        self.wait_for(complaint, |simulation| {
+            Some(simulation.clients.waiting())
+                .filter(|clients| !clients.is_empty())
+                .map(|clients| format!("clients {clients:?}"))
+        });
     }
 
     /// Plays on until `missing` names nothing.

@@ -10,6 +10,7 @@ mod costs;
 mod cpu;
 mod ending;
 mod excursions;
+mod journals;
 mod mischief;
 mod network;
 mod operator;
@@ -41,6 +42,7 @@ use self::{
     allowances::Usage,
     clients::Clients,
     commits::Commits,
+    journals::Journals,
     mischief::Mischief,
     network::Network,
     operator::Operator,
@@ -69,6 +71,7 @@ pub(crate) struct Simulation<'a> {
     operator: Operator,
     usage: Usage,
     trading: Option<Trading>,
+    journals: Journals,
     recorder: Recorder,
     complaints: Vec<String>,
     coverage: Coverage,
@@ -94,6 +97,7 @@ impl<'a> Simulation<'a> {
             operator: Operator::default(),
             usage: Usage::default(),
             trading: scenario.market.map(Trading::new),
+            journals: Journals::default(),
             recorder,
             complaints: Vec::new(),
             coverage: Coverage::new(),
@@ -126,6 +130,7 @@ impl<'a> Simulation<'a> {
         }
         self.play_until(self.scenario.quiet);
         self.settle();
+        self.audit_journals();
         self.read_back();
         self.audit_market();
 

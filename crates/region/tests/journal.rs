@@ -1,0 +1,255 @@
+//! What a journal lists, and what its reader is told when it can't go on from its cursor.
+
+mod kit;
+
+use kit::{town::*, *};
+use meridian_region::{Answer, Batch, Command, DealStep, Operation, Region};
+use meridian_world::{
+    DealPart, Edit, EditKind, EditKind::*, Editor, JournalCursor, JournalEdit, JournalEntry,
+    JournalRequest, ObjectId, Patch, Refusal, RegionId, Stamp, limits,
+};
+
+const AMPLE: u64 = 64 << 20;
+const CHEST: u64 = ADA + 1;
+
+fn ask(region: &mut Region, request: JournalRequest) -> Result<Vec<JournalEntry>, Refusal> {
+    let Answer::Journal(it) = serve_now(region, 0, Operation::Journal(request)) else { panic!() };
+    *it
+}
+
+fn read(region: &mut Region, after: Option<JournalCursor>) -> Vec<JournalEntry> {
+    ask(region, JournalRequest::Read(after)).unwrap()
+}
+
+fn town_with_journals() -> Town {
+    let mut town = Town { has_caps: false, ..Town::new() };
+    town.stage.regions.iter_mut().for_each(|it| _ = ask(it, JournalRequest::Keep(AMPLE)).unwrap());
+    town
+}
+
+/// All regions' edits of one object, in order.
+fn edits_of(town: &mut Town, id: u64) -> Vec<JournalEdit> {
+    let entries = town.stage.regions.iter_mut().flat_map(|it| read(it, None));
+    let mut edits = Vec::from_iter(entries.map(|it| it.edit.unwrap()).filter(|it| it.id.0 == id));
+    edits.sort_by_key(|it| (it.version, it.revision));
+    edits
+}
+
+fn story_of(town: &mut Town, id: u64) -> Vec<(EditKind, Editor)> {
+    edits_of(town, id).into_iter().map(|it| (it.kind, it.editor)).collect()
+}
+
+fn ada() -> Editor {
+    Editor::Player(Some("ada".into()))
+}
+
+fn gold(amount: u8) -> Patch {
+    let mut patch = Patch::of_private([(0, [amount])]);
+    patch.extras.get_or_insert_default().rules.is_for_avatar = true;
+    patch
+}
+
+/// A region that has the cup, and a journal of so many bytes.
+fn lone_region(bytes: u64) -> Region {
+    let mut region = Region::new(HOME, LAND);
+    serve_now(&mut region, 1, change(1, create_in(HOME)));
+    ask(&mut region, JournalRequest::Keep(bytes)).unwrap();
+    region
+}
+
+fn paint(region: &mut Region, sequences: impl IntoIterator<Item = u64>) {
+    for sequence in sequences {
+        serve_now(region, 1, change(sequence, property(0, &sequence.to_le_bytes().repeat(8))));
+    }
+}
+
+/// The version that each entry made, or 0 for a gap.
+fn versions(entries: &[JournalEntry]) -> Vec<u64> {
+    entries.iter().map(|it| it.edit.as_ref().map_or(0, |it| it.version.0)).collect()
+}
+
+#[test]
+fn a_life_is_listed_with_its_editors_and_without_what_was_refused_or_changed_nothing() {
+    let mut town = town_with_journals();
+    town.by(ADA, CHEST, create(101)).unwrap();
+    town.by(BOB, CHEST, Edit::Delete).unwrap_err();
+    town.service(CHEST, property(1, b"gilt"));
+    town.service(CHEST, property(1, b"gilt"));
+    town.by(ADA, CHEST, Edit::Delete).unwrap();
+    assert_eq!(
+        story_of(&mut town, CHEST),
+        [(Created, ada()), (Updated, Editor::Service), (Deleted, ada())]
+    );
+    let update = &edits_of(&mut town, CHEST)[1];
+    let values = [&update.before, &update.after]
+        .map(|it| it.as_ref().unwrap().data.extras().properties.get(1));
+    assert_eq!(values, [&b""[..], b"gilt"]);
+}
+
+#[test]
+fn a_burst_of_moves_ends_with_another_edit_another_writer_a_pause_or_a_border_and_avatars_have_none()
+ {
+    let mut town = town_with_journals();
+    town.by(ADA, CHEST, create(101)).unwrap();
+    for x_m in 102..110 {
+        [CHEST, ADA].into_iter().for_each(|id| town.by(ADA, id, go(x_m)).unwrap());
+    }
+    town.service(CHEST, Edit::Update(Patch::of_private([(0, b"key")])));
+    town.by(ADA, CHEST, go(108)).unwrap();
+    [110, 111].into_iter().for_each(|x_m| town.service(CHEST, go(x_m)));
+    let region = &mut town.stage.regions[0];
+    let later = meridian_region::Entry::encode(Stamp(region.stamp().0 + 5_000_000), &[]);
+    region.apply(&later, &mut meridian_region::Unheard);
+    [112, 1500, 1501, 1502].into_iter().for_each(|x_m| town.service(CHEST, go(x_m)));
+    let from = |it: &JournalEdit| (it.kind, it.before.as_ref().unwrap().pose.place.x / 1000);
+    let moves = Vec::from_iter(
+        edits_of(&mut town, CHEST)[1..].iter().map(from).filter(|it| it.0 != Updated),
+    );
+    assert_eq!(moves, [101, 109, 108, 111, 1500].map(|x_m| (Moved, x_m)));
+    assert_eq!(story_of(&mut town, ADA), []);
+}
+
+#[test]
+fn what_a_change_does_to_other_objects_is_listed_under_its_editor() {
+    let mut town = town_with_journals();
+    town.by(ADA, CHEST, create(101)).unwrap();
+    town.stage.hang(50, CHEST, 10).unwrap();
+    town.by(BOB, BOB, hang(CHEST, 0)).unwrap();
+    town.service(CHEST, Edit::DeleteWithChildren);
+    assert_eq!(story_of(&mut town, 50), [(Created, Editor::Service), (Deleted, Editor::Service)]);
+    let bob = Editor::Player(Some("bob".into()));
+    assert_eq!(story_of(&mut town, BOB), [(Updated, bob), (Updated, Editor::Service)]);
+    town.expire(BOB);
+    assert_eq!(story_of(&mut town, BOB)[2..], [(Deleted, Editor::World)]);
+}
+
+#[test]
+fn an_attachment_that_another_region_makes_names_the_player_who_asked() {
+    let mut town = town_with_journals();
+    town.service(50, create(1500));
+    town.by(ADA, ADA, hang(50, 0)).unwrap();
+    assert_eq!(story_of(&mut town, ADA), [(Updated, ada())]);
+}
+
+#[test]
+fn gold_is_listed_whether_its_player_is_logged_in_or_not_and_a_deal_by_its_id() {
+    let mut town = town_with_journals();
+    town.service(ADA, Edit::Update(gold(10)));
+    town.by(ADA, ADA, Edit::Delete).unwrap();
+    let part = DealPart { id: ObjectId(ADA), patch: gold(7), ..DealPart::default() };
+    let mut take = |step: DealStep| serve(&mut town.stage.regions, 0, Operation::Deal(step.into()));
+    let Answer::Dealt(pledged) = take(DealStep::Pledge("sale".into(), part)) else { panic!() };
+    let meridian_region::DealAnswer::Pledged(Ok(given)) = *pledged else { panic!() };
+    (0..2).for_each(|_| _ = take(DealStep::Honour("sale".into(), ObjectId(ADA), given)));
+    town.by(ADA, ADA, login(100)).unwrap();
+
+    let story = [
+        (Updated, Editor::Service),
+        (Deleted, ada()),
+        (Saved, Editor::Deal("sale".into())),
+        (Created, ada()),
+    ];
+    assert_eq!(story_of(&mut town, ADA), story);
+    let purse = |it: &JournalEdit| Some(it.after.as_ref()?.data.extras().rules.private.get(0)[0]);
+    let purses = Vec::from_iter(edits_of(&mut town, ADA).iter().map(purse));
+    assert_eq!(purses, [Some(10), None, Some(7), Some(7)]);
+}
+
+#[test]
+fn a_reader_goes_on_from_any_cursor_in_reads_of_a_bounded_size() {
+    let region = &mut lone_region(AMPLE);
+    paint(region, 2..3000);
+    let mut all = Vec::<JournalEntry>::new();
+    while let page @ [_, ..] = &read(region, all.last().map(|it| it.cursor))[..] {
+        assert!(page.len() < limits::JOURNAL_READ_BYTES / 128);
+        all.extend_from_slice(page);
+    }
+    assert_eq!(versions(&all), Vec::from_iter(2..3000));
+    for [last, next] in all.array_windows().take(300) {
+        assert_eq!(&read(region, Some(last.cursor))[0], next);
+    }
+}
+
+#[test]
+fn a_full_journal_keeps_its_size_and_its_newest_entries_and_tells_one_gap() {
+    let region = &mut lone_region(4096);
+    paint(region, 2..4);
+    let cursor = read(region, None)[0].cursor;
+    paint(region, 4..500);
+    let entries = read(region, Some(cursor));
+    let kept = entries.len() as u64 - 1;
+    assert!((10..32).contains(&kept), "{kept}");
+    assert_eq!(versions(&entries), Vec::from_iter([0].into_iter().chain(500 - kept..500)));
+    assert_eq!(read(region, None), entries);
+    assert_eq!(read(region, Some(entries[0].cursor)), entries[1..]);
+}
+
+#[test]
+fn a_region_that_was_put_back_tells_a_gap_though_it_has_used_the_same_numbers() {
+    let mut region = lone_region(AMPLE);
+    paint(&mut region, 2..4);
+    let old_copy = &mut region.clone();
+    paint(&mut region, 4..6);
+    let cursor = read(&mut region, None).last().unwrap().cursor;
+    assert_eq!(versions(&read(&mut old_copy.clone(), Some(cursor))), [0]);
+    elapse(old_copy, 1000);
+    (0..5).for_each(|_| _ = read(old_copy, None));
+    paint(old_copy, 4..8);
+    assert_eq!(versions(&read(old_copy, Some(cursor))), [0, 4, 5, 6, 7]);
+}
+
+#[test]
+fn a_forced_recovery_is_a_gap_in_the_journals_of_other_regions_too() {
+    let mut town = town_with_journals();
+    commit(&mut town.stage.regions[0], &Command::Recover { lineage: 1 << 32 });
+    [B, HOME].into_iter().for_each(|to| ship(&mut town.stage.regions, A, to));
+    for region in &mut town.stage.regions {
+        assert_eq!(versions(&read(region, None)), [0]);
+    }
+}
+
+#[test]
+fn a_journal_that_was_off_tells_a_gap_and_a_late_request_does_not_turn_it_off_again() {
+    let region = &mut lone_region(AMPLE);
+    paint(region, 2..4);
+    let cursor = read(region, None)[1].cursor;
+    let Command::Serve(off) = batch(0, [Operation::Journal(JournalRequest::Keep(0))]) else {
+        panic!()
+    };
+    let off = Command::Serve(Batch { sent: region.stamp(), ..off });
+    commit(region, &off);
+    assert_eq!(ask(region, JournalRequest::Read(Some(cursor))), Err(Refusal::NoJournal));
+    paint(region, 4..6);
+    ask(region, JournalRequest::Keep(AMPLE)).unwrap();
+    paint(region, 6..7);
+    commit(region, &off);
+    assert_eq!(versions(&read(region, Some(cursor))), [0, 6]);
+}
+
+#[test]
+fn a_snapshot_that_is_taken_in_parts_has_the_journal_as_it_was_at_the_start() {
+    let region = &mut lone_region(AMPLE);
+    for sequence in 2..1500 {
+        serve_now(region, 1, change(sequence, property(0, &[sequence as u8; 4000])));
+    }
+    let (before, mut parts) = (region.clone(), 1500..);
+    assert_eq!(region.begin_snapshot(), None);
+    let snapshot = std::iter::repeat_with(|| {
+        paint(region, parts.next());
+        region.continue_snapshot()
+    });
+    let snapshot = snapshot.flatten().next().unwrap();
+    assert!(parts.start > 1502 && Region::restore(&snapshot) == before);
+}
+
+#[test]
+fn a_bad_request_is_refused_by_name_and_changes_nothing() {
+    let region = &mut lone_region(AMPLE);
+    paint(region, 2..3);
+    let foreign = JournalCursor { region: RegionId(0), ..read(region, None)[0].cursor };
+    assert_eq!(ask(region, JournalRequest::Read(Some(foreign))), Err(Refusal::BadCursor));
+    for bytes in [1, 4095, AMPLE + 1] {
+        assert_eq!(ask(region, JournalRequest::Keep(bytes)), Err(Refusal::BadJournalSize));
+    }
+    assert_eq!(versions(&read(region, None)), [2]);
+}

@@ -1,0 +1,29 @@
+//! A client's requests to the regions' journals. A session keeps nothing of them, since the reader has the cursor.
+
+use meridian_access::{Grant, Role};
+use meridian_protocol::wire;
+use meridian_region::{Answer, Operation};
+use meridian_world::{JournalEntry, JournalRequest, Land, Refusal, RegionId};
+
+/// What to ask of the region that the client has named.
+pub(crate) fn admit(
+    asked: &wire::Journal,
+    grant: &Grant,
+    land: &Land,
+) -> Result<Operation, Refusal> {
+    // A journal shows every layer, and private properties, as a scan does.
+    if !grant.may_scan() {
+        return Err(Refusal::Forbidden);
+    }
+    let request = asked.asked()?;
+    if matches!(request, JournalRequest::Keep(_)) && grant.role != Role::Service {
+        return Err(Refusal::Forbidden);
+    }
+    request.validate(RegionId(asked.region), land)?;
+    Ok(Operation::Journal(request))
+}
+
+/// With no `answer`, the region has stopped.
+pub(crate) fn result_of(answer: Option<Answer>) -> Result<Vec<JournalEntry>, Refusal> {
+    if let Some(Answer::Journal(it)) = answer { *it } else { Err(Refusal::Unavailable) }
+}
