@@ -202,7 +202,11 @@ fn a_region_that_was_put_back_tells_a_gap_though_it_has_used_the_same_numbers() 
 fn a_forced_recovery_is_a_gap_in_the_journals_of_other_regions_too() {
     let mut town = town_with_journals();
     commit(&mut town.stage.regions[0], &Command::Recover { lineage: 1 << 32 });
-    [B, HOME].into_iter().for_each(|to| ship(&mut town.stage.regions, A, to));
+    for other in [B, HOME] {
+        ship(&mut town.stage.regions, A, other);
+        commit(&mut town.stage.regions[other.index()], &Command::Report);
+        ship(&mut town.stage.regions, A, other);
+    }
     for region in &mut town.stage.regions {
         assert_eq!(versions(&read(region, None)), [0]);
     }

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use meridian_world::{
-    EditKind, JournalEdit, JournalEntry, Object, ObjectId, Pose, Properties, RegionId, Version,
+    EditKind, Editor, JournalEdit, JournalEntry, Object, ObjectId, Pose, Properties, RegionId,
+    Version,
 };
 
 /// What readers took, and what it is judged by.
@@ -132,8 +133,15 @@ impl JournalRecord {
                     known.is_none_or(|it| it.as_ref().map(essence) == state.as_ref().map(essence))
                 }
             };
-            if !is_told {
-                return Err(format!("lacks the edit that led to version {version}: {state:?}"));
+            // A region's own step may take two versions, as when it puts an object down and ends its control.
+            let spans = |it: &&JournalEdit| {
+                let began = it.before.as_ref().map_or(version, |it| it.version);
+                it.editor == Editor::World && began < version && version < it.version
+            };
+            if !is_told && !edits.iter().any(spans) {
+                return Err(format!(
+                    "lacks the edit that led to {state:?} at version {version}, among {edits:?}"
+                ));
             }
             known = Some(state);
         }

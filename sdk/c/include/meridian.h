@@ -71,6 +71,9 @@ enum MeridianStatus
   MERIDIAN_STATUS_BAD_DEAL = 50,
   MERIDIAN_STATUS_IN_DEAL = 51,
   MERIDIAN_STATUS_DUPLICATE_DEAL = 52,
+  MERIDIAN_STATUS_NO_JOURNAL = 60,
+  MERIDIAN_STATUS_BAD_CURSOR = 61,
+  MERIDIAN_STATUS_BAD_JOURNAL_SIZE = 62,
   // For a reason that is newer than this library.
   MERIDIAN_STATUS_CLOSED = 100,
   MERIDIAN_STATUS_CLOSED_MALFORMED = 101,
@@ -186,6 +189,53 @@ enum MeridianEventKind
 typedef enum MeridianEventKind MeridianEventKind;
 #else
 typedef uint32_t MeridianEventKind;
+#endif // __STDC_VERSION__ >= 202311L
+#endif // __cplusplus
+
+// What an entry of a journal tells.
+enum MeridianEntryKind
+#if defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+  : uint32_t
+#endif // defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+ {
+  // Edits are missing here, or earlier ones may have been undone. The entry has only a cursor.
+  MERIDIAN_ENTRY_KIND_GAP = 0,
+  // For an avatar, that is a login.
+  MERIDIAN_ENTRY_KIND_CREATED = 1,
+  // More has changed than its place and rotation.
+  MERIDIAN_ENTRY_KIND_UPDATED = 2,
+  // It has begun to move or turn. Its next moves may have no entries, and an avatar's never have.
+  MERIDIAN_ENTRY_KIND_MOVED = 3,
+  // For an avatar, that is a logout.
+  MERIDIAN_ENTRY_KIND_DELETED = 4,
+  // What is saved for an avatar that is logged out has changed.
+  MERIDIAN_ENTRY_KIND_SAVED = 5,
+};
+#ifndef __cplusplus
+#if __STDC_VERSION__ >= 202311L
+typedef enum MeridianEntryKind MeridianEntryKind;
+#else
+typedef uint32_t MeridianEntryKind;
+#endif // __STDC_VERSION__ >= 202311L
+#endif // __cplusplus
+
+// Who made an edit.
+enum MeridianEditor
+#if defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+  : uint32_t
+#endif // defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+ {
+  // A region by itself, as when an avatar expires.
+  MERIDIAN_EDITOR_WORLD = 0,
+  MERIDIAN_EDITOR_SERVICE = 1,
+  MERIDIAN_EDITOR_PLAYER = 2,
+  MERIDIAN_EDITOR_DEAL = 3,
+};
+#ifndef __cplusplus
+#if __STDC_VERSION__ >= 202311L
+typedef enum MeridianEditor MeridianEditor;
+#else
+typedef uint32_t MeridianEditor;
 #endif // __STDC_VERSION__ >= 202311L
 #endif // __cplusplus
 
@@ -550,7 +600,25 @@ typedef struct MeridianRevocation {
   uint32_t layer;
 } MeridianRevocation;
 
-// All that one region stores.
+// One entry of a region's journal.
+typedef struct MeridianJournalEntry {
+  // Store it together with whatever the entry has led to. It has no more than 64 bytes.
+  const char *cursor;
+  MeridianEntryKind kind;
+  MeridianEditor by;
+  // The player's account, or the deal's id. Otherwise it is empty.
+  const char *name;
+  uint64_t id;
+  // One object's entries, from all regions, are in order by `version` and then by `revision`.
+  uint64_t version;
+  uint64_t revision;
+  // Null if it was created.
+  const struct MeridianObject *before;
+  // Null if it was deleted.
+  const struct MeridianObject *after;
+} MeridianJournalEntry;
+
+// All that one region stores, or else some of its journal.
 typedef struct MeridianScan {
   const struct MeridianObject *owned;
   size_t owned_count;
@@ -562,6 +630,9 @@ typedef struct MeridianScan {
   size_t away_count;
   const struct MeridianRevocation *revocations;
   size_t revocation_count;
+  // Only for `meridian_read_journal`.
+  const struct MeridianJournalEntry *journal;
+  size_t journal_count;
 } MeridianScan;
 
 // One thing that happened. The members that its kind doesn't set are zero, and `text` is empty.
@@ -773,6 +844,18 @@ MeridianStatus meridian_object_rules(const struct MeridianObject *object,
 
 // Makes the library hit a bug, in this call or on its own thread, to test that a game survives it.
 MeridianStatus meridian_test_panic(struct MeridianClient *client, bool on_its_thread);
+
+// For a service: has every region keep a journal of about so many bytes. 0 turns them off, and empties them.
+MeridianStatus meridian_keep_journal(struct MeridianClient *client,
+                                     uint64_t bytes_per_region,
+                                     uint64_t *request);
+
+// For a service or an operator: reads the next entries of a region's journal after `cursor`, or its first if that is null
+// or empty. They are in the answer's `scan->journal`. There are none only if the reader has caught up.
+MeridianStatus meridian_read_journal(struct MeridianClient *client,
+                                     uint32_t region,
+                                     const char *cursor,
+                                     uint64_t *request);
 
 // Calls the game's backend with up to 4,096 bytes. The answer has one service's reply as its `payload`.
 MeridianStatus meridian_call(struct MeridianClient *client,

@@ -238,6 +238,19 @@ namespace Meridian
         internal static extern Status meridian_test_panic(void* client, [MarshalAs(UnmanagedType.U1)] bool on_its_thread);
 
         /// <summary>
+        ///  For a service: has every region keep a journal of about so many bytes. 0 turns them off, and empties them.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "meridian_keep_journal", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status meridian_keep_journal(void* client, ulong bytes_per_region, ulong* request);
+
+        /// <summary>
+        ///  For a service or an operator: reads the next entries of a region's journal after `cursor`, or its first if that is null
+        ///  or empty. They are in the answer's `scan-&gt;journal`. There are none only if the reader has caught up.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "meridian_read_journal", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status meridian_read_journal(void* client, uint region, byte* cursor, ulong* request);
+
+        /// <summary>
         ///  Calls the game's backend with up to 4,096 bytes. The answer has one service's reply as its `payload`.
         /// </summary>
         [DllImport(__DllName, EntryPoint = "meridian_call", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
@@ -407,7 +420,7 @@ namespace Meridian
     }
 
     /// <summary>
-    ///  All that one region stores.
+    ///  All that one region stores, or else some of its journal.
     /// </summary>
     [StructLayout(LayoutKind.Sequential)]
     internal unsafe partial struct NativeScan
@@ -426,6 +439,11 @@ namespace Meridian
         public System.UIntPtr away_count;
         public Revocation* revocations;
         public System.UIntPtr revocation_count;
+        /// <summary>
+        ///  Only for `meridian_read_journal`.
+        /// </summary>
+        public NativeJournalEntry* journal;
+        public System.UIntPtr journal_count;
     }
 
     /// <summary>
@@ -449,6 +467,38 @@ namespace Meridian
         public float qz;
         public float qw;
         public float size_mm;
+    }
+
+    /// <summary>
+    ///  One entry of a region's journal.
+    /// </summary>
+    [StructLayout(LayoutKind.Sequential)]
+    internal unsafe partial struct NativeJournalEntry
+    {
+        /// <summary>
+        ///  Store it together with whatever the entry has led to. It has no more than 64 bytes.
+        /// </summary>
+        public byte* cursor;
+        public EntryKind kind;
+        public Editor by;
+        /// <summary>
+        ///  The player's account, or the deal's id. Otherwise it is empty.
+        /// </summary>
+        public byte* name;
+        public ulong id;
+        /// <summary>
+        ///  One object's entries, from all regions, are in order by `version` and then by `revision`.
+        /// </summary>
+        public ulong version;
+        public ulong revision;
+        /// <summary>
+        ///  Null if it was created.
+        /// </summary>
+        public NativeObject* before;
+        /// <summary>
+        ///  Null if it was deleted.
+        /// </summary>
+        public NativeObject* after;
     }
 
     /// <summary>
@@ -884,6 +934,51 @@ namespace Meridian
     }
 
     /// <summary>
+    ///  What an entry of a journal tells.
+    /// </summary>
+    public enum EntryKind : uint
+    {
+        /// <summary>
+        ///  Edits are missing here, or earlier ones may have been undone. The entry has only a cursor.
+        /// </summary>
+        Gap = 0,
+        /// <summary>
+        ///  For an avatar, that is a login.
+        /// </summary>
+        Created = 1,
+        /// <summary>
+        ///  More has changed than its place and rotation.
+        /// </summary>
+        Updated = 2,
+        /// <summary>
+        ///  It has begun to move or turn. Its next moves may have no entries, and an avatar's never have.
+        /// </summary>
+        Moved = 3,
+        /// <summary>
+        ///  For an avatar, that is a logout.
+        /// </summary>
+        Deleted = 4,
+        /// <summary>
+        ///  What is saved for an avatar that is logged out has changed.
+        /// </summary>
+        Saved = 5,
+    }
+
+    /// <summary>
+    ///  Who made an edit.
+    /// </summary>
+    public enum Editor : uint
+    {
+        /// <summary>
+        ///  A region by itself, as when an avatar expires.
+        /// </summary>
+        World = 0,
+        Service = 1,
+        Player = 2,
+        Deal = 3,
+    }
+
+    /// <summary>
     ///  The bits of a `MeridianReserved`'s `fields`.
     /// </summary>
     internal enum ReservedField : uint
@@ -957,6 +1052,9 @@ namespace Meridian
         BadDeal = 50,
         InDeal = 51,
         DuplicateDeal = 52,
+        NoJournal = 60,
+        BadCursor = 61,
+        BadJournalSize = 62,
         /// <summary>
         ///  For a reason that is newer than this library.
         /// </summary>

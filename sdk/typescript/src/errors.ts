@@ -67,8 +67,14 @@ const REFUSALS = {
   IN_DEAL: [51, "a deal that is under way has the object; read it and try again"],
   DUPLICATE_DEAL: [52, "a deal between other objects has been made with this id; choose another"],
   NO_JOURNAL: [60, "the region keeps no journal; a service must first turn that on"],
-  BAD_CURSOR: [61, "the cursor is not that of an entry in this region's journal; pass one as it was given"],
-  BAD_JOURNAL_SIZE: [62, "a region's journal keeps from 4,096 to 67,108,864 bytes, or 0 to turn it off"],
+  BAD_CURSOR: [
+    61,
+    "the cursor is not that of an entry in this region's journal; pass one as it was given",
+  ],
+  BAD_JOURNAL_SIZE: [
+    62,
+    "a region's journal keeps from 4,096 to 67,108,864 bytes, or 0 to turn it off",
+  ],
 } as const;
 
 const CLOSE_REASONS = {

@@ -38,7 +38,7 @@ export async function* follow(
   region: number,
   cursor?: string,
 ): AsyncGenerator<JournalEntry, never> {
-  for (let pauseMs = FIRST_PAUSE_MS; ; ) {
+  for (let pauseMs = FIRST_PAUSE_MS; ;) {
     const entries = await read(session, region, cursor).catch((error: RefusedError) => {
       if (error instanceof FullError || error.refusal === "UNAVAILABLE") return [];
       throw error;

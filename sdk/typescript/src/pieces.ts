@@ -25,7 +25,13 @@ export class Pieces {
   }
 
   /** Returns the whole answer, with its last page. */
-  addPage({ number, outcome, moreFollow, part, journal }: ScanPage): Answer<Scan | JournalEntry[]> | undefined {
+  addPage({
+    number,
+    outcome,
+    moreFollow,
+    part,
+    journal,
+  }: ScanPage): Answer<Scan | JournalEntry[]> | undefined {
     if (journal) return { number, outcome: journal };
     const pages = this.#pages.get(number) ?? [];
     this.#pages.delete(number);

@@ -226,7 +226,12 @@ export function scan(request: number, region: number): Encoded {
 }
 
 /** With `keepBytes` it sets the journal's size, and reads nothing. */
-export function journal(request: number, region: number, after: string, keepBytes?: number): Encoded {
+export function journal(
+  request: number,
+  region: number,
+  after: string,
+  keepBytes?: number,
+): Encoded {
   const asked = keepBytes === undefined ? bytes(3, utf8.encode(after)) : optional(4, keepBytes);
   return message(85, [...number(1, request), ...number(2, region), ...asked]);
 }

@@ -34,7 +34,17 @@ test("a journal names who did what, with the states before and after", PATIENCE,
   const entries = (await service.readJournal(0)) as JournalEdit[];
   const gold = (it: JournalEdit["after"]) => it?.privateProperties?.get(0)?.[0];
   assert.deepEqual(
-    entries.map((it) => [it.kind, it.id, it.version, it.revision, it.by, it.account, it.deal, gold(it.before), gold(it.after)]),
+    entries.map((it) => [
+      it.kind,
+      it.id,
+      it.version,
+      it.revision,
+      it.by,
+      it.account,
+      it.deal,
+      gold(it.before),
+      gold(it.after),
+    ]),
     [
       ["updated", ADA, 2, 0, "player", "ada", undefined, undefined, undefined],
       ["updated", ADA, 2, 1, "service", undefined, undefined, undefined, 20],
@@ -45,7 +55,10 @@ test("a journal names who did what, with the states before and after", PATIENCE,
   assert.deepEqual(await service.readJournal(0, cursor), []);
   await service.keepJournal(0);
   await service.keepJournal(SIZE);
-  assert.deepEqual((await service.readJournal(0, cursor)).map((it) => it.kind), ["gap"]);
+  assert.deepEqual(
+    (await service.readJournal(0, cursor)).map((it) => it.kind),
+    ["gap"],
+  );
 });
 
 test("readers that keep dying get each edit once, through a killed server", PATIENCE, async (t) => {
@@ -68,7 +81,10 @@ test("readers that keep dying get each edit once, through a killed server", PATI
     reader.close();
   }
   await writing;
-  assert.deepEqual(taken, Array.from({ length: 100 }, (_, at) => at + 1));
+  assert.deepEqual(
+    taken,
+    Array.from({ length: 100 }, (_, at) => at + 1),
+  );
 });
 
 test("a bad request to a journal is refused by name", PATIENCE, async (t) => {
@@ -78,8 +94,14 @@ test("a bad request to a journal is refused by name", PATIENCE, async (t) => {
   const cases: [() => Promise<unknown>, object][] = [
     [() => ada.keepJournal(0), refusal("FORBIDDEN")],
     [() => ada.readJournal(0), refusal("FORBIDDEN")],
-    ...[16, -1, NaN, 5000.5, 2 ** 40].map((it): [() => Promise<unknown>, object] => [() => service.keepJournal(it), refusal("BAD_JOURNAL_SIZE")]),
-    ...[-1, 0.5, 1e6, 2 ** 32].map((it): [() => Promise<unknown>, object] => [() => service.readJournal(it), refusal("OFF_LAND")]),
+    ...[16, -1, NaN, 5000.5, 2 ** 40].map((it): [() => Promise<unknown>, object] => [
+      () => service.keepJournal(it),
+      refusal("BAD_JOURNAL_SIZE"),
+    ]),
+    ...[-1, 0.5, 1e6, 2 ** 32].map((it): [() => Promise<unknown>, object] => [
+      () => service.readJournal(it),
+      refusal("OFF_LAND"),
+    ]),
     [() => service.readJournal(0, "yesterday"), refusal("BAD_CURSOR")],
     [() => service.readJournal(0, "1-2-3"), refusal("BAD_CURSOR")],
     [() => service.readJournal(0, "x".repeat(5e6)), refusal("BAD_CURSOR")],

@@ -322,7 +322,16 @@ test("requests to a journal, and its entries, are as the vectors say", () => {
   assert.ok(edit?.kind === "deleted");
   assert.deepEqual(
     { ...edit, before: edit.before?.version },
-    { kind: "deleted", cursor: "3-4-5", id: 7, version: 2, revision: 9, by: "player", account: "ada", before: 1 },
+    {
+      kind: "deleted",
+      cursor: "3-4-5",
+      id: 7,
+      version: 2,
+      revision: 9,
+      by: "player",
+      account: "ada",
+      before: 1,
+    },
   );
 });
 

@@ -13,7 +13,9 @@ for await (const entry of service.journal(region, cursors.get(region))) {
   cursors.set(region, entry.cursor);
   if (entry.kind === "gap") console.log("Some edits are missing");
   if (entry.kind === "deleted" && entry.id === chest) {
-    console.log(`${entry.account} deleted a chest of ${new TextDecoder().decode(entry.before?.data)}`);
+    console.log(
+      `${entry.account} deleted a chest of ${new TextDecoder().decode(entry.before?.data)}`,
+    );
     break;
   }
 }
