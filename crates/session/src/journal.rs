@@ -27,3 +27,20 @@ pub(crate) fn admit(
 pub(crate) fn result_of(answer: Option<Answer>) -> Result<Vec<JournalEntry>, Refusal> {
     if let Some(Answer::Journal(it)) = answer { *it } else { Err(Refusal::Unavailable) }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_operator_may_read_a_journal_but_only_a_service_may_set_its_size() {
+        let land = Land { columns: 1, rows: 1, region_side_mm: 1000 };
+        let allowed = [Role::Player, Role::Operator, Role::Service].map(|role| {
+            [JournalRequest::Read(None), JournalRequest::Keep(0)].map(|it| {
+                let asked = wire::Journal::new(1, RegionId(0), it);
+                admit(&asked, &Grant::new("ada", role), &land).is_ok()
+            })
+        });
+        assert_eq!(allowed, [[false, false], [true, false], [true, true]]);
+    }
+}

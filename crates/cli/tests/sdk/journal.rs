@@ -14,11 +14,6 @@ use crate::town::*;
 const AMPLE: u64 = 16 << 20;
 const CUP: ObjectId = ObjectId(10);
 
-fn with_role(town: &Town, role: &str) -> Config {
-    let avatar = if role == "player" { r#","avatar":1"# } else { "" };
-    Config { token: format!(r#"{{"sub":"ada","role":"{role}"{avatar}}}"#), ..town.config() }
-}
-
 fn region_of(client: &Client, place: Place) -> RegionId {
     client.world().land.region_at(place)
 }
@@ -79,13 +74,13 @@ async fn readers_that_keep_dying_get_each_edit_once_while_the_owner_is_killed() 
 }
 
 #[tokio::test]
-async fn only_services_and_operators_read_a_journal_and_only_services_turn_it_on() {
+async fn a_player_is_named_in_the_journal_but_may_not_read_it_and_bad_requests_are_refused() {
     let town = Town::start(1);
     let service = town.connect().await;
     let here = region_of(&service, HERE);
-    let operator = Client::connect(with_role(&town, "operator")).await.unwrap();
-    let (player, _news) = town.log_in_with(with_role(&town, "player"), ObjectId(1), HERE).await;
-    assert_eq!(operator.keep_journal(AMPLE).await, Err(Refusal::Forbidden.into()));
+    let token = r#"{"sub":"ada","role":"player","avatar":1}"#.into();
+    let (player, _news) =
+        town.log_in_with(Config { token, ..town.config() }, ObjectId(1), HERE).await;
     assert_eq!(player.keep_journal(AMPLE).await, Err(Refusal::Forbidden.into()));
     assert_eq!(service.keep_journal(16).await, Err(Refusal::BadJournalSize.into()));
     assert_eq!(service.journal(here, None).next().await, Some(Err(Refusal::NoJournal.into())));
@@ -94,7 +89,7 @@ async fn only_services_and_operators_read_a_journal_and_only_services_turn_it_on
     player.update(ObjectId(1), Patch::of_properties([(0, b"hat")])).await.unwrap();
     assert_eq!(player.read_journal(here, None).await, Err(Refusal::Forbidden.into()));
     let [JournalEntry { cursor, edit: Some(edit) }] =
-        &operator.read_journal(here, None).await.unwrap()[..]
+        &service.read_journal(here, None).await.unwrap()[..]
     else {
         panic!()
     };
