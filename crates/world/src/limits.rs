@@ -71,8 +71,10 @@ pub const KEPT_SCAN_BYTES: usize = 512 << 20;
 pub const CUT_PAGE_BYTES: usize = 512 << 10;
 /// A region's first page is small, so that a client can ask many regions at once before it knows their sizes.
 pub const FIRST_CUT_PAGE_BYTES: usize = 16 << 10;
-/// One read of a journal gives about this much, which is a millisecond of its owner's time at most.
+/// One read of a journal gives about this much, and about so many entries at most. Those take its owner a millisecond or two.
 pub const JOURNAL_READ_BYTES: usize = 128 << 10;
+/// See [`JOURNAL_READ_BYTES`].
+pub const JOURNAL_READ_ENTRIES: usize = 1000;
 
 // From a view to its client.
 

@@ -99,13 +99,14 @@ impl Pages {
         }
         let mut entries = Vec::from_iter((follows != after).then(|| entry(follows, None)));
         let mut bytes = 0;
-        while let Some((position, edit, size)) =
-            rest.next_if(|_| bytes < limits::JOURNAL_READ_BYTES)
-        {
+        for (position, edit, size) in rest.take(limits::JOURNAL_READ_ENTRIES) {
             // One gap says as much as several in a row.
             entries.pop_if(|last| last.edit.is_none() && edit.is_none());
             entries.push(entry(position, edit));
             bytes += size;
+            if bytes >= limits::JOURNAL_READ_BYTES {
+                break;
+            }
         }
         (entries, bytes)
     }
