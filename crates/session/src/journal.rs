@@ -2,8 +2,8 @@
 
 use meridian_access::{Grant, Role};
 use meridian_protocol::wire;
-use meridian_region::{Answer, Operation};
-use meridian_world::{JournalEntry, JournalRequest, Land, Refusal, RegionId};
+use meridian_region::Operation;
+use meridian_world::{JournalRequest, Land, Refusal, RegionId};
 
 /// What to ask of the region that the client has named.
 pub(crate) fn admit(
@@ -21,11 +21,6 @@ pub(crate) fn admit(
     }
     request.validate(RegionId(asked.region), land)?;
     Ok(Operation::Journal(request))
-}
-
-/// With no `answer`, the region has stopped.
-pub(crate) fn result_of(answer: Option<Answer>) -> Result<Vec<JournalEntry>, Refusal> {
-    if let Some(Answer::Journal(it)) = answer { *it } else { Err(Refusal::Unavailable) }
 }
 
 #[cfg(test)]
