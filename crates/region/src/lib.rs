@@ -65,6 +65,7 @@ mod id_order;
 mod id_table;
 mod inheritance;
 mod journal;
+mod light_records;
 mod line;
 mod locks;
 mod merged;

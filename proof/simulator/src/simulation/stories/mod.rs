@@ -27,6 +27,7 @@ mod revocations;
 mod slow_disks;
 mod slow_links;
 mod slow_servers;
+mod stolen_cpu;
 mod stopped_regions;
 mod transfers;
 mod views;
