@@ -94,12 +94,7 @@ pub fn run(args: &Args) -> Result<()> {
         let spent = [
             encoding,
             time_cold(&mut swept, || is_sound = Command::is_sound(&commands, &land)),
-            time_cold(&mut swept, || {
-                let (newly_reaches, mut rest) = (publisher.newly_reaches(REGION), &commands[..]);
-                while !rest.is_empty() {
-                    black_box(owner.appraise_first(&mut rest, Some(&newly_reaches)));
-                }
-            }),
+            time_cold(&mut swept, || appraise(&commands, &owner, &mut publisher)),
             time_cold(&mut swept, || {
                 let mut published = Published(publisher.edition(REGION));
                 owner.apply(&entry, &mut published);
@@ -141,12 +136,23 @@ pub fn run(args: &Args) -> Result<()> {
     );
     println!("{:6.1} bytes a change in the log", log_bytes as f64 / changes as f64);
     times.report();
-    let mut snapshot = Vec::new();
-    let took = time_cold(&mut swept, || snapshot = owner.snapshot());
-    let (ms, mb) = (took.as_secs_f64() * 1e3, snapshot.len() as f64 / 1e6);
-    println!("{ms:6.1} ms on one thread: a snapshot of {mb:.1} MB");
+    report_snapshot(&owner, &mut swept);
     report_backfill(&world, &owner, helper.mirror.object_count(), &mut swept);
     Ok(())
+}
+
+fn appraise(mut commands: &[u8], region: &Region, publisher: &mut Publisher) {
+    let newly_reaches = publisher.newly_reaches(REGION);
+    while !commands.is_empty() {
+        black_box(region.appraise_first(&mut commands, Some(&newly_reaches)));
+    }
+}
+
+fn report_snapshot(region: &Region, swept: &mut [u8]) {
+    let mut snapshot = Vec::new();
+    let took = time_cold(swept, || snapshot = region.snapshot());
+    let (ms, mb) = (took.as_secs_f64() * 1e3, snapshot.len() as f64 / 1e6);
+    println!("{ms:6.1} ms on one thread: a snapshot of {mb:.1} MB");
 }
 
 fn add_audience(args: &Args, publisher: &mut Publisher, region: &Region) {
