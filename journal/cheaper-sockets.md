@@ -27,7 +27,7 @@ In 119a7ebb rustls again hands over the keys, by its interface for kernels, and 
 It is the code of f43861c4, with three changes. A key is replaced at the limit that rustls gives for its suite. More than 32 records in a row that bring no data end the connection. And a sealed record must show the kind of data.
 The tests hold both ends to rustls's own records, with every suite.
 
-We didn't try aws-lc's AVX-512 code. The cipher is 4% of a front, and the machine on which the concert is judged has no AVX-512.
+We didn't try aws-lc's AVX-512 code. The cipher is 4% of a front, and the EPYC of these runs has no AVX-512.
 
 ## Witnesses decode after the run
 
