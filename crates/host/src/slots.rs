@@ -87,7 +87,7 @@ impl Slots {
         }
         self.closed_at = now;
         // A write waits only once, or slots that close on every hop would keep it from the disk.
-        if !self.is_hurried(now) && !is_write_due && !meridian_mesh::sw("nowait") {
+        if !self.is_hurried(now) && !is_write_due {
             // Other servers close their slots now too, and their entries can share the fsync.
             self.writes_at.get_or_insert(now.next_beat(timing::HOP, Duration::ZERO));
         }

@@ -28,4 +28,4 @@ pub use pacemaker::Pacemaker;
 pub use packet::{Envelope, Packet, Payload};
 pub use presence::{Health, Presence, WallClock};
 pub use seating::{CrowdPart, Division, Occupancy, Piece, Seats, Share};
-pub use supply::{Supply, sw};
+pub use supply::Supply;

@@ -204,7 +204,7 @@ impl<M: Payload> Peer<M> {
     /// Whether its next envelope is to wait for a later tick.
     pub fn is_held(&self, now: Moment) -> bool {
         let ignored = self.ignored_since.map_or(Duration::ZERO, |then| now - then);
-        !crate::sw("nogather") && ignored > timing::HEARTBEAT + self.round_trip.allowance()
+        ignored > timing::HEARTBEAT + self.round_trip.allowance()
             && now - self.sent_at < LONGEST_HOLD.min(ignored / SILENCE_PER_HOLD)
     }
 

@@ -30,8 +30,3 @@ impl Supply {
         3 * speed(self) >= 4 * speed(other)
     }
 }
-/// TRIAL
-pub fn sw(name: &str) -> bool {
-    static ON: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("SW").unwrap_or_default());
-    ON.split(',').any(|it| it == name)
-}

@@ -17,11 +17,6 @@ const MOST_PUT_OFF: u32 = 2;
 /// A slow server's step serves one more beat for each such span since the last, so other work can't crowd frames out.
 const LONGEST_BEAT: Duration = Duration::from_millis(400);
 
-/// TRIAL
-pub fn first_look() -> Duration {
-    if meridian_mesh::sw("look") { Duration::from_millis(7) } else { timing::FIRST_LOOK }
-}
-
 /// All its moments are the steady clock's.
 pub(crate) struct Cadence {
     step: Duration,
@@ -117,7 +112,7 @@ pub(crate) fn slowdown_of_clock(load: Load) -> f32 {
 impl Cadence {
     pub fn new(now: Moment, step: Duration) -> Self {
         let beat = now.next_beat(step, Duration::ZERO);
-        let look = beat + first_look();
+        let look = beat + timing::FIRST_LOOK;
         Self {
             step,
             beat,
@@ -172,11 +167,11 @@ impl Cadence {
         let is_awaited = |it: &Streak| {
             load < Load::FULL && it.beats >= STEADY_BEATS && it.last_beat + self.step == self.beat
         };
-        let last_look = self.beat + if meridian_mesh::sw("last") && now >= self.late_until { Duration::from_millis(13) } else { timing::LAST_LOOK };
+        let last_look = self.beat + timing::LAST_LOOK;
         if now < last_look && now < self.late_until {
             self.look = last_look;
         } else if now < last_look && self.publishers.values().any(is_awaited) {
-            self.look = last_look.min(if meridian_mesh::sw("look") { now.next_beat(timing::HOP / 2, Duration::ZERO) } else { now.next_beat(timing::HOP, timing::HOP / 2) });
+            self.look = last_look.min(now.next_beat(timing::HOP, timing::HOP / 2));
         } else {
             return true;
         }
@@ -185,7 +180,7 @@ impl Cadence {
 
     /// A step begins, and the front's last began at `cued`. It stands for all the beats whose first looks have passed.
     pub fn begin(&mut self, now: Moment, cued: Moment) -> Stride {
-        let missed = (micros(now - (self.beat + first_look())) / micros(self.step)) as u32;
+        let missed = (micros(now - (self.beat + timing::FIRST_LOOK)) / micros(self.step)) as u32;
         let front_lateness = Some(cued - self.beat).filter(|it| *it < self.step);
         let lateness = (now - self.look) + front_lateness.unwrap_or_default();
         let is_cued = self.cued.replace(cued) != Some(cued) || cued >= self.beat;
@@ -196,7 +191,7 @@ impl Cadence {
         let served = self.beat + self.step * missed;
         self.publishers.retain(|_, it| it.last_beat + self.step >= served);
         (self.began, self.beat) = (now, served + self.step);
-        self.look = self.beat + first_look();
+        self.look = self.beat + timing::FIRST_LOOK;
         stride
     }
 }

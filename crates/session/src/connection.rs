@@ -234,7 +234,7 @@ impl<O: Outlet> Connection<O> {
         if let Stage::Session(_) = &self.stage {
             self.line.set_patience(policy.silence);
             self.line.note_silent_steps(rested.into());
-            let rounds = policy.round.filter(|_| !meridian_mesh::sw("nonews")).map(|round| (round, stretch));
+            let rounds = policy.round.map(|round| (round, stretch));
             self.line.end_step(now, self.steps_between_frames(me), rounds, buffer);
         }
     }

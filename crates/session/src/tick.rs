@@ -27,7 +27,7 @@ pub(crate) fn steps_per_tick(
     // The change may come from the farthest writer, wherever the viewer is.
     let outside = timing::FARTHEST_ROUND_TRIP / 2 + round_trip.min(timing::FARTHEST_ROUND_TRIP) / 2;
     let is_poor = (1..LEAST_BUDGET_FOR_SPARE_BYTES_PER_S).contains(&budget_bytes_per_s);
-    let spare = if is_confirmed && !is_poor { timing::TIME_TO_SPARE * (1 + u32::from(meridian_mesh::sw("tick"))) } else { Duration::ZERO };
+    let spare = if is_confirmed && !is_poor { timing::TIME_TO_SPARE } else { Duration::ZERO };
     let wait = timing::DEADLINE - timing::TIME_INSIDE - spare - outside;
     let allowed = 1 + wait.div_duration_f32(config.step_length()) as u32;
     // A distant viewer's moves arrive out of order with those of what it sees, so for part of each
