@@ -1,16 +1,18 @@
-//! Picks one seat's items out of a list that a whole party shares.
-
-use bytemuck::{Pod, cast_slice, cast_slice_mut};
+//! Which items of a list that a whole party shares are for each seat.
 
 use crate::{
-    SEATS, Seat, Seats,
+    SEATS, Seat, Seats, each_seat,
     lanes::{Lanes, with_lanes},
     mask::WORD,
 };
 
-/// Which seats each item of a list is for. A seat reads one byte for each item, and not a word.
+/// Each seat's items, one bit each.
 #[derive(Debug, Default)]
-pub struct Sieve([Vec<[u8; WORD]>; SEATS / 8]);
+pub struct Sieve {
+    /// By seat, and then by chunk.
+    words: Vec<u64>,
+    chunks: usize,
+}
 
 impl Sieve {
     /// A list's length must be a multiple of this.
@@ -20,38 +22,25 @@ impl Sieve {
     pub fn fill(&mut self, seats: &[Seats], audience: Seats) {
         let (chunks, rest) = seats.as_chunks::<WORD>();
         assert!(rest.is_empty(), "a list has whole chunks");
-        with_lanes!(_lanes => for (number, plane) in self.0.iter_mut().enumerate() {
-            if audience.to_le_bytes()[number] == 0 {
-                continue;
-            }
-            plane.resize(plane.len().max(chunks.len()), [0; WORD]);
-            for (bytes, seats) in plane.iter_mut().zip(chunks) {
-                let mut own = [0; WORD];
+        self.chunks = chunks.len();
+        self.words.resize(self.words.len().max(SEATS * chunks.len()), 0);
+        with_lanes!(lanes => for (number, audience) in audience.to_le_bytes().into_iter().enumerate() {
+            for (chunk, seats) in chunks.iter().enumerate().filter(|_| audience != 0) {
+                let mut bytes = [0; WORD];
                 for at in 0..WORD {
-                    own[at] = (seats[at] >> (8 * number)) as u8;
+                    bytes[at] = (seats[at] >> (8 * number)) as u8;
                 }
-                *bytes = own;
+                for bit in each_seat(audience.into()) {
+                    self.words[(8 * number + bit) * chunks.len() + chunk] =
+                        lanes.bytes_having(1 << bit, bytes);
+                }
             }
         });
     }
 
-    /// The `items` for one `seat` of that audience. They are copied into `room`. An item has eight bytes.
-    pub fn select<'a, T: Pod>(&self, seat: Seat, items: &[T], room: &'a mut Vec<T>) -> &'a [T] {
-        room.resize(room.len().max(items.len()), T::zeroed());
-        let count = self.select_words(seat, cast_slice(items), cast_slice_mut(room));
-        &room[..count]
-    }
-
-    fn select_words(&self, seat: Seat, items: &[[u64; WORD]], to: &mut [u64]) -> usize {
-        let (plane, bit) = (&self.0[seat / 8][..items.len()], 1 << (seat % 8));
-        with_lanes!(lanes => {
-            let mut count = 0;
-            for (&bytes, items) in plane.iter().zip(items) {
-                let bits = lanes.bytes_having(bit, bytes);
-                lanes.pick_words(bits, items, to[count..].first_chunk_mut().expect("there is room"));
-                count += bits.count_ones() as usize;
-            }
-            count
-        })
+    /// The items for one seat of that audience, as a word for each chunk.
+    #[inline(always)]
+    pub fn of(&self, seat: Seat) -> &[u64] {
+        &self.words[seat * self.chunks..][..self.chunks]
     }
 }

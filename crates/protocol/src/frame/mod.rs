@@ -13,6 +13,7 @@ mod bytes;
 mod enter;
 mod events;
 mod extras;
+mod joiner;
 mod lists;
 mod members;
 mod predictor;
@@ -25,11 +26,10 @@ mod symbol;
 mod tests;
 mod turns;
 mod update;
-#[cfg(target_arch = "x86_64")]
-mod wide_join;
 mod writer;
 
 pub use bits::Piece;
+pub use joiner::Tray;
 pub use events::{append_events, event_bytes};
 pub use predictor::Predictor;
 pub use properties::Values;

@@ -4,7 +4,8 @@ use prost::encoding::encode_varint;
 
 use super::{
     Writer,
-    bits::{Joiner, Piece},
+    bits::Piece,
+    joiner::{Joiner, Tray},
     symbol::Kind,
 };
 
@@ -31,6 +32,7 @@ pub struct Turns<'a> {
 const HEAD: [u8; 3] = [KIND as u8, 0, 0];
 
 impl<'a> Turns<'a> {
+    #[inline]
     pub(super) fn new(frame: &'a mut Vec<u8>, news_at: usize) -> Self {
         let start = frame.len();
         frame.extend_from_slice(&HEAD);
@@ -38,7 +40,7 @@ impl<'a> Turns<'a> {
     }
 
     /// Starts a turn of a list, which is emptied first if `is_reset`.
-    #[inline]
+    #[inline(always)]
     pub fn begin(&mut self, list: u8, is_reset: bool) {
         assert!(usize::from(list) < LISTS, "a client has no list {list}");
         let head = list + u8::from(is_reset) * RESETS_LIST;
@@ -48,17 +50,24 @@ impl<'a> Turns<'a> {
     /// Adds symbols to the turn. In all it needs one for each entry, besides its insertions.
     #[inline]
     pub fn extend(&mut self, pieces: &[Piece]) {
-        self.joiner.extend_from_slice(pieces);
+        pieces.iter().for_each(|&piece| self.joiner.push(piece));
+    }
+
+    /// The same for those pieces of a tray whose bits are set in `chosen`.
+    #[inline(always)]
+    pub fn pick(&mut self, chosen: u64, tray: &Tray) {
+        self.joiner.pick(chosen, tray);
     }
 
     /// Ends the turn.
-    #[inline]
+    #[inline(always)]
     pub fn end(&mut self) {
         self.joiner.push(Kind::End.piece());
     }
 
     /// Ends the turns, of whose symbols at least `news` are sure to be updates.
     /// Only other extensions may be written after them.
+    #[inline(always)]
     pub fn finish(self, news: usize) -> Writer<'a> {
         let Self { joiner, news_at, start, .. } = self;
         let frame = joiner.finish();

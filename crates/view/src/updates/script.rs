@@ -1,7 +1,7 @@
 //! One turn of a [list](crate::updates::lists) for a whole row: pieces of symbols, each with the seats that get it.
 
-use meridian_index::{Seat, Seats, Sieve};
-use meridian_protocol::frame::{Piece, Turns};
+use meridian_index::{Seat, Seats, Sieve, accelerated};
+use meridian_protocol::frame::{Piece, Tray, Turns};
 
 /// A [`Pen`] may speak of so many objects.
 pub(crate) const BATCH: usize = 32;
@@ -15,6 +15,8 @@ pub(crate) struct Script {
     pieces: Vec<Piece>,
     seats: Vec<Seats>,
     written: Written,
+    /// Both again, once it is sealed, as frames read them.
+    trays: Vec<Tray>,
     sieve: Sieve,
     /// The seats that must empty their lists first.
     restarters: Seats,
@@ -64,6 +66,16 @@ impl Script {
         let padded = pieces.next_multiple_of(Sieve::CHUNK);
         self.seats[std::mem::replace(pieces, padded)..padded].fill(0);
         self.sieve.fill(&self.seats[..padded], audience);
+        let chunks = self.pieces[..padded].as_chunks().0;
+        self.trays.resize(self.trays.len().max(chunks.len()), Tray::EMPTY);
+        accelerated(
+            #[inline(always)]
+            || {
+                for (tray, pieces) in self.trays.iter_mut().zip(chunks) {
+                    tray.fill(pieces);
+                }
+            },
+        );
         self.restarters = audience & !followers;
         audience
     }
@@ -77,11 +89,13 @@ impl Script {
     }
 
     /// Appends one seat's turn, if it has one.
-    #[inline]
-    pub fn write(&self, seat: Seat, turns: &mut Turns, room: &mut Vec<Piece>) {
+    #[inline(always)]
+    pub fn write(&self, seat: Seat, turns: &mut Turns) {
         if self.is_for(seat) {
             turns.begin(self.list, self.restarters >> seat & 1 == 1);
-            turns.extend(self.sieve.select(seat, &self.pieces[..self.written.pieces], room));
+            for (&chosen, tray) in self.sieve.of(seat).iter().zip(&self.trays) {
+                turns.pick(chosen, tray);
+            }
             turns.end();
         }
     }
