@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use meridian_index::{
-    Candidates, Errands, Eye, Key, Look, Mask, Order, SEATS, Seat, Seats, Slot, Wish, prefetch,
+    Candidates, Eye, Key, Look, Mask, Order, SEATS, Seat, Seats, Slot, Wish, prefetch,
 };
 use meridian_world::{ObjectId, RegionId, Stamp, Viewpoint};
 
@@ -32,7 +32,6 @@ pub struct Scratch {
     pub(crate) awaited: Awaited,
     pub(crate) audible: Audible,
     pub(crate) missed: Vec<Key>,
-    pub(crate) errands: Errands,
     /// It is taken out while it is in use.
     desk: Option<Box<Desk>>,
     guests_row: Row,
@@ -210,6 +209,13 @@ impl Turn<'_> {
         let Self { view, desk, scratch, out } = self;
         let count = items.len();
         for at in 0..count {
+            // The row's work has pushed its viewers out of the cache again.
+            items.get_mut(at + 2).into_iter().for_each(|later| prefetch::<Viewer>(later.as_mut()));
+            if let Some(next) = items.get_mut(at + 1).map(T::as_mut) {
+                next.ration.prefetch_oldest();
+                view.expect_place_of(next);
+            }
+            let item = &mut items[at];
             // In two stages, since an entry must be read to find the rest of its object.
             let moves = |ahead: usize| {
                 desk.sheets[..count]
@@ -217,16 +223,8 @@ impl Turn<'_> {
                     .filter(|it| it.stand.is_some())
                     .map(|it| &it.moves)
             };
-            let errands = &mut scratch.errands;
-            errands.finish();
-            moves(1).into_iter().for_each(|next| view.expect_moves(next, errands));
-            if let Some(next) = items.get_mut(at + 1).map(T::as_mut) {
-                next.ration.prefetch_oldest();
-                next.avatar_key.into_iter().for_each(|key| errands.add(view.objects.entry(key)));
-            }
-            moves(2).into_iter().for_each(|later| view.expect_entries(later, errands));
-            items.get_mut(at + 2).into_iter().for_each(|later| errands.add::<Viewer>(later.as_mut()));
-            let item = &mut items[at];
+            moves(2).into_iter().for_each(|later| view.expect_entries(later));
+            moves(1).into_iter().for_each(|next| view.expect_moves(next));
             let sheet = &mut desk.sheets[at];
             let Sheet { seat, ref mut moves, since, .. } = *sheet;
             scratch.frames.clear();

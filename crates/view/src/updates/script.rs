@@ -1,6 +1,6 @@
 //! One turn of a [list](crate::updates::lists) for a whole row: pieces of symbols, each with the seats that get it.
 
-use meridian_index::{Errands, Seat, Seats, Sieve, accelerated};
+use meridian_index::{Seat, Seats, Sieve, accelerated};
 use meridian_protocol::frame::{Piece, Tray, Turns};
 
 /// A [`Pen`] may speak of so many objects.
@@ -90,11 +90,10 @@ impl Script {
 
     /// Appends one seat's turn, if it has one.
     #[inline(always)]
-    pub fn write(&self, seat: Seat, turns: &mut Turns, errands: &mut Errands) {
+    pub fn write(&self, seat: Seat, turns: &mut Turns) {
         if self.is_for(seat) {
             turns.begin(self.list, self.restarters >> seat & 1 == 1);
             for (&chosen, tray) in self.sieve.of(seat).iter().zip(&self.trays) {
-                errands.run_one();
                 turns.pick(chosen, tray);
             }
             turns.end();
