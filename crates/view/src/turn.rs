@@ -5,6 +5,7 @@ use std::ops::Range;
 use meridian_index::{
     Candidates, Eye, Key, Look, Mask, Order, SEATS, Seat, Seats, Slot, Wish, prefetch,
 };
+use meridian_protocol::frame::Piece;
 use meridian_world::{ObjectId, RegionId, Stamp, Viewpoint};
 
 use crate::{
@@ -32,6 +33,7 @@ pub struct Scratch {
     pub(crate) awaited: Awaited,
     pub(crate) audible: Audible,
     pub(crate) missed: Vec<Key>,
+    pub(crate) pieces: Vec<Piece>,
     /// It is taken out while it is in use.
     desk: Option<Box<Desk>>,
     guests_row: Row,

@@ -4,15 +4,29 @@
 //! the frame's last eight bytes. So there is no branch, and each piece waits for the one before for only two instructions.
 
 use super::bits::Piece;
+#[cfg(target_arch = "x86_64")]
+use super::wide_join::Wide;
 
 /// Pieces that are laid out for many frames, each of which [picks](super::Turns::pick) its own.
+#[derive(Debug)]
+pub struct Trays {
+    /// Some may be left over from earlier pieces.
+    trays: Vec<Tray>,
+    #[cfg(target_arch = "x86_64")]
+    wide: Option<Wide>,
+}
+
 #[derive(Clone, Copy, Debug)]
 #[repr(align(64))]
-pub struct Tray {
-    /// Each one's bits, at the top of a word.
-    tops: [u64; Self::PIECES],
-    /// Their counts, [doubled](doubled).
+pub(super) struct Tray {
+    /// For a wide join, the pieces as they are. Otherwise each one's bits, at the top of a word.
+    pub words: [u64; Self::PIECES],
+    /// Their counts, [doubled](doubled). A wide join needs none.
     counts: [u32; Self::PIECES],
+}
+
+impl Tray {
+    pub const PIECES: usize = u64::BITS as usize;
 }
 
 /// All the pieces of a tray take fewer bytes.
@@ -27,17 +41,34 @@ fn doubled(count: u32) -> u32 {
     count | count << (TO_BYTES - 3)
 }
 
-impl Tray {
-    /// How many it has.
-    pub const PIECES: usize = u64::BITS as usize;
-    /// One with no bits at all.
-    pub const EMPTY: Self = Self { tops: [0; _], counts: [0; _] };
+impl Trays {
+    /// How many pieces one word chooses among.
+    pub const CHUNK: usize = Tray::PIECES;
+
+    /// With no pieces yet. They are joined with AVX-512 if that `is_allowed`, and the processor has it.
+    #[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables, reason = "it has none"))]
+    pub fn new(is_allowed: bool) -> Self {
+        Self {
+            trays: Vec::new(),
+            #[cfg(target_arch = "x86_64")]
+            wide: Wide::detect().filter(|_| is_allowed),
+        }
+    }
 
     /// Takes these in place of those that it has.
     #[inline(always)]
-    pub fn fill(&mut self, pieces: &[Piece; Self::PIECES]) {
-        for (at, piece) in pieces.iter().enumerate() {
-            (self.tops[at], self.counts[at]) = (top(*piece), doubled(piece.bit_count()));
+    pub fn fill(&mut self, chunks: &[[Piece; Self::CHUNK]]) {
+        let empty = Tray { words: [0; _], counts: [0; _] };
+        self.trays.resize(self.trays.len().max(chunks.len()), empty);
+        for (tray, pieces) in self.trays.iter_mut().zip(chunks) {
+            #[cfg(target_arch = "x86_64")]
+            if self.wide.is_some() {
+                tray.words = bytemuck::cast(*pieces);
+                continue;
+            }
+            for (at, piece) in pieces.iter().enumerate() {
+                (tray.words[at], tray.counts[at]) = (top(*piece), doubled(piece.bit_count()));
+            }
         }
     }
 }
@@ -68,8 +99,19 @@ impl<'a> Joiner<'a> {
     }
 
     #[inline(always)]
-    pub fn pick(&mut self, chosen: u64, tray: &Tray) {
-        self.join(chosen, |at| (tray.tops[at], tray.counts[at]));
+    #[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables, clippy::ptr_arg, reason = "it needs no room"))]
+    pub fn pick(&mut self, chosen: &[u64], trays: &Trays, room: &mut Vec<Piece>) {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(wide) = trays.wide {
+            let carried = self.last.unbounded_shr(u64::BITS - self.end as u32 % 8);
+            self.end = wide.join(self.frame, (self.end, carried), (chosen, &trays.trays), room);
+            let last = self.frame[..self.end.div_ceil(8)].last_chunk().expect("it has grown");
+            self.last = u64::from_le_bytes(*last) << (self.end.wrapping_neg() % 8);
+            return;
+        }
+        for (&chosen, tray) in chosen.iter().zip(&trays.trays) {
+            self.join(chosen, |at| (tray.words[at], tray.counts[at]));
+        }
     }
 
     #[inline(always)]
@@ -110,23 +152,25 @@ mod tests {
 
     proptest! {
         #[test]
-        fn pieces_are_joined_as_if_bit_by_bit(
+        fn pieces_are_joined_as_if_bit_by_bit_on_any_processor(
             pieces in vec((any::<u64>(), prop_oneof![0..4_u32, 0..=56_u32, Just(56)]), Tray::PIECES),
             choices in vec(prop_oneof![any::<u64>(), Just(0), Just(u64::MAX)], 0..6),
             is_longest: bool,
+            is_wide: bool,
         ) {
             let pieces: [Piece; Tray::PIECES] = std::array::from_fn(|at| {
                 let count = if is_longest { Piece::MOST_BITS } else { pieces[at].1 };
                 Piece::new(low_bits(pieces[at].0, count), count)
             });
-            let (mut frame, mut tray, mut joined) = (vec![0xA5; 8], Tray::EMPTY, Vec::new());
-            tray.fill(&pieces);
+            let (mut frame, mut trays, mut joined) = (vec![0xA5; 8], Trays::new(is_wide), Vec::new());
+            trays.fill(&[pieces; 2]);
             let mut joiner = Joiner::new(&mut frame);
             for (&chosen, &single) in choices.iter().zip(&pieces) {
                 joiner.push(single);
-                joiner.pick(chosen, &tray);
+                joiner.pick(&[chosen; 2], &trays, &mut Vec::new());
                 joined.push(single);
-                joined.extend((0..Tray::PIECES).filter(|at| chosen >> at & 1 == 1).map(|at| pieces[at]));
+                let picked = (0..Tray::PIECES).filter(|at| chosen >> at & 1 == 1).map(|at| pieces[at]);
+                joined.extend(picked.clone().chain(picked));
             }
             joiner.finish();
             let bits = joined.iter().flat_map(|it| (0..it.bit_count()).map(|at| it.bits() >> at & 1));

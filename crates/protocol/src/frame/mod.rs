@@ -26,10 +26,12 @@ mod symbol;
 mod tests;
 mod turns;
 mod update;
+#[cfg(target_arch = "x86_64")]
+mod wide_join;
 mod writer;
 
 pub use bits::Piece;
-pub use joiner::Tray;
+pub use joiner::Trays;
 pub use events::{append_events, event_bytes};
 pub use predictor::Predictor;
 pub use properties::Values;

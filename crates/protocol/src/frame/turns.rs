@@ -5,7 +5,7 @@ use prost::encoding::encode_varint;
 use super::{
     Writer,
     bits::Piece,
-    joiner::{Joiner, Tray},
+    joiner::{Joiner, Trays},
     symbol::Kind,
 };
 
@@ -53,10 +53,10 @@ impl<'a> Turns<'a> {
         pieces.iter().for_each(|&piece| self.joiner.push(piece));
     }
 
-    /// The same for those pieces of a tray whose bits are set in `chosen`.
+    /// The same for those pieces of `trays` whose bits are set in `chosen`. The `room` is working memory.
     #[inline(always)]
-    pub fn pick(&mut self, chosen: u64, tray: &Tray) {
-        self.joiner.pick(chosen, tray);
+    pub fn pick(&mut self, chosen: &[u64], trays: &Trays, room: &mut Vec<Piece>) {
+        self.joiner.pick(chosen, trays, room);
     }
 
     /// Ends the turn.

@@ -1,14 +1,14 @@
 //! One turn of a [list](crate::updates::lists) for a whole row: pieces of symbols, each with the seats that get it.
 
-use meridian_index::{Seat, Seats, Sieve, accelerated};
-use meridian_protocol::frame::{Piece, Tray, Turns};
+use meridian_index::{Instructions, Seat, Seats, Sieve, accelerated};
+use meridian_protocol::frame::{Piece, Trays, Turns};
 
 /// A [`Pen`] may speak of so many objects.
 pub(crate) const BATCH: usize = 32;
 /// Each may need a change, an insertion and a removal.
 const ROOM: usize = (BATCH * (2 * Piece::MOST + 1)).next_power_of_two();
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Script {
     list: u8,
     /// The first so many of both are in use.
@@ -16,7 +16,7 @@ pub(crate) struct Script {
     seats: Vec<Seats>,
     written: Written,
     /// Both again, once it is sealed, as frames read them.
-    trays: Vec<Tray>,
+    trays: Trays,
     sieve: Sieve,
     /// The seats that must empty their lists first.
     restarters: Seats,
@@ -36,6 +36,14 @@ pub(crate) struct Pen<'a> {
     pieces: &'a mut [Piece; ROOM + Piece::MOST],
     seats: &'a mut [Seats; ROOM + Piece::MOST],
     written: Written,
+}
+
+impl Default for Script {
+    fn default() -> Self {
+        let (list, pieces, seats, written, sieve, restarters) = Default::default();
+        let trays = Trays::new(Instructions::Avx512.are_allowed());
+        Self { list, pieces, seats, written, trays, sieve, restarters }
+    }
 }
 
 impl Script {
@@ -66,15 +74,9 @@ impl Script {
         let padded = pieces.next_multiple_of(Sieve::CHUNK);
         self.seats[std::mem::replace(pieces, padded)..padded].fill(0);
         self.sieve.fill(&self.seats[..padded], audience);
-        let chunks = self.pieces[..padded].as_chunks().0;
-        self.trays.resize(self.trays.len().max(chunks.len()), Tray::EMPTY);
         accelerated(
             #[inline(always)]
-            || {
-                for (tray, pieces) in self.trays.iter_mut().zip(chunks) {
-                    tray.fill(pieces);
-                }
-            },
+            || self.trays.fill(self.pieces[..padded].as_chunks().0),
         );
         self.restarters = audience & !followers;
         audience
@@ -90,12 +92,10 @@ impl Script {
 
     /// Appends one seat's turn, if it has one.
     #[inline(always)]
-    pub fn write(&self, seat: Seat, turns: &mut Turns) {
+    pub fn write(&self, seat: Seat, turns: &mut Turns, room: &mut Vec<Piece>) {
         if self.is_for(seat) {
             turns.begin(self.list, self.restarters >> seat & 1 == 1);
-            for (&chosen, tray) in self.sieve.of(seat).iter().zip(&self.trays) {
-                turns.pick(chosen, tray);
-            }
+            turns.pick(self.sieve.of(seat), &self.trays, room);
             turns.end();
         }
     }
