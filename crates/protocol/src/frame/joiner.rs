@@ -29,8 +29,9 @@ impl Tray {
     pub const PIECES: usize = u64::BITS as usize;
 }
 
-/// All the pieces of a tray take fewer bytes.
-const REACH: usize = 512;
+/// So many trays are joined between two checks of the frame's length. All their pieces take fewer bytes than the reach.
+const STACK: usize = 4;
+const REACH: usize = STACK * Tray::PIECES * 8;
 /// The high copy of a count of bits, shifted down by so much, is a count of bytes that is under [`REACH`].
 const TO_BYTES: u32 = u32::BITS - REACH.ilog2();
 
@@ -78,6 +79,24 @@ fn top(piece: Piece) -> u64 {
     piece.bits().wrapping_shl(piece.bit_count().wrapping_neg())
 }
 
+/// Where the next piece goes.
+struct Cursor<'a> {
+    room: &'a mut [u8; REACH + 8],
+    last: u64,
+    /// Seven more than the bits that follow the room's first eight bytes, [doubled](doubled).
+    position: u32,
+}
+
+impl Cursor<'_> {
+    #[inline(always)]
+    fn put(&mut self, top: u64, count: u32) {
+        self.last = self.last.wrapping_shr(count) | top;
+        self.position += count;
+        let bytes = (self.last >> (!self.position % 8)).to_le_bytes();
+        self.room[(self.position >> TO_BYTES) as usize..][..8].copy_from_slice(&bytes);
+    }
+}
+
 pub(super) struct Joiner<'a> {
     /// It may go on past the `end`, until it is finished.
     frame: &'a mut Vec<u8>,
@@ -95,11 +114,14 @@ impl<'a> Joiner<'a> {
 
     #[inline(always)]
     pub fn push(&mut self, piece: Piece) {
-        self.join(1, |_| (top(piece), doubled(piece.bit_count())));
+        self.join(|cursor| cursor.put(top(piece), doubled(piece.bit_count())));
     }
 
     #[inline(always)]
-    #[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables, clippy::ptr_arg, reason = "it needs no room"))]
+    #[cfg_attr(
+        not(target_arch = "x86_64"),
+        expect(unused_variables, clippy::ptr_arg, reason = "it needs no room")
+    )]
     pub fn pick(&mut self, chosen: &[u64], trays: &Trays, room: &mut Vec<Piece>) {
         #[cfg(target_arch = "x86_64")]
         if let Some(wide) = trays.wide {
@@ -109,30 +131,34 @@ impl<'a> Joiner<'a> {
             self.last = u64::from_le_bytes(*last) << (self.end.wrapping_neg() % 8);
             return;
         }
-        for (&chosen, tray) in chosen.iter().zip(&trays.trays) {
-            self.join(chosen, |at| (tray.words[at], tray.counts[at]));
+        for (chosen, stack) in chosen.chunks(STACK).zip(trays.trays.chunks(STACK)) {
+            self.join(
+                #[inline(always)]
+                |cursor| {
+                    for (&(mut chosen), tray) in chosen.iter().zip(stack) {
+                        while chosen != 0 {
+                            let at = chosen.trailing_zeros() as usize;
+                            cursor.put(tray.words[at], tray.counts[at]);
+                            chosen &= chosen - 1;
+                        }
+                    }
+                },
+            );
         }
     }
 
+    /// Has `write` put in up to a stack's worth of pieces.
     #[inline(always)]
-    fn join(&mut self, mut chosen: u64, piece: impl Fn(usize) -> (u64, u32)) {
-        // Positions are rounded up to the end of a byte, and taken from the start of the last eight.
+    fn join(&mut self, write: impl FnOnce(&mut Cursor)) {
         let (start, skew) = (self.end.div_ceil(8) - 8, (self.end as u32).wrapping_add(7) % 8);
         if self.frame.len() < start + REACH + 8 {
-            self.frame.resize(start + 2 * REACH, 0);
+            self.frame.resize(start + REACH + REACH / 4, 0);
         }
-        let room: &mut [u8; REACH + 8] = self.frame[start..].first_chunk_mut().expect("it has");
-        let (mut last, mut position) = (self.last, doubled(skew));
-        while chosen != 0 {
-            let (top, count) = piece(chosen.trailing_zeros() as usize);
-            chosen &= chosen - 1;
-            last = last.wrapping_shr(count) | top;
-            position += count;
-            let bytes = (last >> (!position % 8)).to_le_bytes();
-            room[(position >> TO_BYTES) as usize..][..8].copy_from_slice(&bytes);
-        }
-        self.last = last;
-        self.end += ((position >> (TO_BYTES - 3)) - skew) as usize;
+        let room = self.frame[start..].first_chunk_mut().expect("it is long enough");
+        let mut cursor = Cursor { room, last: self.last, position: doubled(skew) };
+        write(&mut cursor);
+        self.last = cursor.last;
+        self.end += ((cursor.position >> (TO_BYTES - 3)) - skew) as usize;
     }
 
     /// Fills the last byte with zeros.
@@ -163,14 +189,14 @@ mod tests {
                 Piece::new(low_bits(pieces[at].0, count), count)
             });
             let (mut frame, mut trays, mut joined) = (vec![0xA5; 8], Trays::new(is_wide), Vec::new());
-            trays.fill(&[pieces; 2]);
+            trays.fill(&[pieces; STACK + 1]);
             let mut joiner = Joiner::new(&mut frame);
             for (&chosen, &single) in choices.iter().zip(&pieces) {
                 joiner.push(single);
-                joiner.pick(&[chosen; 2], &trays, &mut Vec::new());
+                joiner.pick(&[chosen; STACK + 1], &trays, &mut Vec::new());
                 joined.push(single);
                 let picked = (0..Tray::PIECES).filter(|at| chosen >> at & 1 == 1).map(|at| pieces[at]);
-                joined.extend(picked.clone().chain(picked));
+                joined.extend(std::iter::repeat_n(picked, STACK + 1).flatten());
             }
             joiner.finish();
             let bits = joined.iter().flat_map(|it| (0..it.bit_count()).map(|at| it.bits() >> at & 1));
