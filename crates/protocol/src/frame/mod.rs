@@ -31,8 +31,8 @@ mod wide_join;
 mod writer;
 
 pub use bits::Piece;
-pub use joiner::Trays;
 pub use events::{append_events, event_bytes};
+pub use joiner::Trays;
 pub use predictor::Predictor;
 pub use properties::Values;
 pub use set::{Event, Set};
