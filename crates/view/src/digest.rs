@@ -64,7 +64,17 @@ impl<'a> SentParents<'a> {
         former.flatten().copied().unwrap_or(objects.entry(key).object.data.parent())
     }
 
-    /// What that adds to the client's digest.
+    /// All that such an object adds to the client's digest.
+    #[inline]
+    fn terms(&self, key: Key) -> u64 {
+        let View { objects, digest_key, .. } = self.view;
+        match objects.tag(key) {
+            tag if !tag.may_have_moved_since(self.looked) => tag.terms,
+            _ => digest_key.term(objects.entry(key).object.id).wrapping_add(self.link(key)),
+        }
+    }
+
+    /// What its parent adds to the client's digest.
     pub fn link(&self, key: Key) -> u64 {
         self.view.digest_key.link(self.view.objects.entry(key).object.id, self.parent(key))
     }
@@ -73,15 +83,15 @@ impl<'a> SentParents<'a> {
 impl View {
     /// What a frame adds to its client's digest, but for its enters. Those may be spread over a run of frames.
     pub(crate) fn digest_of_moves(&self, moves: &Moves, sent: &SentParents) -> u64 {
-        let left = moves.leaves.iter().map(|&key| self.objects.tag(key).id);
-        let ids = left.chain(moves.dropped_ids.iter().copied()).map(|id| self.digest_key.term(id));
+        let left = moves.leaves.iter().map(|&key| sent.terms(key));
+        let ids = left.chain(moves.dropped_ids.iter().map(|&id| self.digest_key.term(id)));
         let brought =
             moves.named_children.iter().map(|&(id, it)| self.digest_key.link(id, Some(it)));
         let sum = ids.chain(brought).fold(0, u64::wrapping_sub);
         if !self.index.has_groups() {
             return sum;
         }
-        let old = moves.leaves.iter().chain(&moves.restated).map(|&key| sent.link(key));
+        let old = moves.restated.iter().map(|&key| sent.link(key));
         let new = moves.rebinds.iter().map(|(_, key, _)| key).chain(&moves.restated).map(|&key| {
             let object = &self.objects.entry(key).object;
             self.digest_key.link(object.id, object.data.parent())

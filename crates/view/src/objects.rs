@@ -35,9 +35,29 @@ const _: () = assert!(size_of::<Entry>() == 128 && std::mem::offset_of!(Entry, s
 #[derive(Clone, Copy, Debug)]
 #[repr(align(16))]
 pub(crate) struct Tag {
-    pub id: ObjectId,
-    /// That of its source.
-    pub region: Option<RegionId>,
+    /// What it adds to a [digest](crate::DigestKey), with the parent that it has now.
+    pub terms: u64,
+    /// The low bits of the step in which it got that, or came.
+    reparented: u32,
+    /// That of its source, or one that no land has.
+    region: RegionId,
+}
+
+const _: () = assert!(size_of::<Tag>() == 16);
+
+impl Tag {
+    const NO_REGION: RegionId = RegionId(u32::MAX);
+
+    #[inline]
+    pub fn region(&self) -> Option<RegionId> {
+        Some(self.region).filter(|&it| it != Self::NO_REGION)
+    }
+
+    /// Whether it may have had another parent in step `then`, which is recent.
+    #[inline]
+    pub fn may_have_moved_since(&self, then: Step) -> bool {
+        self.reparented.wrapping_sub(then as u32).cast_signed() > 0
+    }
 }
 
 /// When a key was given to its object, and when that was removed, if it has been.
@@ -145,7 +165,7 @@ impl Objects {
         // Hardly any change need touch the tag.
         if self.entry(key).source.region != region {
             self.entry_mut(key).source.region = region;
-            self.tags[key as usize].region = region;
+            self.tags[key as usize].region = region.unwrap_or(Tag::NO_REGION);
         }
     }
 
@@ -161,13 +181,6 @@ impl Objects {
         let data = &self.entry(key).object.data;
         prefetch_at(data.bytes().address(), USUAL_BLOB_BYTES);
         prefetch(data.extras());
-    }
-
-    /// Sends for what says which parent an object has, and had. This reads its entry.
-    #[inline]
-    pub fn prefetch_parent(&self, key: Key) {
-        prefetch(&self.entry(key).object.data.extras().parent);
-        prefetch(&self.lives[key as usize].reparented);
     }
 
     /// The entries of `items`, all but the first few fetched ahead of their use.
@@ -308,11 +321,12 @@ impl Objects {
         Some(key)
     }
 
-    pub fn add(&mut self, object: Object, source: Source, now: Step) -> Key {
+    pub fn add(&mut self, (object, terms): (Object, u64), source: Source, now: Step) -> Key {
         let key = self.free.pop().unwrap_or(self.entries.len() as Key);
         self.keys.insert(object.id, key);
         let (history, data_version) = (History::default(), object.version);
-        let tag = Tag { id: object.id, region: source.region };
+        let tag =
+            Tag { terms, reparented: now as u32, region: source.region.unwrap_or(Tag::NO_REGION) };
         let entry = Entry { object, source, history, data_version };
         let life = Tenure {
             born: now,
@@ -352,8 +366,9 @@ impl Objects {
         self.lives[key as usize].attached = version;
     }
 
-    pub fn note_new_parent(&mut self, key: Key, now: Step) {
+    pub fn note_new_parent(&mut self, key: Key, terms: u64, now: Step) {
         self.lives[key as usize].reparented = now;
+        self.tags[key as usize] = Tag { terms, reparented: now as u32, ..*self.tag(key) };
     }
 
     /// Notes the layer on which an object's newest state was made. Returns whether that is another than before.
