@@ -106,6 +106,11 @@ impl Bodies {
     }
 
     #[inline]
+    pub fn private(&self) -> &Mask {
+        &self.private
+    }
+
+    #[inline]
     pub fn set_layer(&mut self, key: Key, layer: Layer) {
         if layer != self.layer(key) {
             self.layers.resize(self.layers.len().max(key as usize + 1), Layer::PUBLIC);

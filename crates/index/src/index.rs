@@ -158,6 +158,13 @@ impl Index {
         self.bodies.layer(key)
     }
 
+    /// A test of whether that is any but the public one.
+    #[inline]
+    pub fn privacy(&self) -> impl Fn(Key) -> bool {
+        let words = self.bodies.private().words.as_slice();
+        move |key| words.get(key as usize / 64).is_some_and(|word| word >> (key % 64) & 1 == 1)
+    }
+
     /// A hint that `key` is about to be set.
     #[inline]
     pub fn prefetch(&self, key: Key) {

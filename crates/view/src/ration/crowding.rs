@@ -20,6 +20,8 @@ const CALM_MS: u32 = 2_000;
 pub(crate) struct Crowding {
     /// For each frame of the longest window: the step after which it counts, and how many changed.
     recent: VecDeque<(Step, usize)>,
+    /// The sum of those.
+    total: usize,
     /// How many changed for the last two frames.
     latest: [usize; 2],
     until: Step,
@@ -38,15 +40,24 @@ impl Crowding {
     ) -> bool {
         self.latest = [self.latest[1], changed];
         self.recent.push_back((since, changed));
-        let starts = WINDOWS_MS.map(|ms| now.saturating_sub(config.steps_in(ms)));
-        while self.recent.pop_front_if(|(since, _)| *since < starts[2]).is_some() {}
+        self.total += changed;
+        let start = now.saturating_sub(config.steps_in(WINDOWS_MS[2]));
+        while let Some((_, old)) = self.recent.pop_front_if(|(since, _)| *since < start) {
+            self.total -= old;
+        }
+        let is_enough = |changes: usize, window_ms: u32| {
+            changes as f32 * stretch.min(1.0) > CHANGES_PER_MS * (window_ms + BUNCHING_MS) as f32
+        };
+        if !is_enough(self.total, WINDOWS_MS[0]) {
+            return now < self.until;
+        }
+        let starts = [0, 1].map(|it| now.saturating_sub(config.steps_in(WINDOWS_MS[it])));
         let mut changes = 0;
         for &(since, changed) in self.recent.iter().rev() {
             changes += changed;
             let window_ms =
                 WINDOWS_MS[usize::from(since < starts[0]) + usize::from(since < starts[1])];
-            if changes as f32 * stretch.min(1.0) > CHANGES_PER_MS * (window_ms + BUNCHING_MS) as f32
-            {
+            if is_enough(changes, window_ms) {
                 self.until = now + config.steps_in(CALM_MS);
                 break;
             }
@@ -56,7 +67,8 @@ impl Crowding {
 
     #[inline]
     pub fn prefetch(&self) {
-        <[_; 2]>::from(self.recent.as_slices()).into_iter().for_each(prefetch);
+        self.recent.front().into_iter().for_each(prefetch);
+        self.recent.back().into_iter().for_each(prefetch);
     }
 
     /// Whether a viewer soon will be, if so many objects go on changing in each tick.

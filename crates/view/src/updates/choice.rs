@@ -7,7 +7,7 @@
 use std::hint::select_unpredictable;
 
 use meridian_index::{
-    Block, Candidates, Mask, Masks, Outline, SEATS, Seats, Slot, accelerated, each_seat, slots,
+    Bit, Block, Candidates, Mask, Masks, Outline, SEATS, Seats, Slot, accelerated, each_seat,
 };
 
 use crate::{
@@ -16,7 +16,7 @@ use crate::{
     seating::districts::District,
     updates::{
         composer::{Composer, Notes, Plain, Want},
-        lists::{self, Entry, List},
+        lists::{self, List},
         plans::Plans,
         script::Script,
         tracks::Symbols,
@@ -159,23 +159,34 @@ impl Choice<'_> {
     /// Lists what is wanted, and strikes out the debts that this pays.
     #[inline(never)]
     fn collect(&mut self, list: &List, rule: Rule) {
+        let Rule { all, also, except } = rule;
         if self.plans.rationed == 0 {
-            let rule = Rule { all: Seats::MAX, also: None, except: None };
             accelerated(
                 #[inline(always)]
-                || self.list_wants::<true>(list, rule),
+                || {
+                    self.list_wants::<true>(
+                        list,
+                        Rule { all: Seats::MAX, also: None, except: None },
+                    )
+                },
             );
             return self.owed.clear();
         }
-        accelerated(
-            #[inline(always)]
-            || match (rule.also, rule.except) {
-                // Each is compiled for itself.
-                (None, None) => self.list_wants::<false>(list, rule),
-                (Some(_), None) => self.list_wants::<false>(list, rule),
-                _ => self.list_wants::<false>(list, rule),
-            },
-        );
+        // Each is compiled for itself.
+        match (also, except) {
+            (None, None) => accelerated(
+                #[inline(always)]
+                || self.list_wants::<false>(list, Rule { all, also: None, except: None }),
+            ),
+            (Some(also), None) => accelerated(
+                #[inline(always)]
+                || self.list_wants::<false>(list, Rule { all, also: Some(also), except: None }),
+            ),
+            _ => accelerated(
+                #[inline(always)]
+                || self.list_wants::<false>(list, rule),
+            ),
+        }
         if self.view.index.has_groups() {
             self.note_parents();
         }
@@ -186,9 +197,9 @@ impl Choice<'_> {
     fn list_wants<const ARE_ALL_PAID: bool>(&mut self, list: &List, rule: Rule) {
         let Self { candidates, plans, seen, ref mut owed, .. } = *self;
         let Updates { slots: wanted, blocks, wants, aged, all_aged, .. } = self.updates;
-        let ((entries, followers), present) = (list.entries(), plans.calm | plans.rationed);
+        let ((entries, followers), present) = (list.entries_and_end(), plans.calm | plans.rationed);
         owed.restrict(wanted);
-        entries.iter().for_each(|entry| wanted.insert(entry.slot as Slot));
+        wanted.insert_all(entries[..entries.len() - 1].iter().map(|entry| entry.slot as Slot));
         wants.resize(wants.len().max(wanted.len()), Want::default());
         let (blocks, all_aged) = (wanted.blocks(blocks), *all_aged);
         let (wants, mut next, mut count) = (wants.as_mut_slice(), 0, 0);
@@ -204,22 +215,22 @@ impl Choice<'_> {
                 true => (None, Some(owed.block(at))),
                 false => (Some(owed.open(at, among, aged)), None),
             };
-            for slot in slots(at, among) {
-                let get = |block: Option<Block>| block.map_or(0, |it| it.get(slot));
-                let entry = entries.get(next).unwrap_or(&Entry::END);
-                let is_listed = entry.slot == slot as u32;
+            let (earlier, mut left) = (aged.head(at), among);
+            while let Some(bit) = Bit::pop(&mut left) {
+                let get = |block: Option<Block>| block.map_or(0, |it| it.at(bit));
+                let (entry, slot) = (&entries[next], (at * SEATS + bit.number()) as u32);
+                let is_listed = entry.slot == slot;
                 next += usize::from(is_listed);
                 let had = select_unpredictable(is_listed, entry.seats & followers, 0);
-                let (key, seeing) = (keys(slot), seen.get(slot) & present);
+                let (key, seeing) = (keys(bit), seen.at(bit) & present);
                 let chosen = seeing & (rule.all | get(also)) & !get(except);
                 let [owing, aged] = match &mut open {
-                    Some(open) => open.leave_to(slot, seeing & !chosen),
-                    None => closed.map_or([0; 2], |it| it.get_with(slot, aged)),
+                    Some(open) => open.leave_to(bit, seeing & !chosen),
+                    None => closed.map_or([0; 2], |it| it.at_with(bit, earlier)),
                 };
                 let (paid, staying) =
                     (owing & chosen, select_unpredictable(entry.key == key, had & chosen, 0));
-                wants[count] =
-                    Want { slot: slot as u32, key, paid, aged: aged | all_aged, had, staying };
+                wants[count] = Want { slot, key, paid, aged: aged | all_aged, had, staying };
                 count += usize::from(paid | had != 0);
             }
         }

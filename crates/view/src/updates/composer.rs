@@ -2,8 +2,8 @@
 //!
 //! Nearly every object is *ordinary*: it has a track, is public, is moving, and has no new data. Those go straight through.
 
-use meridian_index::{Counter, Key, SEATS, Seats, accelerated, each_seat};
-use meridian_protocol::frame::Piece;
+use meridian_index::{Counter, Key, SEATS, Seats, accelerated, each_seat, prefetch};
+use meridian_protocol::frame::{Piece, Predictor};
 
 use crate::{
     Step, View,
@@ -12,12 +12,13 @@ use crate::{
         lists::Entry,
         plans::Plans,
         script::{BATCH, Pen, Script},
-        tracks::{Symbol, Symbols, Wanted, few_steps},
+        tracks::{Newcomer, Symbol, Symbols, Wanted, few_steps},
     },
 };
 
 /// An object that some seats are owed, or have in a list.
 #[derive(Clone, Copy, Debug, Default)]
+#[repr(C)]
 pub(crate) struct Want {
     pub slot: u32,
     pub key: Key,
@@ -66,8 +67,16 @@ struct Outcome {
     updated: Seats,
 }
 
-/// The numbers of a batch's tracks, or ones that none has.
-type Numbers = [u32; BATCH];
+/// What is known of a batch of wants before its turn.
+struct Scouting {
+    /// The numbers of their tracks, or ones that none has.
+    tracks: [u32; BATCH],
+    /// One bit for each that is likely to need an insertion.
+    novel: u64,
+}
+
+/// What only the wants that aren't ordinary need.
+type Memory<'m> = (&'m mut Plain, &'m mut Vec<Newcomer>, &'m mut Vec<Piece>);
 
 pub(crate) struct Composer<'a> {
     view: &'a View,
@@ -105,37 +114,32 @@ impl<'a> Composer<'a> {
     ) -> (&'n [Entry], [u32; SEATS]) {
         let Notes { entries, wanted, insertion } = notes;
         entries.resize(entries.len().max(wants.len() + BATCH), Entry::END);
-        wanted.begin(self.symbols);
-        let (mut counter, mut count) = (Counter::default(), 0);
-        accelerated(
+        let ((kept, newcomers), mut counter) = (wanted.begin(self.symbols), Counter::default());
+        let mut memory = (plain, newcomers, insertion);
+        let count = accelerated(
             #[inline(always)]
             || {
-                let mut later = wants.chunks(BATCH);
+                let (mut later, mut count) = (wants.chunks(BATCH), 0);
                 let mut next = self.scout(later.next().unwrap_or_default());
                 for batch in wants.chunks(BATCH) {
-                    self.expect_insertions(batch, &next);
-                    let tracks =
-                        std::mem::replace(&mut next, self.scout(later.next().unwrap_or_default()));
-                    let (entries, mut updated) = (&mut entries[count..][..BATCH], [0; BATCH]);
-                    let mut listed = 0;
-                    script.add(
+                    for at in each_seat(next.novel) {
+                        let track = (next.tracks[at % BATCH] as usize, batch[at].key);
+                        self.symbols.expect_encoding(track, self.view);
+                    }
+                    let tracks = next.tracks;
+                    next = self.scout(later.next().unwrap_or_default());
+                    let entries = entries[count..].first_chunk_mut().expect("there is room");
+                    let mut updated = [0; BATCH];
+                    count += script.add(
                         #[inline(always)]
                         |pen| {
-                            for ((want, &track), updated) in
-                                batch.iter().zip(&tracks).zip(&mut updated)
-                            {
-                                let memory = (&mut *plain, &mut *wanted, &mut *insertion);
-                                let outcome = self.speak_of(want, track as usize, pen, memory);
-                                let (slot, key, seats) = (want.slot, want.key, outcome.listed);
-                                entries[listed % BATCH] = Entry { slot, key, seats };
-                                listed += usize::from(seats != 0);
-                                *updated = outcome.updated;
-                            }
+                            let results = (entries, &mut updated, &mut *kept);
+                            self.speak_of_all((batch, &tracks), pen, results, &mut memory)
                         },
                     );
-                    count += listed;
                     counter.add(&updated[..batch.len()]);
                 }
+                count
             },
         );
         self.symbols.retain(wanted);
@@ -144,76 +148,111 @@ impl<'a> Composer<'a> {
 
     /// Finds a batch's tracks, and sends for their symbols.
     #[inline(always)]
-    fn scout(&self, batch: &[Want]) -> Numbers {
-        let mut tracks = [u32::MAX; BATCH];
-        for (track, want) in tracks.iter_mut().zip(batch) {
-            *track = self.symbols.find(want.key).map_or(u32::MAX, |it| it as u32);
-            self.symbols.expect_symbol(*track as usize);
+    fn scout(&self, batch: &[Want]) -> Scouting {
+        let (mut tracks, mut novel) = ([u32::MAX; BATCH], 0);
+        let (find, all, takers) = (self.symbols.finder(), self.symbols.all(), self.takers);
+        for (at, (track, want)) in tracks.iter_mut().zip(batch).enumerate() {
+            *track = find(want.key);
+            all.get(*track as usize).into_iter().for_each(prefetch);
+            novel |= u64::from(want.paid & takers & !want.staying != 0) << at;
         }
-        tracks
+        each_seat(novel).for_each(|at| self.symbols.expect_insertion(tracks[at % BATCH] as usize));
+        Scouting { tracks, novel }
     }
 
-    /// Sends for what its likely insertions will need.
+    /// Leaves a batch's entries, the seats to which each symbol is an update, and which tracks are kept. Returns
+    /// how many entries there are.
     #[inline(always)]
-    fn expect_insertions(&self, batch: &[Want], tracks: &Numbers) {
-        let is_novel = |want: &Want| want.paid & self.takers & !want.staying != 0;
-        let novel = batch.iter().rfold(0, |all, want| all << 1 | u64::from(is_novel(want)));
-        for at in each_seat(novel) {
-            self.symbols.expect_insertion((tracks[at % BATCH] as usize, batch[at].key), self.view);
+    fn speak_of_all(
+        &self,
+        (batch, tracks): (&[Want], &[u32; BATCH]),
+        pen: &mut Pen,
+        (entries, updated, kept): (&mut [Entry; BATCH], &mut [Seats; BATCH], &mut [bool]),
+        memory: &mut Memory,
+    ) -> usize {
+        let (all, takers, aged_steps) = (self.symbols.all(), self.takers, self.aged_steps);
+        let (kept, mut count) = (&mut kept[..all.len()], 0);
+        for ((want, &track), updated) in batch.iter().zip(tracks).zip(updated) {
+            let (&Want { slot, key, paid, had, staying, .. }, track) = (want, track as usize);
+            let listed = match all.get(track) {
+                Some(symbol)
+                    if symbol.is_ordinary
+                        && symbol.data_steps >= aged_steps
+                        && paid & !takers == 0 =>
+                {
+                    pen.carry_on(staying, symbol.few_pieces(), symbol.is_change);
+                    if paid & !staying != 0 {
+                        let subject = (track, symbol, None);
+                        pen.lend(|pen| self.insert(paid & !staying, want, subject, pen, memory.2));
+                    }
+                    pen.remove(had & !staying);
+                    kept[track] |= staying | paid != 0;
+                    *updated = paid;
+                    staying | paid
+                }
+                _ => {
+                    let outcome = pen.lend(|pen| self.speak_of(want, track, pen, memory));
+                    kept.get_mut(track).into_iter().for_each(|it| *it |= outcome.listed != 0);
+                    *updated = outcome.updated;
+                    outcome.listed
+                }
+            };
+            entries[count % BATCH] = Entry { slot, key, seats: listed };
+            count += usize::from(listed != 0);
         }
+        count
     }
 
-    #[inline(always)]
+    /// The same for any want.
+    #[inline(never)]
     fn speak_of(
         &self,
         want: &Want,
         track: usize,
         pen: &mut Pen,
-        (plain, wanted, room): (&mut Plain, &mut Wanted, &mut Vec<Piece>),
+        (plain, newcomers, room): &mut Memory,
     ) -> Outcome {
         let (&Want { key, paid, aged, had, staying, .. }, symbols) = (want, self.symbols);
         let mut newcomer = None;
-        let (symbol, kept, takers, updated) = match symbols.get(track) {
-            Some(it) if it.is_ordinary() && it.data_steps >= self.aged_steps => {
-                (it, staying, self.takers, paid & self.takers)
+        let symbol = match symbols.all().get(track) {
+            Some(symbol) => *symbol,
+            None if paid & self.takers | had == 0 => {
+                plain.add(key, paid, aged);
+                return Outcome { listed: 0, updated: 0 };
             }
-            found => {
-                std::hint::cold_path();
-                let symbol = match found {
-                    Some(symbol) => symbol,
-                    None if paid & self.takers | had == 0 => {
-                        plain.add(key, paid, aged);
-                        return Outcome { listed: 0, updated: 0 };
-                    }
-                    None => &newcomer.insert(symbols.begin(key, self.view)).0,
-                };
-                let (takers, updated) = self.seats_for(symbol, want);
-                (symbol, if symbol.count > 0 { staying & takers } else { 0 }, takers, updated)
-            }
+            None => newcomer.insert(symbols.begin(key, self.view)).0,
         };
-        let (symbol, inserted) = (*symbol, paid & takers & !kept);
+        let (takers, updated) = self.seats_for(&symbol, want);
+        let kept = if symbol.count > 0 { staying & takers } else { 0 };
+        let inserted = paid & takers & !kept;
         pen.carry_on(kept, symbols.pieces(&symbol), symbol.is_change);
         if inserted != 0 {
-            let age = self.ages[usize::from(aged & inserted != 0)];
             let own = newcomer.as_ref().map(|(_, it)| &it.predictor);
-            let subject = (track, key, &symbol);
-            pen.insert(inserted, symbols.insertion(subject, own, age, self.view, room));
+            self.insert(inserted, want, (track, &symbol, own), pen, room);
         }
         pen.remove(had & !kept);
-        if paid != updated {
-            std::hint::cold_path();
-            plain.add(key, paid & !updated, aged);
-        }
+        plain.add(key, paid & !updated, aged);
         let listed = kept | inserted;
-        match newcomer {
-            None => wanted.keep_if(track, listed != 0),
-            Some((_, newcomer)) if listed != 0 => wanted.adopt(newcomer),
-            Some(_) => {}
-        }
+        newcomers.extend(newcomer.filter(|_| listed != 0).map(|(_, it)| it));
         Outcome { listed, updated }
     }
 
-    /// For an object that isn't ordinary: the seats that may have it in the list, and those to which that is an update.
+    /// Gives some seats a copy of a track, or of a newcomer's `own` predictor.
+    #[inline(never)]
+    fn insert(
+        &self,
+        seats: Seats,
+        want: &Want,
+        (track, symbol, own): (usize, &Symbol, Option<&Predictor>),
+        pen: &mut Pen,
+        room: &mut Vec<Piece>,
+    ) {
+        let (age, subject) =
+            (self.ages[usize::from(want.aged & seats != 0)], (track, want.key, symbol));
+        pen.insert(seats, self.symbols.insertion(subject, own, age, self.view, room));
+    }
+
+    /// The seats that may have an object in the list, and those to which that is an update.
     #[inline(always)]
     fn seats_for(&self, symbol: &Symbol, want: &Want) -> (Seats, Seats) {
         let takers = (self.takers & !(self.uncleared * Seats::from(symbol.is_private)))

@@ -36,6 +36,7 @@ const FETCHED_ENTRIES: usize = 256;
 
 /// An object in a list, and the seats that have it there.
 #[derive(Clone, Copy, Debug, Default)]
+#[repr(C)]
 pub(crate) struct Entry {
     pub slot: u32,
     /// The slot may pass to another object between two turns.
@@ -51,7 +52,7 @@ impl Entry {
 /// One list, as the clients of a row have it.
 #[derive(Debug, Default)]
 pub(crate) struct List {
-    /// By rising slot. Only the followers' bits count.
+    /// By rising slot, and then [the end](Entry::END), unless it has had no turn. Only the followers' bits count.
     entries: Vec<Entry>,
     followers: Seats,
     /// The step of its last turn in this row.
@@ -64,7 +65,7 @@ impl List {
     /// Has all its followers start again if it has a slot that is gone, since the cell has only so many now.
     /// An entry whose slot has merely passed to another object is taken out by itself.
     pub fn fit_to(&mut self, slot_count: usize) {
-        if self.entries.last().is_some_and(|last| last.slot as usize >= slot_count) {
+        if self.entries().0.last().is_some_and(|last| last.slot as usize >= slot_count) {
             self.followers = 0;
         }
     }
@@ -84,8 +85,14 @@ impl List {
     }
 
     /// Its entries, and the seats whose bits in those count.
-    pub fn entries(&self) -> (&[Entry], Seats) {
-        (if self.followers == 0 { &[] } else { &self.entries }, self.followers)
+    fn entries(&self) -> (&[Entry], Seats) {
+        let (entries, followers) = self.entries_and_end();
+        (&entries[..entries.len() - 1], followers)
+    }
+
+    /// The same, with [`Entry::END`] after them.
+    pub fn entries_and_end(&self) -> (&[Entry], Seats) {
+        (if self.followers == 0 { &[Entry::END] } else { &self.entries }, self.followers)
     }
 
     /// Ends the turn, which has left the clients that get `script` with these `entries`, and brings them so many `updates`.
@@ -100,11 +107,13 @@ impl List {
     }
 
     fn set_entries(&mut self, entries: &[Entry]) {
-        if !(entries.len()..=2 * entries.len() + 16).contains(&self.entries.capacity()) {
-            self.entries = Vec::with_capacity(entries.len() + entries.len() / 8);
+        let count = entries.len() + 1;
+        if !(count..=2 * count + 16).contains(&self.entries.capacity()) {
+            self.entries = Vec::with_capacity(count + count / 8);
         }
         self.entries.clear();
         self.entries.extend_from_slice(entries);
+        self.entries.push(Entry::END);
     }
 
     pub fn lose_followers(&mut self, seats: Seats) {

@@ -53,7 +53,7 @@ impl Script {
 
     /// Has `write` speak of a batch of objects.
     #[inline(always)]
-    pub fn add(&mut self, write: impl FnOnce(&mut Pen)) {
+    pub fn add<T>(&mut self, write: impl FnOnce(&mut Pen) -> T) -> T {
         let start = self.written.pieces;
         if self.pieces.len() < start + ROOM + Piece::MOST {
             self.pieces.resize(start + 2 * ROOM, Piece::NONE);
@@ -64,8 +64,9 @@ impl Script {
             seats: self.seats[start..].first_chunk_mut().expect("there is room"),
             written: Written { pieces: 0, ..self.written },
         };
-        write(&mut pen);
+        let result = write(&mut pen);
         self.written = Written { pieces: start + pen.written.pieces, ..pen.written };
+        result
     }
 
     /// No more pieces will be added. Returns the seats that get it, of which all but the `followers` start again.
@@ -110,10 +111,19 @@ pub(crate) enum Pieces<'a, const FEW: usize> {
 }
 
 impl Pen<'_> {
+    /// Has `write` use a copy of it. So the pen itself can stay in registers, though `write` is not inlined.
+    #[inline(always)]
+    pub fn lend<T>(&mut self, write: impl FnOnce(&mut Pen) -> T) -> T {
+        let mut copy = Pen { pieces: self.pieces, seats: self.seats, written: self.written };
+        let result = write(&mut copy);
+        self.written = copy.written;
+        result
+    }
+
     /// Takes these seats' next entry on to its symbol, which may be one for no change.
     #[inline(always)]
     pub fn carry_on(&mut self, seats: Seats, symbol: Pieces<2>, is_change: bool) {
-        self.written.audience |= seats * Seats::from(is_change);
+        self.written.audience |= std::hint::select_unpredictable(is_change, seats, 0);
         self.push(seats, symbol);
     }
 

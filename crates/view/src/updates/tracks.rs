@@ -140,16 +140,20 @@ impl Subject {
         }
     }
 
-    /// A symbol with no pieces yet.
+    /// Its symbol, which has so many pieces.
     #[inline(always)]
-    fn symbol(self, idle_steps: u32) -> Symbol {
+    fn symbol(self, idle_steps: u32, count: u8) -> Symbol {
         let is_private = self.layer != Layer::PUBLIC;
         // Changes of data keep an object moving, so they would tell of a move from any time before a grant.
         let is_telltale = is_private & (self.data_steps <= self.still_steps);
+        let is_moving = (self.still_steps <= idle_steps) & !is_telltale;
+        let is_ordinary = is_moving & !is_private & (1..=2).contains(&count);
         Symbol {
             shelf: self.shelf,
             data_steps: self.data_steps,
-            is_moving: (self.still_steps <= idle_steps) & !is_telltale,
+            count,
+            is_ordinary,
+            is_moving,
             is_private,
             ..Symbol::default()
         }
@@ -178,19 +182,11 @@ pub(crate) struct Wanted {
 }
 
 impl Wanted {
-    /// A row takes a turn, and so far wants none of its tracks.
-    pub fn begin(&mut self, symbols: &Symbols) {
+    /// A row takes a turn, and so far wants none of its tracks. Returns where to say which it keeps, and which it adopts.
+    pub fn begin(&mut self, symbols: &Symbols) -> (&mut [bool], &mut Vec<Newcomer>) {
         self.kept.clear();
         self.kept.resize(symbols.table.symbols.len(), false);
-    }
-
-    #[inline(always)]
-    pub fn keep_if(&mut self, number: usize, is_wanted: bool) {
-        self.kept[number] |= is_wanted;
-    }
-
-    pub fn adopt(&mut self, newcomer: Newcomer) {
-        self.newcomers.push(newcomer);
+        (&mut self.kept, &mut self.newcomers)
     }
 }
 
@@ -219,7 +215,7 @@ const SHARED_PIECES: usize = 5;
 #[derive(Debug, Default)]
 struct Table {
     /// For each 64 keys: those that have tracks, and the number after the last.
-    numbers: Vec<(u64, usize)>,
+    numbers: Vec<(u64, u32)>,
     /// By track.
     symbols: Vec<Symbol>,
     /// Of the symbols that have more than two.
@@ -274,21 +270,25 @@ impl Tracks {
     #[inline(never)]
     fn sift(&mut self, Table { numbers, symbols, stirring, .. }: &mut Table, view: &View) {
         let (elapsed, idle_steps) = (self.turn - self.turn_before, self.idle_steps());
-        let (is_edited, mut count) = (view.index.edited_within(elapsed), 0);
+        let (is_edited, is_private) = (view.index.edited_within(elapsed), view.index.privacy());
+        let (elapsed, mut count) = (few_steps(elapsed), 0);
         stirring.resize(self.subjects.len(), 0);
         numbers.clear();
         numbers.resize(view.objects.key_count().div_ceil(64), (0, 0));
-        symbols.clear();
-        symbols.extend(self.subjects.iter_mut().enumerate().map(|(number, subject)| {
-            subject.still_steps = subject.still_steps.saturating_add(few_steps(elapsed));
-            subject.data_steps = subject.data_steps.saturating_add(few_steps(elapsed));
-            let layers = [subject.layer, view.index.layer(subject.key)];
-            numbers[subject.key as usize / 64].0 |= 1 << (subject.key % 64);
-            numbers[subject.key as usize / 64].1 = number + 1;
-            stirring[count] = number as u32;
-            count += usize::from(is_edited(subject.key) | (layers != [Layer::PUBLIC; 2]));
-            Symbol { first: [Piece::UNCHANGED; 2], count: 1, ..subject.symbol(idle_steps) }
-        }));
+        symbols.resize(self.subjects.len(), Symbol::default());
+        let (numbers, listed) = (numbers.as_mut_slice(), stirring.as_mut_slice());
+        for ((subject, symbol), number) in self.subjects.iter_mut().zip(symbols).zip(0..) {
+            subject.still_steps = subject.still_steps.saturating_add(elapsed);
+            subject.data_steps = subject.data_steps.saturating_add(elapsed);
+            let Subject { key, layer, .. } = *subject;
+            // A private one is read anyway.
+            let public = Subject { layer: Layer::PUBLIC, ..*subject };
+            *symbol = Symbol { first: [Piece::UNCHANGED; 2], ..public.symbol(idle_steps, 1) };
+            let (keys, end) = &mut numbers[key as usize / 64];
+            (*keys, *end) = (*keys | 1 << (key % 64), number + 1);
+            listed[count] = number;
+            count += usize::from(is_edited(key) | (layer != Layer::PUBLIC) | is_private(key));
+        }
         stirring.truncate(count);
     }
 
@@ -325,15 +325,14 @@ impl Tracks {
                     false
                 };
             let own = &pieces[start..];
-            let first = [own.first(), own.last()].map(|it| it.copied().unwrap_or_default());
             let count = own.len() as u8;
-            symbols[number] = Symbol {
-                first,
-                start: start as u32,
-                count,
-                is_change,
-                ..subject.symbol(idle_steps)
+            let first = match own {
+                [] => [Piece::NONE; 2],
+                &[only] => [only; 2],
+                &[first, second] => [first, second],
+                _ => bytemuck::cast([start as u64; 2]),
             };
+            symbols[number] = Symbol { first, is_change, ..subject.symbol(idle_steps, count) };
             pieces.truncate(if count > 2 { pieces.len() } else { start });
         }
     }
@@ -343,9 +342,8 @@ impl Tracks {
 #[derive(Clone, Copy, Debug, Default)]
 #[repr(align(32))]
 pub(crate) struct Symbol {
-    /// Its pieces, if it has no more than two. Otherwise they are elsewhere, from `start` on.
+    /// Its pieces, if it has no more than two. Otherwise they are elsewhere, and the first word says where.
     first: [Piece; 2],
-    start: u32,
     /// It has none if the track has only just begun, so that no client has a copy.
     pub count: u8,
     shelf: u32,
@@ -355,13 +353,15 @@ pub(crate) struct Symbol {
     /// Whether the object is worth an entry.
     pub is_moving: bool,
     pub is_private: bool,
+    /// Whether any client that has its object in the list can carry on with it, by its first pieces.
+    pub is_ordinary: bool,
 }
 
 impl Symbol {
-    /// Whether any client that has its object in the list can carry on with it.
+    /// The pieces of one that is ordinary.
     #[inline(always)]
-    pub fn is_ordinary(&self) -> bool {
-        self.is_moving & !self.is_private & (self.count > 0)
+    pub fn few_pieces(&self) -> Pieces<'_, 2> {
+        Pieces::Few(&self.first, self.count)
     }
 }
 
@@ -378,31 +378,39 @@ impl Symbols {
         [self.tracks.turn_before, self.tracks.turn]
     }
 
-    /// The number of an object's track, if it has one.
+    /// A function from an object to the number of its track, or else to one that none has.
     #[inline(always)]
-    pub fn find(&self, key: Key) -> Option<usize> {
-        let (keys, end) = self.table.numbers[key as usize / 64];
-        let from_here = keys >> (key % 64);
-        (from_here & 1 == 1).then(|| end - from_here.count_ones() as usize)
+    pub fn finder(&self) -> impl Fn(Key) -> u32 {
+        let numbers = self.table.numbers.as_slice();
+        #[inline(always)]
+        move |key| {
+            let (keys, end) = numbers[key as usize / 64];
+            let from_here = keys >> (key % 64);
+            std::hint::select_unpredictable(
+                from_here & 1 == 1,
+                end.wrapping_sub(from_here.count_ones()),
+                u32::MAX,
+            )
+        }
     }
 
+    /// By track.
     #[inline(always)]
-    pub fn get(&self, number: usize) -> Option<&Symbol> {
-        self.table.symbols.get(number)
+    pub fn all(&self) -> &[Symbol] {
+        &self.table.symbols
     }
 
-    /// A hint that a track's symbol will soon be asked for, and perhaps its insertion.
+    /// A hint that a track's insertion will soon be asked for.
     #[inline(always)]
-    pub fn expect_symbol(&self, number: usize) {
+    pub fn expect_insertion(&self, number: usize) {
         self.table.insertions.get(number).into_iter().for_each(prefetch);
-        self.get(number).into_iter().for_each(prefetch);
     }
 
-    /// A hint that its insertion will.
+    /// A hint that it is about to be.
     #[inline(always)]
-    pub fn expect_insertion(&self, (number, key): (usize, Key), view: &View) {
+    pub fn expect_encoding(&self, (number, key): (usize, Key), view: &View) {
         if self.table.insertions.get(number).and_then(OnceLock::get).is_none() {
-            self.get(number).into_iter().for_each(|it| prefetch(self.predictor(it)));
+            self.all().get(number).into_iter().for_each(|it| prefetch(self.predictor(it)));
             view.objects.prefetch(key);
         }
     }
@@ -443,15 +451,18 @@ impl Symbols {
     pub fn pieces<'a>(&'a self, symbol: &'a Symbol) -> Pieces<'a, 2> {
         match symbol.count {
             count @ ..=2 => Pieces::Few(&symbol.first, count),
-            count => Pieces::Many(&self.table.pieces[symbol.start as usize..][..count.into()]),
+            count => {
+                let start: u64 = bytemuck::cast(symbol.first[0]);
+                Pieces::Many(&self.table.pieces[start as usize..][..count.into()])
+            }
         }
     }
 
-    /// Begins a track for an object that has none. It lasts only if it is then [adopted](Wanted::adopt).
+    /// Begins a track for an object that has none. It lasts only if it is then [adopted](Wanted::begin).
     pub fn begin(&self, key: Key, view: &View) -> (Symbol, Newcomer) {
         let (subject, object) = (Subject::read(key, 0, view), &view.objects.entry(key).object);
         let predictor = Predictor::new(object.version, &object.pose);
-        (subject.symbol(self.tracks.idle_steps()), Newcomer { subject, predictor })
+        (subject.symbol(self.tracks.idle_steps(), 0), Newcomer { subject, predictor })
     }
 
     /// Takes over what one row has `wanted`.
