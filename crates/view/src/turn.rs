@@ -7,6 +7,7 @@ use meridian_index::{
 };
 use meridian_protocol::frame::Piece;
 use meridian_world::{ObjectId, RegionId, Stamp, Viewpoint};
+use smallvec::SmallVec;
 
 use crate::{
     Step, View, Viewer, Written,
@@ -162,6 +163,12 @@ fn split_off_run<'a, T: AsMut<Viewer>>(
     viewers.split_off_mut(..=count)
 }
 
+/// One item for each of some seats. They are on the stack, since even the allocator's own tables are cold by each turn.
+#[inline(always)]
+fn by_seat<T>(items: impl Iterator<Item = T>) -> SmallVec<[T; SEATS]> {
+    items.collect()
+}
+
 /// The objects in view that a frame must bring up to date, since it has `named` their children.
 fn parents_of_sent(
     named: impl Iterator<Item = Slot>,
@@ -198,7 +205,7 @@ impl Turn<'_> {
         items: &mut [T],
         done: &mut impl Done<T>,
     ) {
-        let mut viewers = Vec::from_iter(items.iter_mut().map(T::as_mut));
+        let mut viewers = by_seat(items.iter_mut().map(T::as_mut));
         let is_guest = district.is_none();
         if let Some(candidates) = self.look(row, &mut viewers, is_guest) {
             row.lists.first().into_iter().for_each(List::prefetch);
@@ -208,6 +215,7 @@ impl Turn<'_> {
                 row.debts.hand_back(0, viewers[0]);
             }
         }
+        drop(viewers);
         let Self { view, desk, scratch, out } = self;
         let count = items.len();
         for at in 0..count {
@@ -284,7 +292,7 @@ impl<'a> Turn<'a> {
         let (candidates, settled) = (candidates?, settled & row.debts.holders());
         row.debts.keep_only(settled);
         let present = viewers.iter().zip(&*sheets).filter(|(_, sheet)| sheet.stand.is_some());
-        let eyes = Vec::from_iter(present.map(|(viewer, sheet)| (sheet.seat, &viewer.eye)));
+        let eyes = by_seat(present.map(|(viewer, sheet)| (sheet.seat, &viewer.eye)));
         candidates.look(&mut row.party, &eyes, settled, look);
 
         row.party.seen().any(in_view);
@@ -402,7 +410,7 @@ impl<'a> Turn<'a> {
             let wishes = viewers.iter_mut().zip(sheets).filter_map(|(viewer, sheet)| {
                 Some(Wish { seat: sheet.seat, count: count(sheet.share?)?, eye: &mut viewer.eye })
             });
-            candidates.best(&row.party, (order, &mut Vec::from_iter(wishes)), look, best);
+            candidates.best(&row.party, (order, &mut by_seat(wishes)), look, best);
         }
         let wishes = (viewers.iter().zip(sheets))
             .filter_map(|(viewer, sheet)| Some((sheet.seat, &viewer.eye, sheet.share?.featured)));

@@ -11,7 +11,7 @@ use std::{
     sync::{Mutex, MutexGuard},
 };
 
-use meridian_index::{Mask, Seat, each_seat};
+use meridian_index::{Mask, SEATS, Seat, each_seat};
 use meridian_world::{HashMap, Place};
 use slab::Slab;
 
@@ -71,7 +71,7 @@ impl Neighbourhood {
         self.reviews += 1;
         let one = self.reviews % self.rows.len();
         let mut rows = Vec::from_iter(self.rows());
-        let mut sitters = vec![Vec::new(); rows.len()];
+        let mut sitters = Vec::from_iter(rows.iter().map(|_| Vec::with_capacity(SEATS)));
         for (seating, place) in &*viewers {
             if rows[seating.row].debts.holders() >> seating.seat & 1 == 1 {
                 sitters[seating.row].push((seating.seat, *place));
@@ -174,11 +174,12 @@ impl Neighbourhoods {
 
     /// Before these viewers have their turns: swaps some that have wandered from their rows.
     pub fn rearrange(&mut self, viewers: &mut [&mut Viewer]) {
-        let seated = viewers.iter_mut().filter(|it| !it.is_guest).filter_map(|viewer| {
+        let mut seated = Vec::with_capacity(viewers.len());
+        let in_company = viewers.iter_mut().filter(|it| !it.is_guest).filter_map(|viewer| {
             let seating = viewer.seating.as_mut()?;
             (self.all[seating.neighbourhood].rows.len() > 1).then(|| (seating, viewer.eye.place()))
         });
-        let mut seated = Vec::from_iter(seated);
+        seated.extend(in_company);
         seated.sort_by_key(|(seating, _)| seating.neighbourhood);
         for neighbours in
             seated.chunk_by_mut(|one, next| one.0.neighbourhood == next.0.neighbourhood)

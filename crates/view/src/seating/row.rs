@@ -126,16 +126,24 @@ fn centre_of(sitters: &[Sitter]) -> Option<Place> {
 
 /// Equally many seats of each row, whose viewers would together be nearer to their `centres` if they swapped.
 fn misplaced(sitters: [&[Sitter]; 2], centres: [Place; 2]) -> Option<Swap> {
-    let [first, second] = [0, 1].map(|own| {
+    let mut losses = [0, 1].map(|own| {
         let distance = |place, row: usize| centres[row].distance_squared(place).cast_signed();
         let loss =
             |&(seat, place): &Sitter| (distance(place, 1 - own) - distance(place, own), seat);
-        let mut losses = Vec::from_iter(sitters[own].iter().map(loss));
-        losses.sort_unstable();
-        losses
+        Vec::from_iter(sitters[own].iter().map(loss))
     });
+    // Few could gain even with the best of partners, and only those need sorting.
+    let least = [losses[0].iter().min()?.0, losses[1].iter().min()?.0];
+    for (own, losses) in losses.iter_mut().enumerate() {
+        losses.retain(|&(loss, _)| loss < -least[1 - own]);
+        losses.sort_unstable();
+    }
+    let [first, second] = losses;
     let pairs = first.iter().zip(&second).take_while(|(one, other)| one.0 < -other.0);
     let gain = pairs.clone().map(|(one, other)| (one.0 + other.0).unsigned_abs()).sum();
+    if gain == 0 {
+        return None;
+    }
     let seats = pairs
         .fold([0; 2], |all: [Seats; 2], (one, other)| [all[0] | 1 << one.1, all[1] | 1 << other.1]);
     let spread = |row: usize| -> u64 {

@@ -206,9 +206,12 @@ mod tests {
 
     #[test]
     fn most_of_a_walkers_changes_are_steady() {
-        let chances =
-            |step: i16| from_fn(|it| (step * 61 + it as i16 * 17) % 41 * (1 - step % 2 * 2));
-        let steps = Vec::from_iter((0..100).map(|step| (1, chances(step))));
+        let mut luck = 1_u32;
+        let mut chance = |_| {
+            luck = luck.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
+            (luck >> 16) as i16
+        };
+        let steps = Vec::from_iter((0..100).map(|_| (1, from_fn(&mut chance))));
         let steady = check([140, -20, 0, 0, 0], [20, 20, 20, 20, 0], &steps);
         assert!(steady > 70 || !is_x86_feature_detected!("avx2"), "{steady}");
     }
