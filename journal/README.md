@@ -39,6 +39,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Groups in a census](census-of-groups.md) | Doubtful records stay in their groups, and only verdicts travel. | the old design fails a random test that the new one passes; one rival argued |
 | [Private properties](private-properties.md) | They are no part of the state that viewers are sent, and take no version. Also conditions and locks. | argued; planted leaks are caught |
 | [Deals](deals.md) | A trade is pledged in each record, and decided in one. The servers run it, and no SDK does. | measured; the rivals were argued |
+| [A journal of edits](edits.md) | A region lists what each step has done to its records, in its own state. A cursor is a stamp and a number. | measured; the rivals were argued |
 | [Stored formats](stored-formats.md) | Old log entries are replayed by a frozen copy of the old rules. | argued |
 | [An export of one instant](one-instant.md) | Owners pause for one round trip, and mark their regions. | three rivals argued; the choice is tested |
 | [Restoring an area](restoring-an-area.md) | A region deletes a group only if that still stands in the area. | argued; the choice is measured |
@@ -112,6 +113,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [What one change costs](cost-of-a-change.md) | Regions and mirrors fetch their memory in bursts, and plain moves have short paths. | measured; four further options are noted |
 | [What a crowded viewer costs](crowded-viewers.md) | A held set crosses fronts packed, and a crowded cell is served in few steps. A move costs half as much, and a frame a sixth less. | measured; five rivals built |
 | [The socket floor](socket-floor.md) | One thread on epoll, woken every 20 ms. | measured |
+| [Cheaper fronts and bots](cheaper-sockets.md) | A front with no slack shares short batches, and witnesses decode after the run. The kernel's part is at its floor. | measured |
 | [The fronts' CPU](the-fronts-cpu.md) | rustls seals the records, though our own code was 4% cheaper. jemalloc saves memory. | measured |
 | [Sockets](sockets.md) | The kernel gives up on a link after 800 ms. | measured for links, argued for clients |
 | [Finding a server](finding-a-server.md) | A client races its attempts. | simulated |

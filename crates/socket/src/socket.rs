@@ -7,6 +7,7 @@ use std::{
 };
 
 use mio::{Registry, Token, event::Event, net::TcpStream};
+use smallvec::SmallVec;
 use tungstenite::{
     http::Uri,
     protocol::frame::{
@@ -26,6 +27,8 @@ const CLIENT_LIMIT_BYTES: usize = 1 << 30;
 /// Past this backlog pings go unanswered, or one who pings and never reads would fill the memory.
 const MAX_PONG_BACKLOG_BYTES: usize = 64 << 10;
 const MAX_HEADER_BYTES: usize = 14;
+/// Room for a move.
+const SHORT_FRAGMENT_BYTES: usize = 128;
 /// Copying a shorter message takes less time than the kernel does to gather its parts.
 const MOST_COPIED_BYTES: usize = 8 << 10;
 /// Under TLS, messages that are sent together can be read only once they have all come.
@@ -107,6 +110,11 @@ impl Socket {
     /// Whether [`Self::receive`] has something to say. No further event comes until it has said it.
     pub fn is_readable(&self) -> bool {
         self.stream.is_readable()
+    }
+
+    /// A hint that [`Self::handle_event`] will soon be called, which needs little of a socket.
+    pub fn prefetch_for_event(&self) {
+        self.stream.prefetch_for_event();
     }
 
     /// Whether both ends have agreed on WebSocket.
@@ -269,7 +277,8 @@ impl Socket {
         let (header, mut room) = (FrameHeader { opcode, mask, ..Default::default() }, [0; _]);
         let head = encode_header(&header, payload.len(), &mut room);
         let Some(mask) = mask else { return self.write(&[head, payload].map(IoSlice::new)) };
-        let mut fragment = [head, payload].concat();
+        let mut fragment = SmallVec::<[u8; SHORT_FRAGMENT_BYTES]>::from_slice(head);
+        fragment.extend_from_slice(payload);
         apply_mask(&mut fragment[head.len()..], mask);
         self.write(&[IoSlice::new(&fragment)]);
     }
