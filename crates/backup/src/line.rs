@@ -83,6 +83,7 @@ struct Kind {
         alias = "ban",
         alias = "avatar_rules",
         alias = "avatar_private",
+        alias = "pin",
         alias = "deal"
     )]
     rule: Option<IgnoredAny>,

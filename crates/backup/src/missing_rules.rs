@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meridian_client::Client;
 use meridian_world::{
-    Edit, ExtrasPatch, Garment, Lasting, MAX_GARMENTS, MAX_PROPERTIES, Object, ObjectId, Patch,
-    Properties, Proviso, RulesPatch, Ruling, SavedAvatar, SavedRule, Stamp, Verdict,
+    Access, Edit, ExtrasPatch, Garment, Lasting, Layer, MAX_GARMENTS, MAX_PROPERTIES, Object,
+    ObjectId, Patch, Properties, Proviso, RulesPatch, Ruling, SavedAvatar, SavedRule, Stamp,
+    Verdict,
 };
 
 use crate::{
@@ -24,6 +25,7 @@ pub(crate) struct MissingRules {
     rulings: Vec<Ruling>,
     avatars: Avatars,
     private: Vec<(ObjectId, Properties)>,
+    pins: Vec<(ObjectId, Layer)>,
     verdicts: Vec<Verdict>,
     undelivered: Vec<ObjectId>,
 }
@@ -49,6 +51,9 @@ impl MissingRules {
                     .extend(rival.is_none_or(|it| it == rule).then(|| ruling.clone())),
                 (SavedRule::Verdict(verdict), rival) => {
                     missing.verdicts.extend(rival.is_none().then(|| verdict.clone()))
+                }
+                (&SavedRule::Pin(id, layer), rival) => {
+                    missing.pins.extend(rival.is_none().then_some((id, layer)))
                 }
                 (SavedRule::Private(id, private), rival) => missing.private.extend(
                     (rival.is_none() && !private.is_empty()).then(|| (*id, private.clone())),
@@ -79,7 +84,7 @@ impl MissingRules {
 
     /// Sets each, unless its subject has had a rule since the `world` was read.
     pub async fn set(self, client: &Client, world: &Export) -> Result<Exceptions, ImportError> {
-        let Self { rulings, avatars, private, verdicts, undelivered } = self;
+        let Self { rulings, avatars, private, pins, verdicts, undelivered } = self;
         // These come first, or a deal that is sent again could be made a second time.
         let answers = stream::iter(verdicts).map(|it| client.restore_verdict(it));
         answers
@@ -91,6 +96,7 @@ impl MissingRules {
             update(client, &avatars, world).await?;
         taken.retain(|id| avatars[id].gives_anything());
         taken.extend(set_private(client, private).await?);
+        pin(client, pins, world).await?;
         let mut roomier = Avatars::new();
         for &id in &crowded {
             if let Ok(live) = patiently(|| client.read(id)).await {
@@ -124,6 +130,24 @@ async fn set_private(
         pipeline.push(Write { id, edit, proviso: Some(Proviso::NeverPrivate) }, None).await?;
     }
     Ok(pipeline.finish().await?.overtaken)
+}
+
+/// An avatar keeps any pin that it has been given since the `world` was read, and stays free of one that has been ended.
+async fn pin(
+    client: &Client,
+    wanted: Vec<(ObjectId, Layer)>,
+    world: &Export,
+) -> Result<(), ImportError> {
+    let mut pipeline = Pipeline::new(client);
+    for (id, layer) in wanted {
+        let edit = Edit::Update(
+            ExtrasPatch { access: Some(Access::Pin(layer)), ..ExtrasPatch::default() }.into(),
+        );
+        pipeline
+            .push(Write { id, edit, proviso: Some(Proviso::Ungranted(world.read_at())) }, None)
+            .await?;
+    }
+    pipeline.finish().await.map(drop)
 }
 
 async fn update(

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use meridian_world::{Account, Area, DealId, ObjectId, Ruling, SavedAvatar, SavedRule};
+use meridian_world::{Account, DealId, ObjectId, Plot, Ruling, SavedAvatar, SavedRule};
 
 use crate::Item;
 
@@ -13,20 +13,22 @@ pub struct Rules(BTreeMap<Subject, SavedRule>);
 /// What a rule is about. A world has at most one rule for each.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Subject {
-    Parcel(Area),
+    Parcel(Plot),
     Ban(Account),
     Avatar(ObjectId),
     Private(ObjectId),
+    Pin(ObjectId),
     Deal(DealId),
 }
 
 impl From<&SavedRule> for Subject {
     fn from(rule: &SavedRule) -> Self {
         match rule {
-            SavedRule::Ruling(Ruling::Parcel(parcel)) => Self::Parcel(parcel.area),
+            SavedRule::Ruling(Ruling::Parcel(parcel)) => Self::Parcel(parcel.plot()),
             SavedRule::Ruling(Ruling::Ban(ban)) => Self::Ban(ban.account.clone()),
             SavedRule::Avatar(id, _) => Self::Avatar(*id),
             SavedRule::Private(id, _) => Self::Private(*id),
+            SavedRule::Pin(id, _) => Self::Pin(*id),
             SavedRule::Verdict(it) => Self::Deal(it.deal.clone()),
         }
     }
@@ -43,7 +45,7 @@ impl Rules {
         self.0.remove(&rule.into())
     }
 
-    /// The parcels, then the bans, the avatars, their private properties, and the verdicts of deals.
+    /// The parcels, then the bans, the avatars, their private properties and pins, and the verdicts of deals.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &SavedRule> {
         self.0.values()
     }
@@ -62,12 +64,17 @@ impl Rules {
     pub(crate) fn has_avatar(&self, id: ObjectId) -> bool {
         matches!(self.0.get(&Subject::Avatar(id)), Some(SavedRule::Avatar(_, it)) if it.gives_anything())
             || self.0.contains_key(&Subject::Private(id))
+            || self.0.contains_key(&Subject::Pin(id))
     }
 
     /// Those avatars. One may come twice.
     pub(crate) fn avatars(&self) -> impl Iterator<Item = ObjectId> {
         let id = |it: &Subject| {
-            if let Subject::Avatar(id) | Subject::Private(id) = it { Some(*id) } else { None }
+            if let Subject::Avatar(id) | Subject::Private(id) | Subject::Pin(id) = it {
+                Some(*id)
+            } else {
+                None
+            }
         };
         self.0.keys().filter_map(id).filter(|&id| self.has_avatar(id))
     }

@@ -38,10 +38,10 @@ pub use holder::Holder;
 pub use meridian_protocol::{MAX_TALK_BYTES, frame::Set, wire::Failure};
 pub use meridian_world::{
     Access, Account, Area, Ban, Blob, Change, Control, Data, DealId, DealPart, DealRefusal, Edit,
-    Emission, Expected, Extras, ExtrasPatch, Garment, Layer, Layers, Movement, Object, ObjectId,
-    ObjectRules, Offset, Outfit, Parcel, Patch, Place, Pose, Properties, Refusal, RegionId,
-    Reserved, Rotation, RulesPatch, Ruling, SavedAvatar, SavedRule, Tenure, Threshold, Version,
-    ViewSettings, World,
+    Emission, Expected, Extras, ExtrasPatch, Filter, Garment, Layer, Layers, Movement, Object,
+    ObjectId, ObjectRules, Offset, Outfit, Parcel, Patch, Place, Pose, Properties, Refusal,
+    RegionId, Reserved, Rotation, RulesPatch, Ruling, SavedAvatar, SavedRule, Tenure, Threshold,
+    Version, ViewSettings, World,
 };
 #[cfg(feature = "tokio")]
 pub use sdk::{Client, Listener, News, Observer, UnreadCalls};

@@ -133,7 +133,7 @@ fn large_rulings_go_a_window_at_a_time() {
     let mut stage = Stage::new(None);
     let [_creation] = stage.flush();
     let accounts = Some(vec!["x".repeat(256)[..].into(); 128]);
-    let ruling = Ruling::Parcel(Parcel { area: LAND.area(), accounts });
+    let ruling = Ruling::Parcel(Parcel { area: LAND.area(), accounts, only_layer: None });
     for number in 0..250 {
         let step = RulingStep::Decide(number, ruling.clone(), None);
         let pending = Pending::new(Operation::StepRuling(step.into()), number, false);

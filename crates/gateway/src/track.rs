@@ -184,8 +184,8 @@ impl Pending {
 
     /// Whether it is a read or a scan.
     pub(crate) fn is_read(&self) -> bool {
-        use Operation::{Cut, Read, ReadWithRevocations, Scan};
-        matches!(self.operation, Read(_) | ReadWithRevocations(_) | Scan | Cut(_))
+        use Operation::{Cut, Find, Read, ReadWithRevocations, Scan};
+        matches!(self.operation, Read(_) | ReadWithRevocations(_) | Scan | Cut(_) | Find(_))
     }
 
     pub(crate) fn is_creation(&self) -> bool {

@@ -12,6 +12,7 @@ mod cuts;
 mod disk_watch;
 mod drafts;
 mod expiry;
+mod findings;
 mod follower;
 mod host;
 mod lanes;

@@ -19,6 +19,7 @@ use crate::{
     courier::Courier,
     drafts::Drafts,
     expiry::{Chore, Expiry, Reach, RollCall},
+    findings::Findings,
     stopwatch::{BACKED_UP, Stopwatch},
 };
 
@@ -43,6 +44,7 @@ pub(crate) struct Ownership {
     pub tallies_due: BTreeSet<RegionId>,
     pub expiry: Expiry,
     pub stopwatch: Stopwatch,
+    pub findings: Findings,
     /// What the region has cost since it was owned here, counted in changes.
     pub work: u64,
     report_at: Moment,
@@ -69,6 +71,7 @@ impl Ownership {
             proposed_at: VecDeque::new(),
             courier: Courier::default(),
             tallies_due: world.land.regions().collect(),
+            findings: Findings::default(),
             work: 0,
             report_at: now + REPORT_INTERVAL,
             expiry: Expiry::new(now, grace),

@@ -55,9 +55,15 @@ impl Scans {
         self.kept.retain(|_, it| now - it.used_at < KEPT_FOR);
     }
 
+    /// A number for a scan or a find.
+    pub fn next_number(&mut self) -> u64 {
+        self.last_number = self.last_number.wrapping_add(1 << 32 | 1);
+        self.last_number
+    }
+
     /// Gives a scan its number, and keeps it if there is room.
     fn keep(&mut self, now: Moment, all: Contents) -> u64 {
-        self.last_number = self.last_number.wrapping_add(1 << 32 | 1);
+        self.next_number();
         if self.is_full() {
             self.kept.retain(|_, it| !it.is_finished);
         }

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use meridian_world::{Bounds, Layers, ObjectId, RegionId, Ruling, Stamp};
+use crate::ruling::Ruling;
+use meridian_world::{Bounds, Layers, ObjectId, RegionId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{

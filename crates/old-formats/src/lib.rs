@@ -62,6 +62,7 @@ mod repeals;
 mod request;
 mod rights;
 mod rulebook;
+mod ruling;
 mod salvage;
 mod saved;
 mod serving;

@@ -17,7 +17,8 @@ pub(crate) mod steps;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use meridian_world::{Account, Area, Land, Ruling, Stamp, TimeOfDay};
+use crate::ruling::Ruling;
+use meridian_world::{Account, Area, Land, Stamp, TimeOfDay};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::parcels::Parcels;

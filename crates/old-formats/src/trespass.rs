@@ -6,9 +6,10 @@
 //! What a player holds or drives may pass through a parcel, and [goes back](crate::passage) if it is left there. So a
 //! change to a part of it is judged at that place too.
 
+use crate::ruling::Parcel;
 use meridian_world::{
-    Account, Area, Edit, Land, MAX_GROUP_RADIUS_MM, Movement, ObjectId, Parcel, Place, Pose,
-    Refusal, RegionId, Transform,
+    Account, Area, Edit, Land, MAX_GROUP_RADIUS_MM, Movement, ObjectId, Place, Pose, Refusal,
+    RegionId, Transform,
 };
 
 use crate::{

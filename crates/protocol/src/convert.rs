@@ -2,6 +2,7 @@
 
 mod cut;
 mod deal;
+mod filter;
 mod proviso;
 mod rights;
 mod rules;
@@ -282,7 +283,7 @@ refusal_codes! {
     BadProperty, PropertiesTooLong, BadArea,
     BadOutfit, BadRule, NotOwner, Reserved, TooFast, Moved, OnParcel,
     WrongValue, BadCondition,
-    BadDeal, InDeal, DuplicateDeal
+    BadDeal, InDeal, DuplicateDeal, BadFilter
 }
 
 impl wire::Notice {

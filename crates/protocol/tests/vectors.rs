@@ -145,7 +145,7 @@ fn requests_are_encoded_as_the_vectors_say() {
         ("submit", Kind::Submit(submit)),
         ("empty_submit", Kind::Submit(wire::Submit { answers_read: 300, ..Default::default() })),
         ("read", Kind::Read(wire::Read { request: 1, id: 7 })),
-        ("scan", Kind::Scan(wire::Scan { request: 2, region: 0, cut: None })),
+        ("scan", Kind::Scan(wire::Scan { request: 2, region: 0, cut: None, filter: None })),
         ("set_budget", Kind::SetBudget(wire::SetBudget::default())),
         (
             "less_detail",

@@ -123,7 +123,14 @@ fn stand_in_for(record: &Record) -> Record {
         };
         Body { data: Data::default().with_extras(extras), ..*body }
     });
-    Record { body, links: record.links.clone(), gait: record.gait.clone(), ..Record::default() }
+    let saved = record.saved.pin_alone();
+    Record {
+        body,
+        links: record.links.clone(),
+        gait: record.gait.clone(),
+        saved,
+        ..Record::default()
+    }
 }
 
 fn catch_up(record: &mut Record, mut stand_in: Record) {

@@ -6,7 +6,7 @@ use meridian_world::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Absentee, BanPage, Cursor, Decision, Merged, Page};
+use crate::{Absentee, BanPage, Cursor, Decision, FindAnswer, Merged, Page};
 
 /// A region's reply to one [`Request`](crate::Request).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +60,10 @@ pub enum Answer {
     Quote(u32),
     /// What has come of one step of a deal.
     Dealt(Box<crate::DealAnswer>),
+    /// A step of a find has been committed. The host puts its own answer in place of this.
+    FindAsked(Box<crate::FindStep>),
+    /// That answer.
+    Find(Box<FindAnswer>),
 }
 
 /// What a service's read has found.
@@ -69,6 +73,8 @@ pub struct Dossier {
     pub object: Option<Object>,
     /// The layers that are revoked for its id.
     pub revoked: Layers,
+    /// The layer that it is pinned to, if it is an avatar.
+    pub pin: Option<Layer>,
     /// If there is no object, what is saved for an avatar with that id.
     pub saved: Vec<SavedRule>,
 }
@@ -138,6 +144,13 @@ impl Answer {
             Self::Decided(Decision::Spread(copy)) => copy.ruling.validate(land).is_ok(),
             Self::Dealt(it) => it.fits(),
             Self::Decided(_) | Self::Quote(_) => true,
+            Self::Find(it) => match **it {
+                FindAnswer::Opened { region, .. } | FindAnswer::Page { region, .. } => {
+                    land.has(region)
+                }
+                FindAnswer::Lost => true,
+            },
+            Self::FindAsked(_) => true,
             Self::Changed(_, region) | Self::Elsewhere(region) | Self::Forwarded(region) => {
                 land.has(*region)
             }

@@ -52,6 +52,7 @@ impl Operation {
                 write(self.ruling().map_or(0, Ruling::size_bytes), WALK)
             }
             Self::Deal(step) => write(step.carried_bytes(), 0),
+            Self::Find(step) => read(step.answer_bytes(), step.work()),
             Self::Touch(_) => Cost::default(),
             Self::Read(_)
             | Self::ReadWithRevocations(_)

@@ -171,7 +171,13 @@ impl Outbox {
 
     /// Every object in it, as it was when it departed.
     pub fn objects(&self, land: Land) -> impl Iterator<Item = Transition<'_>> {
-        self.numbered().flat_map(move |(target, sequence, handoff)| {
+        self.objects_since(Stamp(0), land)
+    }
+
+    /// Those that were sent by an entry with this `stamp`, or by a later one.
+    pub fn objects_since(&self, stamp: Stamp, land: Land) -> impl Iterator<Item = Transition<'_>> {
+        let recent = self.numbered().filter(move |(_, _, handoff)| handoff.departed() >= stamp);
+        recent.flat_map(move |(target, sequence, handoff)| {
             let departure = |stamp: &Stamp| Departure { target, sequence, stamp: *stamp };
             let (one, many) = match handoff {
                 Handoff::Record { id, record, departed, .. } => {

@@ -89,7 +89,8 @@ impl Cutter {
     }
 }
 
-pub(crate) fn object_bytes(object: &Object) -> usize {
+/// About what an object takes on the wire.
+pub fn object_bytes(object: &Object) -> usize {
     OBJECT_BYTES + object.data.size_bytes() + object.data.extras().rules.private.carried_bytes()
 }
 

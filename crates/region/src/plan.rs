@@ -1,8 +1,8 @@
 //! What a change would do, worked out in full before anything is altered.
 
 use meridian_world::{
-    Control, Data, Edit, Land, Layer, ObjectId, Patch, Pose, Properties, Refusal, SavedAvatar,
-    Stamp, Version,
+    Control, Data, Edit, Land, Layer, MAX_LAYERS, ObjectId, Patch, Pose, Properties, Refusal,
+    SavedAvatar, Stamp, Version,
 };
 
 use crate::{
@@ -94,6 +94,11 @@ impl Plan {
             (Edit::Update(patch), Some(body)) => {
                 let mut data =
                     (edit.sets_data() || attempt.displaces(record)).then(|| body.data.clone());
+                if let (Some(data), Some(_), Some(earlier)) =
+                    (&mut data, edit.pin(), record.saved.pin())
+                {
+                    data.edit_extras(|extras| extras.settings.layers.set(earlier, false));
+                }
                 data.iter_mut().try_for_each(|data| patch.apply_to_data(data))?;
                 if body.login.is_some_and(|it| !it.is_player) {
                     let inheritance = Inheritance::of(record, None)
@@ -105,7 +110,7 @@ impl Plan {
             }
             (Edit::Create(pose, data) | Edit::Login(pose, data), _) => {
                 saved = Some(saved_after_birth(attempt, forest, land)?);
-                (*pose, Some(first_data(edit, data, record)))
+                (*pose, Some(first_data(attempt, data, record)?))
             }
         };
         let version = version_after(record, attempt);
@@ -146,14 +151,18 @@ fn inheritance_after(
 }
 
 /// The `data` of a creation or a login, as its object is to have it.
-fn first_data(edit: &Edit, data: &Data, record: &Record) -> Data {
+fn first_data(attempt: Attempt, data: &Data, record: &Record) -> Result<Data, Refusal> {
     let mut data = data.clone();
     data.edit_extras(|extras| {
-        extras.is_avatar = matches!(edit, Edit::Login(..));
+        extras.is_avatar = matches!(attempt.edit(), Edit::Login(..));
+        if attempt.player().is_some() && extras.layer != Layer::CAMERA {
+            extras.layer = record.saved.pin().unwrap_or(extras.layer);
+        }
         extras.settings.layers = record.saved.spare(&extras.settings.layers);
         extras.rules.edit(|rules| rules.private = Properties::NONE);
     });
-    data
+    data.extras().settings.layers.validate(MAX_LAYERS)?;
+    Ok(data)
 }
 
 /// What stays saved once an object has been created, or an avatar has logged in.

@@ -1,8 +1,8 @@
 //! Holding a service's changes to their [provisos](Proviso).
 
 use meridian_world::{
-    Access, Edit, ExtrasPatch, Likeness, Movement, Object, ObjectId, Patch, Provenance, Proviso,
-    Refusal, Reserved, SavedAvatar, Stamp, Version,
+    Access, Edit, ExtrasPatch, Layer, Likeness, Movement, Object, ObjectId, Patch, Provenance,
+    Proviso, Refusal, Reserved, SavedAvatar, Stamp, Version,
 };
 
 use crate::{
@@ -28,6 +28,17 @@ pub(crate) fn check(
         (Proviso::Expected(expected), _) => {
             plan::admits(record, attempt)?;
             return record.meets(expected).then_some(()).ok_or(Refusal::WrongValue);
+        }
+        (Proviso::Hidden, edit) => {
+            plan::admits(record, attempt)?;
+            let parent = edit.parent().filter(|&it| forest.has(it));
+            let is_public = parent.is_some_and(|it| forest.group_layer(it) == Layer::PUBLIC);
+            return if is_public { Err(Refusal::Reserved) } else { Ok(()) };
+        }
+        (&Proviso::Ungranted(read_at), edit) if let Some(layer) = edit.pin() => {
+            record.saved.pin().is_none()
+                && record.saved.after(Access::Pin(layer)).is_ok()
+                && !record.saved.has_repeal_since(Restriction::Pin, read_at)?
         }
         (Proviso::NeverPrivate, _) => record.saved.private_if_any().is_none(),
         (&Proviso::MissingChild(.., life), edit) if record.body.is_none() => {
@@ -168,8 +179,12 @@ pub(crate) fn carry_out(
         (_, Edit::Update(Patch { extras: Some(extras), .. }))
             if attempt.player().is_none() && !attempt.is_an_imports() =>
         {
+            let had_pin = forest[id].saved.pin().is_some();
             let version = permit.carry_out(forest, site, now);
             note_repeals(extras, &mut forest[id], site.stamp);
+            if forest[id].saved.pin().is_none() && (had_pin || attempt.edit().pin().is_some()) {
+                forest[id].saved.note_repeal(Restriction::Pin, site.stamp);
+            }
             return version;
         }
         _ => {}

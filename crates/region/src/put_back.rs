@@ -1,6 +1,6 @@
 //! Where things would be if all players left, as they have once a backup is loaded.
 
-use meridian_world::{Area, ObjectId, PutBack};
+use meridian_world::{Area, Layer, ObjectId, PutBack};
 
 use crate::{forest::Forest, passage, permit::Site, record::Record};
 
@@ -11,7 +11,10 @@ pub(crate) fn in_forest(forest: &Forest, site: Site) -> Vec<(ObjectId, PutBack)>
     }
     let reaches_a_parcel = |root: &Record| {
         let reach = root.bounds().map(|it| Area::under(it.place).widened(it.radius_mm));
-        reach.is_some_and(|area| site.parcels.are_closed_to(None, area))
+        // What a camera holds has a layer of its own.
+        reach.is_some_and(|area| {
+            root.layer() == Layer::CAMERA || site.parcels.are_closed_to(None, area, root.layer())
+        })
     };
     let roots = forest.iter().filter(|(_, it)| it.is_root() && reaches_a_parcel(it));
     let group = |root| Vec::from_iter(forest.downward(root).map(|it| (it.id, it.record)));

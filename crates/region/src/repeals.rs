@@ -10,6 +10,7 @@ pub(crate) enum Restriction {
     Revocation(Layer),
     /// Stands for all the repeals that have been forgotten, with the stamp of the newest.
     Forgotten,
+    Pin,
 }
 
 /// Oldest first.

@@ -93,6 +93,8 @@ pub enum Operation {
     StepRuling(Box<RulingStep>),
     /// Take one step of a deal.
     Deal(Box<crate::DealStep>),
+    /// Take one step of a find.
+    Find(Box<crate::FindStep>),
 }
 
 impl Operation {
@@ -116,7 +118,7 @@ impl Operation {
             Self::Touch(id) | Self::Read(id) | Self::ReadWithRevocations(id) => Some(*id),
             Self::Locate(id) | Self::Summon { id, .. } => Some(*id),
             Self::Deal(step) => Some(step.subject()),
-            Self::Scan | Self::ContinueScan(_) | Self::Cut(_) => None,
+            Self::Scan | Self::ContinueScan(_) | Self::Cut(_) | Self::Find(_) => None,
             Self::Rule(..) | Self::StepRuling(_) | Self::ReadBans(_) => None,
         }
     }

@@ -222,14 +222,20 @@ impl Rights<'_> {
         }
         // A detachment that names no layer gets one by the rules, and is never refused for it.
         let edit = self.attempt.edit();
-        let chooses_layer =
-            state.parent.is_some() || edit.layer().is_some() || matches!(edit, Edit::Login(..));
+        let chooses_layer = match edit {
+            // A service has chosen the layer of a pinned player's login, unless that is as a camera.
+            Edit::Login(..) => record.saved.pin().is_none() || edit.layer() == Some(Layer::CAMERA),
+            _ => state.parent.is_some() || edit.layer().is_some(),
+        };
         if let Some(data) = state.data.as_ref().filter(|_| chooses_layer && record.body.is_some()) {
             let above = state.parent.map(|it| self.forest.group_layer(it));
             let layer = above.filter(|&it| it != Layer::CAMERA).unwrap_or(data.extras().layer);
             state.left_behind.extend(self.check_layer(layer)?);
         }
         let Self { player, attempt, forest, site } = *self;
+        if chooses_layer {
+            trespass::check_new_layer(player, attempt.id(), state, forest, site)?;
+        }
         trespass::check(player, attempt, state, forest, site)?;
         let charges = Toll { attempt, forest, site }.charge(state)?;
         if !state.left_behind.is_empty() {
@@ -267,7 +273,9 @@ impl Rights<'_> {
             }
             (_, None) => Cow::Borrowed(&self.player.layers),
             (_, Some(avatar)) => {
-                let Some(body) = &avatar.body else { return Cow::default() };
+                let Some(body) = &avatar.body else {
+                    return Cow::Owned(avatar.saved.pin().into_iter().collect());
+                };
                 let saved = &body.data.extras().settings.layers;
                 let is_own = body.login.is_some_and(|it| it.writer == self.attempt.writer);
                 if is_own {

@@ -17,7 +17,7 @@ pub(crate) mod steps;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use meridian_world::{Account, Area, Ban, Land, RegionId, Ruling, SavedRule, Stamp, TimeOfDay};
+use meridian_world::{Account, Ban, Land, Plot, RegionId, Ruling, SavedRule, Stamp, TimeOfDay};
 use serde::{Deserialize, Serialize};
 
 pub use self::bans::BanPage;
@@ -45,14 +45,14 @@ pub struct RulingCopy {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each is named by its type")]
 pub enum RulingSubject {
-    Area(Area),
+    Area(Plot),
     Account(Account),
 }
 
 impl From<&Ruling> for RulingSubject {
     fn from(ruling: &Ruling) -> Self {
         match ruling {
-            Ruling::Parcel(it) => Self::Area(it.area),
+            Ruling::Parcel(it) => Self::Area(it.plot()),
             Ruling::Ban(it) => Self::Account(it.account.clone()),
         }
     }
@@ -191,7 +191,7 @@ impl Rulebook {
     /// The rank of what stands on the same area or account.
     fn rank_on(&self, ruling: &Ruling) -> Option<Rank> {
         match ruling {
-            Ruling::Parcel(it) => self.parcels.rank_of(it.area),
+            Ruling::Parcel(it) => self.parcels.rank_of(it.plot()),
             Ruling::Ban(it) => self.bans.rank_of(&it.account),
         }
     }

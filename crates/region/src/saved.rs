@@ -1,11 +1,11 @@
 //! What belongs to an avatar's record and not to its object, and so is sent to no viewer: the layers that it may
-//! not see whatever its token says, its player's account, what that player's next login inherits, and what its logins have had.
+//! not see whatever its token says, its pin, its player's account, what that player's next login inherits, and what its logins have had.
 //! Any object's private properties are here too, and what its record has to do with deals.
 
 use std::sync::Arc;
 
 use meridian_world::{
-    Access, Account, Layers, MAX_REVOCATIONS, Pledge, Private, Properties, Refusal, Stamp,
+    Access, Account, Layer, Layers, MAX_REVOCATIONS, Pledge, Private, Properties, Refusal, Stamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,9 @@ struct Parts {
     private: Option<Arc<Private>>,
     #[serde(skip)]
     dealings: Dealings,
+    /// A private layer that is not revoked.
+    #[serde(skip)]
+    pin: Option<Layer>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -50,6 +53,7 @@ enum Stored {
     WithAPast(Parts),
     WithPrivate(Parts, Arc<Private>),
     WithDealings(Parts, Option<Arc<Private>>, Dealings),
+    WithPin(Layer, Box<Stored>),
 }
 
 impl Saved {
@@ -64,6 +68,17 @@ impl Saved {
     /// The layers that are revoked, if any are.
     pub fn layers(&self) -> Option<&Layers> {
         self.0.as_deref().map(|it| &it.revoked).filter(|it| !it.is_empty())
+    }
+
+    /// The layer that the avatar is pinned to.
+    #[inline]
+    pub fn pin(&self) -> Option<Layer> {
+        self.0.as_ref()?.pin
+    }
+
+    /// All that the rules of groups look at.
+    pub fn pin_alone(&self) -> Self {
+        Self::new(Parts { pin: self.pin(), ..Parts::default() })
     }
 
     pub fn inheritance(&self) -> Option<&Inheritance> {
@@ -176,16 +191,25 @@ impl Saved {
     /// What is saved after `access`.
     pub fn after(&self, access: Access) -> Result<Self, Refusal> {
         let mut parts = self.parts();
+        match access {
+            Access::Pin(layer) if parts.revoked.contains(layer) => return Err(Refusal::BadLayer),
+            Access::Pin(layer) => parts.pin = layer.is_private().then_some(layer),
+            Access::Grant(_) => {}
+            Access::Revoke(layer) | Access::Withdraw(layer) => {
+                _ = parts.pin.take_if(|it| *it == layer)
+            }
+        }
         parts.revoked.set(access.layer(), matches!(access, Access::Revoke(_)));
         parts.revoked.validate(MAX_REVOCATIONS)?;
         Ok(Self::new(parts))
     }
 
-    /// Those of a token's layers that are not revoked.
+    /// Those of a token's layers that are not revoked, and that of any pin.
     pub fn spare(&self, granted: &Layers) -> Layers {
         granted
             .iter()
             .filter(|&layer| !self.layers().is_some_and(|it| it.contains(layer)))
+            .chain(self.pin())
             .collect()
     }
 }
@@ -195,6 +219,9 @@ impl From<Stored> for Saved {
         let (revoked, presence) = match stored {
             Stored::Nothing => return Self::default(),
             Stored::WithAPast(parts) => return Self::new(parts),
+            Stored::WithPin(layer, rest) => {
+                return Self::new(Parts { pin: Some(layer), ..Self::from(*rest).parts() });
+            }
             Stored::WithPrivate(parts, it) => {
                 return Self::new(Parts { private: Some(it), ..parts });
             }
@@ -213,7 +240,9 @@ impl From<Saved> for Stored {
     #[inline]
     fn from(saved: Saved) -> Self {
         let Some(mut parts) = saved.0 else { return Self::Nothing };
-        if parts.dealings != Dealings::NONE {
+        if let Some(layer) = parts.pin.take() {
+            return Self::WithPin(layer, Box::new(Saved::new(*parts).into()));
+        } else if parts.dealings != Dealings::NONE {
             let (private, dealings) = (parts.private.take(), std::mem::take(&mut parts.dealings));
             return Self::WithDealings(*parts, private, dealings);
         } else if let Some(private) = parts.private.take() {

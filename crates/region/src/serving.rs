@@ -147,12 +147,15 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
                 let dossier = forest.get(*id).map(|record| Dossier {
                     object: record.object_with_private(*id),
                     revoked: record.saved.layers().cloned().unwrap_or_default(),
+                    pin: record.saved.pin(),
                     saved: record.saved_rules(*id).filter(|_| record.body.is_none()).collect(),
                 });
                 Answer::ReadWithRevocations(Box::new(dossier.unwrap_or_default()))
             }
             // A follower's answer goes nowhere, and this one would be costly.
             Operation::Scan if !E::HEARD || exchange.is_missing_records() => Answer::Unavailable,
+            Operation::Find(_) if !exchange.is_sure_of_its_records() => Answer::Unavailable,
+            Operation::Find(step) => Answer::FindAsked(step.clone()),
             Operation::ContinueScan(cursor) => Answer::ScanNotKept(*cursor),
             Operation::Cut(request) => Answer::CutAsked(Box::new(*request)),
             Operation::Scan => {

@@ -7,7 +7,7 @@
 //! change to a part of it is judged at that place too.
 
 use meridian_world::{
-    Account, Area, Edit, Land, MAX_GROUP_RADIUS_MM, Movement, ObjectId, Parcel, Place, Pose,
+    Account, Area, Edit, Land, Layer, MAX_GROUP_RADIUS_MM, Movement, ObjectId, Parcel, Place, Pose,
     Refusal, RegionId, Transform,
 };
 
@@ -61,7 +61,9 @@ impl<'a> Ground<'a> {
         let Some(site) = self.site.filter(is_shifted) else { return Vec::new() };
         let (place, rotation) = (at.place(self.land), at.rotation());
         let edge = Transform::of_root(&Pose { place, rotation, size_mm: 0 });
-        let may_be_closed = |area| !knows(site, area) || site.parcels.are_closed_to(None, area);
+        let layer = forest.group_layer(id);
+        let may_be_closed =
+            |area| !knows(site, area) || site.parcels.are_closed_to(None, area, layer);
         let lands_on_one =
             |&child: &ObjectId| any_part(child, &edge, &may_be_closed, forest, self.land);
         forest[id].children().iter().copied().filter(lands_on_one).collect()
@@ -127,16 +129,18 @@ pub(crate) fn check(
         || !site.parcels.are_in_use()
         || attempt.edit().place().is_none()
         || knows(site, reach(id, place, forest));
-    let account = player.account.as_ref();
+    let (account, layer) = (player.account.as_ref(), layer_after(id, state, forest));
     let is_far_from_all = record.is_root()
-        && !site.parcels.are_closed_to(account, reach(id, after.place(site.land), forest));
-    let mut is_clear =
-        is_known && (is_far_from_all || !trespasses(id, &after, account, forest, site));
+        && !site.parcels.are_closed_to(account, reach(id, after.place(site.land), forest), layer);
+    let mut is_clear = is_known
+        && (is_far_from_all
+            || !trespasses_without(&[], (id, layer), &after, account, forest, site));
     let comes_off =
         record.parent().is_some() && state.parent.is_none() && attempt.edit().place().is_none();
     if !is_clear && comes_off {
         state.left_behind.extend(shifted_in_its_fall(id, forest, site));
-        is_clear = !trespasses_without(&state.left_behind, id, &after, account, forest, site);
+        is_clear =
+            !trespasses_without(&state.left_behind, (id, layer), &after, account, forest, site);
     }
     let is_taken_along = match state.parent {
         Some(parent) => forest[parent].is_avatar(),
@@ -158,6 +162,51 @@ pub(crate) fn check(
     let (account, avatar) =
         hand.map_or((account, player.avatar), |it| (it.record.saved.account(), Some(it.id)));
     state.passage = Some(origin.map(|origin| Passage::new(account, avatar, origin)));
+    Ok(())
+}
+
+/// The [layer](Forest::group_layer) by which an object is judged once it has this `state`.
+fn layer_after(id: ObjectId, state: &State, forest: &Forest) -> Layer {
+    let own = state.data.as_ref().map_or(forest[id].layer(), |it| it.extras().layer);
+    state.parent.map(|it| forest.group_layer(it)).filter(|&it| it != Layer::CAMERA).unwrap_or(own)
+}
+
+/// Refuses a change that brings things to another layer, where they stand on a parcel that only that layer has, or would
+/// be put back onto one. What is in a hand counts too, since it has never been clear on that layer.
+pub(crate) fn check_new_layer(
+    player: &Player,
+    id: ObjectId,
+    state: &State,
+    forest: &Forest,
+    site: Site,
+) -> Result<(), Refusal> {
+    if !site.parcels.are_in_use() || state.data.is_none() || forest[id].body.is_none() {
+        return Ok(());
+    }
+    let layer = layer_after(id, state, forest);
+    if layer == forest.group_layer(id) {
+        return Ok(());
+    }
+    let is_closed = |at: &Transform| {
+        let mut plots = site.parcels.closed_to(
+            player.account.as_ref(),
+            Area::under(at.place(site.land)),
+            layer,
+        );
+        plots.any(|it| it.only_layer.is_some())
+    };
+    let Pose { place, rotation, .. } = state.pose;
+    let mut next =
+        vec![(id, Placement { parent: state.parent, place, rotation }.transform(forest))];
+    while let Some((id, at)) = next.pop() {
+        if !forest[id].is_avatar()
+            && (is_closed(&at) || forest.transform_if_put_back(id).is_some_and(|it| is_closed(&it)))
+        {
+            return Err(Refusal::OnParcel);
+        }
+        let children = forest[id].children().iter().filter(|it| !state.left_behind.contains(it));
+        next.extend(children.filter_map(|&it| Some((it, at.of_child(&forest[it].pose()?)))));
+    }
     Ok(())
 }
 
@@ -187,7 +236,14 @@ fn new_origin(
         Some(above) => {
             let there = above.of_child(&pose);
             knows(site, reach(child, there.place(site.land), forest))
-                && !trespasses(child, &there, account, forest, site)
+                && !trespasses_without(
+                    &[],
+                    (child, forest.group_layer(parent)),
+                    &there,
+                    account,
+                    forest,
+                    site,
+                )
         }
         None => forest[whole].parent().is_none(),
     };
@@ -225,7 +281,14 @@ pub(crate) fn follow_service(attempt: Attempt, state: &mut State, forest: &Fores
     {
         // A login from before format 11 has left no account.
         let account = forest[hand].saved.account().or(owner);
-        let is_clear = !trespasses(id, &after, account, forest, site);
+        let is_clear = !trespasses_without(
+            &[],
+            (id, layer_after(id, state, forest)),
+            &after,
+            account,
+            forest,
+            site,
+        );
         let earlier = forest.last_clear_spot(id, site).filter(|_| !is_clear);
         state.passage = Some(Some(Passage::new(account, Some(hand), earlier.unwrap_or(here))));
     }
@@ -308,19 +371,19 @@ pub(crate) fn trespasses(
     forest: &Forest,
     site: Site,
 ) -> bool {
-    trespasses_without(&[], id, transform, account, forest, site)
+    trespasses_without(&[], (id, forest.group_layer(id)), transform, account, forest, site)
 }
 
-/// The same, once some of its children are `gone`.
+/// The same on any layer, once some of its children are `gone`.
 fn trespasses_without(
     gone: &[ObjectId],
-    id: ObjectId,
+    (id, layer): (ObjectId, Layer),
     transform: &Transform,
     account: Option<&Account>,
     forest: &Forest,
     site: Site,
 ) -> bool {
-    let is_closed = |area| site.parcels.are_closed_to(account, area);
+    let is_closed = |area| site.parcels.are_closed_to(account, area, layer);
     is_closed(Area::under(transform.place(site.land)))
         || forest[id].children().iter().any(|&it| {
             !gone.contains(&it) && any_part(it, transform, &is_closed, forest, site.land)

@@ -12,7 +12,7 @@ fn ban(until_s: u64) -> Ruling {
 
 fn parcel(account: Option<&str>) -> Ruling {
     let accounts = account.map(|it| vec![it.into()]);
-    Ruling::Parcel(Parcel { area: Area { min: [0, 0], max: [9, 9] }, accounts })
+    Ruling::Parcel(Parcel { area: Area { min: [0, 0], max: [9, 9] }, accounts, only_layer: None })
 }
 
 fn decide(region: &mut Region, (writer, request): (u64, u64), ruling: &Ruling) -> Decision {
@@ -91,9 +91,15 @@ fn a_snapshot_of_large_parcels_is_taken_in_parts_and_has_them_as_they_were() {
     let (region, accounts) = (&mut regions()[0], vec!["a".repeat(256).as_str().into(); 128]);
     for at in 0..1000 {
         let (area, accounts) = (Area { min: [0, 0], max: [9, at] }, Some(accounts.clone()));
-        decide(region, (2, at.into()), &Ruling::Parcel(Parcel { area, accounts }));
-        let settle =
-            RulingStep::Settle(meridian_region::RulingSubject::Area(area), Stamp(u64::MAX));
+        decide(
+            region,
+            (2, at.into()),
+            &Ruling::Parcel(Parcel { area, accounts, only_layer: None }),
+        );
+        let settle = RulingStep::Settle(
+            meridian_region::RulingSubject::Area(meridian_world::Plot { area, only_layer: None }),
+            Stamp(u64::MAX),
+        );
         serve_now(region, 2, Operation::StepRuling(settle.into()));
     }
     let before = region.clone();

@@ -200,7 +200,8 @@ impl Run {
             }
             Step::CloseParcel => {
                 let area = Area { min: [1500, 0], max: [2500, 999] };
-                let ruling = Ruling::Parcel(Parcel { area, accounts: Some(Vec::new()) });
+                let ruling =
+                    Ruling::Parcel(Parcel { area, accounts: Some(Vec::new()), only_layer: None });
                 let copy = RulingCopy { ruling, stamp: Stamp(1) };
                 for region in &mut stage.regions {
                     serve_now(region, 2, Operation::Rule(copy.clone().into()));

@@ -7,6 +7,8 @@
 //! A region that lacks the avatar goes by the layers that the session names. If the view has yet to say which those are,
 //! or lacks the one that a change names, the change waits for a read of the avatar. That needs no view, and is never late.
 //!
+//! So does every creation, since only the avatar's region knows whether a service has just pinned the player.
+//!
 //! Changes that the session's [lease](crate::lease) doesn't cover wait here too, but for those to its avatar, whose region knows.
 
 use std::time::Duration;
@@ -14,7 +16,7 @@ use std::time::Duration;
 use meridian_access::Needed;
 use meridian_region::Replaced;
 use meridian_world::{
-    Change, Edit, HashSet, Layers, Moment, ObjectId, Proviso, Refusal, Stamp, Viewpoint,
+    Change, Edit, HashSet, Layer, Layers, Moment, ObjectId, Proviso, Refusal, Stamp, Viewpoint,
 };
 
 use crate::view_link::Address;
@@ -32,6 +34,16 @@ pub(crate) struct Accepted {
     pub submit: Envelope,
     /// The player's layers, if its avatar was read for the change's sake.
     pub layers: Option<Layers>,
+    pub pin: Pin,
+}
+
+/// The player's pin, as far as it matters to one change.
+#[derive(Clone, Copy)]
+pub(crate) enum Pin {
+    None,
+    /// The read of the avatar that has this number will tell.
+    Awaited(u64),
+    To(Layer),
 }
 
 /// What a Submit says besides its changes.
@@ -104,7 +116,8 @@ impl HeldChanges {
 
     /// Whether the oldest change has waited for nothing but the `fence`, and is now past it.
     pub fn has_passed(&self, fence: Option<Fence>) -> bool {
-        matches!(self.queue.first(), Some((_, came, Check::Done { .. })) if fence.is_none_or(|it| *came < it.from))
+        matches!(self.queue.first(), Some((change, came, Check::Done { .. }))
+            if fence.is_none_or(|it| *came < it.from) && !matches!(change.pin, Pin::Awaited(_)))
     }
 
     pub fn layers(&self) -> &Layers {
@@ -167,15 +180,23 @@ impl HeldChanges {
         self.is_read_due = true;
     }
 
+    /// Has the avatar read for the sake of a change that is about to be kept.
+    pub fn await_pin(&mut self) -> Pin {
+        self.is_read_due = true;
+        Pin::Awaited(self.last_read + 1)
+    }
+
     /// The number for a read of the avatar, if one is to be sent.
     pub fn poll_read(&mut self) -> Option<u64> {
         self.last_read += u64::from(self.is_read_due);
         std::mem::take(&mut self.is_read_due).then_some(self.last_read)
     }
 
-    /// That read has found these `layers`, or with `None` that the avatar's region has stopped.
-    pub fn handle_read(&mut self, number: u64, layers: Option<&Layers>) {
-        if let Some(layers) = layers
+    /// That read has `found` these layers and this pin, or with `None` that the avatar's region has stopped.
+    /// A session that has no view gets none of the layers.
+    pub fn handle_read(&mut self, number: u64, found: Option<(Layers, Pin)>, has_view: bool) {
+        let layers = found.as_ref().map(|(layers, _)| layers);
+        if let Some(layers) = layers.filter(|_| has_view)
             && !self.knows_layers
             && number > self.last_read_before_login
         {
@@ -185,6 +206,12 @@ impl HeldChanges {
             if matches!(*check, Check::Reading(awaited) if awaited <= number) {
                 accepted.layers = layers.cloned();
                 *check = Check::Done { veto: layers.is_none().then_some(Refusal::Unavailable) };
+            }
+            if matches!(accepted.pin, Pin::Awaited(awaited) if awaited <= number) {
+                accepted.pin = found.as_ref().map_or(Pin::None, |(_, pin)| *pin);
+                if found.is_none() {
+                    *check = Check::Done { veto: Some(Refusal::Unavailable) };
+                }
             }
         }
     }
@@ -252,6 +279,7 @@ impl HeldChanges {
                 check = Check::Done { veto: needed.refusal };
             }
             let verdict = match check {
+                _ if matches!(accepted.pin, Pin::Awaited(_)) => None,
                 Check::Done { veto: None } if is_fenced => None,
                 Check::Done { veto } => Some(veto),
                 Check::Reading(_) => None,

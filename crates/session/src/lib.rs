@@ -14,6 +14,7 @@ mod context;
 mod counters;
 mod dealer;
 mod farewell;
+mod finds;
 mod greeter;
 mod held_changes;
 mod lease;

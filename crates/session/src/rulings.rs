@@ -199,7 +199,11 @@ mod tests {
     const LAND: Land = Land { columns: 2, rows: 1, region_side_mm: 1_000_000 };
 
     fn begin(rulings: &mut Rulings, request: u64, is_resent: bool) {
-        let parcel = Parcel { area: Area { min: [0, 0], max: [9, 9] }, accounts: Some(Vec::new()) };
+        let parcel = Parcel {
+            area: Area { min: [0, 0], max: [9, 9] },
+            accounts: Some(Vec::new()),
+            only_layer: None,
+        };
         rulings.begin(
             Asked { request, ruling: Ruling::Parcel(parcel), unless_ruled_after: None, is_resent },
             &LAND,
@@ -237,7 +241,8 @@ mod tests {
         let (mut rulings, mut served, mut held) = (Rulings::default(), [0; 256], Vec::new());
         for request in 0..600 {
             let area = Area { min: [0, request as u32], max: [15_999; 2] };
-            let ruling = Ruling::Parcel(Parcel { area, accounts: Some(Vec::new()) });
+            let ruling =
+                Ruling::Parcel(Parcel { area, accounts: Some(Vec::new()), only_layer: None });
             rulings.begin(
                 Asked { request, ruling, unless_ruled_after: None, is_resent: false },
                 &land,

@@ -268,6 +268,23 @@ impl Edit {
         access.filter(|_| *self == Self::Update(lone))
     }
 
+    /// The layer that it pins its avatar to. The public one stands for no pin.
+    #[inline]
+    pub fn pin(&self) -> Option<Layer> {
+        if let Access::Pin(layer) = self.extras_patch()?.access? { Some(layer) } else { None }
+    }
+
+    /// Has a pin name all that follows from it: the avatar's layer, and that it comes off any parent.
+    #[inline]
+    pub fn spell_out_pin(&mut self) {
+        if let (Some(layer), Self::Update(Patch { extras: Some(extras), .. })) = (self.pin(), self)
+        {
+            extras.layer.get_or_insert(layer);
+            extras.attachment.parent.get_or_insert(None);
+            extras.rules.is_for_avatar = true;
+        }
+    }
+
     /// The properties that this edit sets or clears, if there are any.
     pub fn properties(&self) -> Option<&Properties> {
         let properties = match self {
@@ -412,7 +429,10 @@ pub enum Refusal {
     Cycle,
     #[error("a group has at most 384 objects, 8 levels and 500 m of offsets below its root")]
     GroupTooLarge,
-    #[error("layer 0 can't be granted or revoked, and layer 2^32 - 1 is only for a camera's login")]
+    #[error(
+        "layer 0 can't be granted or revoked, layer 2^32 - 1 is only for a camera's login, and a pin takes a layer \
+         that is not revoked, and no other layer or parent"
+    )]
     BadLayer,
     #[error("a viewer sees at most 64 layers and has at most 256 revoked; withdraw some")]
     TooManyLayers,
@@ -465,4 +485,8 @@ pub enum Refusal {
     InDeal,
     #[error("a deal between other objects has been made with this id; choose another")]
     DuplicateDeal,
+    #[error(
+        "a filter names an owner of 1 to 256 bytes, a range of ids, a layer or an area, each with its lower end first"
+    )]
+    BadFilter,
 }

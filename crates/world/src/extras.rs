@@ -132,9 +132,15 @@ impl ExtrasPatch {
         if self.rules.is_for_avatar && self.sets_locks() {
             return Err(Refusal::WrongKind);
         }
-        if self.layer == Some(Layer::CAMERA)
-            || self.access.is_some_and(|it| !it.layer().is_private())
-        {
+        let is_bad = |access| match access {
+            Access::Pin(layer) => {
+                layer == Layer::CAMERA
+                    || self.layer.is_some_and(|it| it != layer)
+                    || self.attachment.parent.flatten().is_some()
+            }
+            other => !other.layer().is_private(),
+        };
+        if self.layer == Some(Layer::CAMERA) || self.access.is_some_and(is_bad) {
             return Err(Refusal::BadLayer);
         }
         self.control.map_or(Ok(()), ControlChange::validate)
@@ -167,8 +173,9 @@ impl ExtrasPatch {
         extras.layer = self.layer.unwrap_or(extras.layer);
         extras.area = self.area.or(extras.area);
         extras.settings.threshold = self.threshold.unwrap_or(extras.settings.threshold);
-        if let Some(access) = self.access {
-            extras.settings.layers.set(access.layer(), matches!(access, Access::Grant(_)));
+        if let Some(access) = self.access.filter(|&it| it != Access::Pin(Layer::PUBLIC)) {
+            let is_seen = matches!(access, Access::Grant(_) | Access::Pin(_));
+            extras.settings.layers.set(access.layer(), is_seen);
         }
         extras.is_featured = self.is_featured.unwrap_or(extras.is_featured);
         extras.outfit.apply(&self.outfit);

@@ -119,12 +119,16 @@ pub enum Access {
     /// The viewer doesn't see the layer until its next login, when its token decides. This cancels
     /// a revocation, and leaves nothing saved.
     Withdraw(Layer),
+    /// The avatar is put on the layer and sees it, now and after any login, and its player creates things there.
+    /// This withdraws the layer of any earlier pin. A pin to the public layer is none.
+    Pin(Layer),
 }
 
 impl Access {
     /// The layer that it is about.
     pub fn layer(self) -> Layer {
-        let (Self::Grant(layer) | Self::Revoke(layer) | Self::Withdraw(layer)) = self;
+        let (Self::Grant(layer) | Self::Revoke(layer) | Self::Withdraw(layer) | Self::Pin(layer)) =
+            self;
         layer
     }
 }

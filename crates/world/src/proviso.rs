@@ -1,4 +1,4 @@
-//! The conditions of a service's changes. All but [`Proviso::Expected`] are an import's.
+//! The conditions of a service's changes. All but [`Proviso::Expected`] and [`Proviso::Hidden`] are an import's.
 //!
 //! An import reads the world at one instant, and writes later. Only a region, as it commits, can tell whether
 //! such a change would undo somebody else's.
@@ -19,6 +19,7 @@ pub enum Proviso {
     /// stamp. It leaves the values that are saved for the next login. Of the values that it protects, only these outlast their rules.
     Unruled(Lasting, Stamp),
     /// A layer is revoked only if it hasn't been granted or withdrawn since the world was read at this stamp.
+    /// An avatar is pinned only if it has no pin, and has had none ended since then.
     Ungranted(Stamp),
     /// A deletion in an area is made only if nobody rides any of some objects.
     Unridden {
@@ -35,6 +36,8 @@ pub enum Proviso {
     Expected(Expected),
     /// An avatar's private properties are set only if it has never had any.
     NeverPrivate,
+    /// A creation is made only if it is seen on a private layer. A session adds this for a pinned player, and no client can.
+    Hidden,
 }
 
 /// What makes an object the same thing, wherever it has been taken.
@@ -64,7 +67,8 @@ impl Proviso {
             (Self::Missing(_, it) | Self::MissingChild(_, it, _), Edit::Create(..)) => {
                 it.fell_from.iter().all(|it| it.validate().is_ok())
             }
-            (Self::Ungranted(_), _) => edit.lone_access().is_some(),
+            (Self::Ungranted(_), _) => edit.lone_access().is_some() || edit.pin().is_some(),
+            (Self::Hidden, Edit::Create(..)) => true,
             (Self::Unruled(..), Edit::Update(patch)) => SavedAvatar::takes(patch),
             (Self::Unridden { parts, vehicles }, Edit::DeleteInArea(_)) => {
                 vehicles.len() <= 1 + parts.len() && parts.len() < MAX_GROUP_OBJECTS
@@ -85,7 +89,7 @@ impl Proviso {
 
     /// Whether it is an import's.
     pub fn is_an_imports(&self) -> bool {
-        !matches!(self, Self::Expected(_))
+        !matches!(self, Self::Expected(_) | Self::Hidden)
     }
 
     /// About what it adds to a change on the wire.
@@ -95,7 +99,7 @@ impl Proviso {
                 it.fell_from.as_ref().map_or(0, |it| it.as_str().len())
             }
             Self::Unruled(it, _) => it.carried_bytes(),
-            Self::Ungranted(_) | Self::NeverPrivate => 0,
+            Self::Ungranted(_) | Self::NeverPrivate | Self::Hidden => 0,
             Self::Expected(it) => it.size_bytes(),
             Self::Unridden { parts, vehicles } => {
                 size_of_val(&parts[..]) + size_of_val(&vehicles[..])

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Area, Land, MAX_GROUP_RADIUS_MM, ObjectId, Place, Properties, Refusal, RegionId,
-    SavedAvatar, TimeOfDay,
+    Account, Area, Land, Layer, MAX_GROUP_RADIUS_MM, ObjectId, Place, Plot, Properties, Refusal,
+    RegionId, SavedAvatar, TimeOfDay,
 };
 
 /// The most accounts for which one parcel may be reserved.
@@ -14,19 +14,39 @@ pub const MAX_REASON_BYTES: usize = 1024;
 /// About what any rule takes, besides its texts and data.
 const FIXED_BYTES: usize = 32;
 
-/// An area that only some players may build on. The area is its name.
+/// An area that only some players may build on. Its [plot](Plot) is its name.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "(Plot, Option<Vec<Account>>)", into = "(Plot, Option<Vec<Account>>)")]
 pub struct Parcel {
     /// Where it is.
     pub area: Area,
     /// Whom it is reserved for, which may be nobody. With `None` it is a parcel no longer.
     pub accounts: Option<Vec<Account>>,
+    /// If it has one, it binds only what is seen on that layer.
+    pub only_layer: Option<Layer>,
+}
+
+impl From<(Plot, Option<Vec<Account>>)> for Parcel {
+    fn from((Plot { area, only_layer }, accounts): (Plot, Option<Vec<Account>>)) -> Self {
+        Self { area, accounts, only_layer }
+    }
+}
+
+impl From<Parcel> for (Plot, Option<Vec<Account>>) {
+    fn from(parcel: Parcel) -> Self {
+        (parcel.plot(), parcel.accounts)
+    }
 }
 
 impl Parcel {
     /// A region knows the parcels within this distance, since its groups reach so far. Each level of a group
     /// may add a few millimetres by rounding.
     pub const KNOWN_WITHIN_MM: u32 = MAX_GROUP_RADIUS_MM + 100;
+
+    /// Where it is.
+    pub fn plot(&self) -> Plot {
+        Plot { area: self.area, only_layer: self.only_layer }
+    }
 }
 
 /// Keeps an account out of the world.
@@ -58,7 +78,7 @@ impl Ban {
     }
 }
 
-/// One parcel or ban, which takes the place of any earlier one for the same area or account.
+/// One parcel or ban, which takes the place of any earlier one for the same plot or account.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each is named by its type")]
 pub enum Ruling {
@@ -94,6 +114,7 @@ impl Ruling {
             Self::Parcel(Parcel { accounts: Some(all), .. }) if all.len() > MAX_PARCEL_ACCOUNTS => {
                 Err(Refusal::BadRule)
             }
+            Self::Parcel(Parcel { only_layer: Some(Layer::CAMERA), .. }) => Err(Refusal::BadLayer),
             Self::Parcel(parcel) => {
                 parcel.accounts.iter().flatten().try_for_each(Account::validate)
             }
@@ -153,6 +174,8 @@ pub enum SavedRule {
     Private(ObjectId, Properties),
     /// The outcome of a recent deal. Only cuts and exports list these.
     Verdict(crate::Verdict),
+    /// The private layer that an avatar is [pinned](crate::Access::Pin) to.
+    Pin(ObjectId, Layer),
 }
 
 impl SavedRule {
@@ -165,6 +188,7 @@ impl SavedRule {
     pub fn size_bytes(&self) -> usize {
         match self {
             Self::Ruling(it) => it.size_bytes(),
+            Self::Pin(..) => FIXED_BYTES,
             Self::Avatar(_, it) => FIXED_BYTES + it.carried_bytes(),
             Self::Verdict(it) => FIXED_BYTES + it.deal.as_str().len() + size_of_val(&it.owed[..]),
             Self::Private(_, it) => FIXED_BYTES + it.carried_bytes(),

@@ -3,8 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attachment, Blob, Data, Extras, ExtrasPatch, Garment, Lasting, MAX_GARMENTS, MAX_PROPERTIES,
-    Movement, Outfit, Patch, Place, Pose, Properties, Reserved, RulesPatch, SavedField, Stamp,
+    Access, Attachment, Blob, Data, Extras, ExtrasPatch, Garment, Lasting, MAX_GARMENTS,
+    MAX_PROPERTIES, Movement, Outfit, Patch, Place, Pose, Properties, Reserved, RulesPatch,
+    SavedField, Stamp,
 };
 
 /// An avatar's rules, and the values that take the place of whatever its player's next login names. Those are the
@@ -61,7 +62,10 @@ impl SavedAvatar {
     pub fn takes(patch: &Patch) -> bool {
         patch.extras.as_deref().is_some_and(|extras| {
             let detachment = extras.attachment.parent.filter(Option::is_none);
+            let pin = extras.access.filter(|it| matches!(it, Access::Pin(_)));
             let savable = || ExtrasPatch {
+                access: pin,
+                layer: pin.and(extras.layer),
                 attachment: Attachment { parent: detachment, offset: None },
                 properties: extras.properties.clone(),
                 outfit: extras.outfit.clone(),

@@ -42,6 +42,7 @@ impl Settings {
                 access::Verb::Grant => next.layers.extend([access.layer]),
                 access::Verb::Revoke => next.revoked.extend([access.layer]),
                 access::Verb::Withdraw => {}
+                access::Verb::Pin => unreachable!("no workload of the audit pins a player"),
             }
         }
         Some(next)

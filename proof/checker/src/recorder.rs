@@ -196,6 +196,12 @@ impl ChangeLog {
         scheduled: Moment,
         change: &Change,
     ) -> &mut Text {
+        let pin = change.edit.pin().map(|_| {
+            let mut whole = change.clone();
+            whole.edit.spell_out_pin();
+            whole
+        });
+        let change = pin.as_ref().unwrap_or(change);
         let (verb, rotation) = match &change.edit {
             Edit::Update(patch) if patch.is_private() => ("private", None),
             Edit::Create(pose, _) => ("create", Some(pose.rotation)),
@@ -488,6 +494,7 @@ impl Text {
                 Access::Grant(_) => " grant",
                 Access::Revoke(_) => " revoke",
                 Access::Withdraw(_) => " withdraw",
+                Access::Pin(_) => " pin",
             };
             self.word(word).number(access.layer().0.into());
         }

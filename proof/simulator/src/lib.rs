@@ -60,7 +60,11 @@ impl Scenario {
         let mut verdict = catch_unwind(AssertUnwindSafe(|| {
             let mut verdict = Simulation::new(self).run();
             self.secrecy.into_iter().for_each(|seed| {
-                simulation::secrecy::compare((seed, self.has_economy), self.bug, &mut verdict)
+                simulation::secrecy::compare(
+                    (seed, Secrets { private: self.has_economy, pins: self.has_instances }),
+                    self.bug,
+                    &mut verdict,
+                )
             });
             verdict
         }))
@@ -94,10 +98,19 @@ impl Scenario {
     }
 }
 
+/// What a test of secrecy hides besides its hidden objects.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Secrets {
+    /// Private properties.
+    pub private: bool,
+    /// A pinned player, and all that it creates.
+    pub pins: bool,
+}
+
 /// Runs only the test of secrecy that `simulate SEED --hostile` has, and says how it failed if it did.
-pub fn giveaway(seed: u64, has_economy: bool, bug: Option<Bug>) -> Option<String> {
+pub fn giveaway(seed: u64, secrets: Secrets, bug: Option<Bug>) -> Option<String> {
     let mut verdict = Verdict::default();
-    simulation::secrecy::compare((seed, has_economy), bug, &mut verdict);
+    simulation::secrecy::compare((seed, secrets), bug, &mut verdict);
     verdict.giveaway.or(verdict.complaints.pop()).map(|it| format!("seed {seed}: {it}"))
 }
 

@@ -31,6 +31,9 @@ pub struct Recipe {
     /// With `--rules` or `--hostile`: add two services that keep private properties, set conditions and lock things.
     #[arg(long, requires = "with_players")]
     pub economy: bool,
+    /// With `--rules` or `--hostile`: add a service that pins players, finds objects, and with `--rules` sets parcels on one layer.
+    #[arg(long, requires = "with_players")]
+    pub instances: bool,
     /// Have services trade gold for items, and audit the market in place of the usual checks.
     #[arg(long, conflicts_with_all = ["hostile", "overload", "tumble", "rules"])]
     pub deals: bool,
@@ -51,6 +54,7 @@ impl Recipe {
             rules: false,
             deals: false,
             economy: false,
+            instances: false,
             links: Links::Local,
         }
     }
@@ -72,6 +76,7 @@ impl Recipe {
         };
         let scenario = Scenario { links: self.links, ..draw(self.seed) };
         let scenario = if self.economy { scenario.with_economy() } else { scenario };
+        let scenario = if self.instances { scenario.with_instances() } else { scenario };
         if self.restarts { scenario.with_orderly_restarts() } else { scenario }
     }
 }
@@ -95,6 +100,7 @@ impl fmt::Display for Recipe {
             (self.rules, "rules"),
             (self.deals, "deals"),
             (self.economy, "economy"),
+            (self.instances, "instances"),
         ] {
             if is_set {
                 write!(f, " --{flag}")?;

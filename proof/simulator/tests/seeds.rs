@@ -9,7 +9,8 @@ use meridian_checker::Promise;
 use meridian_simulator::{
     Bug, FIRST_SEED_WITH_BUSY_DOCKS, FIRST_SEED_WITH_CROWDS, FIRST_SEED_WITH_DOCKS,
     FIRST_SEED_WITH_FEATURES, FIRST_SEED_WITH_FORCED_RECOVERY, FIRST_SEED_WITH_GROUPS,
-    FIRST_SEED_WITH_LARGE_FEEDS, FIRST_SEED_WITH_REVOCATION, Recipe, Scenario, Weather, giveaway,
+    FIRST_SEED_WITH_LARGE_FEEDS, FIRST_SEED_WITH_REVOCATION, Recipe, Scenario, Secrets, Weather,
+    giveaway,
     known_failures::{Failure, KnownFailure, entries},
 };
 use rayon::prelude::*;
@@ -206,15 +207,19 @@ fn the_seeds_in_which_a_part_once_fell_or_went_back_wrongly_pass() {
 
 #[test]
 fn nothing_hidden_shows_in_the_first_tests_of_secrecy() {
-    let giveaways: Vec<_> =
-        (100..160).into_par_iter().filter_map(|seed| giveaway(seed, false, None)).collect();
+    let giveaways: Vec<_> = (100..160)
+        .into_par_iter()
+        .filter_map(|seed| giveaway(seed, Secrets::default(), None))
+        .collect();
     assert!(giveaways.is_empty(), "{giveaways:#?}");
 }
 
 #[test]
 fn nothing_private_shows_in_the_first_tests_of_secrecy() {
-    let giveaways: Vec<_> =
-        (100..130).into_par_iter().filter_map(|seed| giveaway(seed, true, None)).collect();
+    let giveaways: Vec<_> = (100..130)
+        .into_par_iter()
+        .filter_map(|seed| giveaway(seed, Secrets { private: true, pins: false }, None))
+        .collect();
     assert!(giveaways.is_empty(), "{giveaways:#?}");
 }
 
@@ -225,8 +230,25 @@ fn private_properties_conditions_and_locks_hold_in_the_first_seeds() {
 }
 
 #[test]
+fn nothing_of_a_pinned_player_shows_in_the_first_tests_of_secrecy() {
+    let secrets = Secrets { private: false, pins: true };
+    let giveaways: Vec<_> =
+        (100..120).into_par_iter().filter_map(|seed| giveaway(seed, secrets, None)).collect();
+    assert!(giveaways.is_empty(), "{giveaways:#?}");
+}
+
+#[test]
+fn pins_finds_and_parcels_on_one_layer_hold_in_the_first_seeds() {
+    check_first(60, "3000000 --rules --instances");
+    check_first(6, "320000000 --hostile --instances");
+}
+
+#[test]
 fn a_hidden_object_that_stays_in_a_set_fails_the_test_of_secrecy() {
-    assert!((0..10).any(|seed| giveaway(seed, false, Some(Bug::IgnoreNewLayers)).is_some()));
+    assert!(
+        (0..10)
+            .any(|seed| giveaway(seed, Secrets::default(), Some(Bug::IgnoreNewLayers)).is_some())
+    );
 }
 
 #[test]

@@ -96,6 +96,8 @@ impl Right {
             ["grant", layer] => Self::Access(Access::Grant(private(layer)?)),
             ["revoke", layer] => Self::Access(Access::Revoke(private(layer)?)),
             ["withdraw", layer] => Self::Access(Access::Withdraw(private(layer)?)),
+            ["pin", "0"] => Self::Access(Access::Pin(Layer::PUBLIC)),
+            ["pin", layer] => Self::Access(Access::Pin(private(layer)?)),
             ["featured"] => Self::Featured(true),
             ["unfeatured"] => Self::Featured(false),
             ["control"] => set(None, false),
@@ -123,6 +125,7 @@ impl fmt::Display for Right {
             Self::Access(Access::Grant(layer)) => write!(f, "grant,{layer}"),
             Self::Access(Access::Revoke(layer)) => write!(f, "revoke,{layer}"),
             Self::Access(Access::Withdraw(layer)) => write!(f, "withdraw,{layer}"),
+            Self::Access(Access::Pin(layer)) => write!(f, "pin,{layer}"),
             Self::Control(ControlChange::Set { holder, is_claimable }) => {
                 f.write_str(if is_claimable { "offer" } else { "control" })?;
                 holder.into_iter().try_for_each(|holder| write!(f, ",{holder}"))

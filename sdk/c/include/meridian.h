@@ -68,6 +68,7 @@ enum MeridianStatus
   MERIDIAN_STATUS_ON_PARCEL = 36,
   MERIDIAN_STATUS_WRONG_VALUE = 37,
   MERIDIAN_STATUS_BAD_CONDITION = 38,
+  MERIDIAN_STATUS_BAD_FILTER = 39,
   MERIDIAN_STATUS_BAD_DEAL = 50,
   MERIDIAN_STATUS_IN_DEAL = 51,
   MERIDIAN_STATUS_DUPLICATE_DEAL = 52,
@@ -262,6 +263,8 @@ enum MeridianAccessVerb
   MERIDIAN_ACCESS_VERB_REVOKE = 2,
   // Takes it away until the next login.
   MERIDIAN_ACCESS_VERB_WITHDRAW = 3,
+  // Puts the avatar on the layer, now and at each login, and has its player create things there. Layer 0 ends that.
+  MERIDIAN_ACCESS_VERB_PIN = 4,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -618,6 +621,21 @@ typedef struct MeridianRules {
   uint64_t private_properties;
 } MeridianRules;
 
+// An object passes if it meets all that is named. At least one thing must be.
+typedef struct MeridianFilter {
+  // Bits of `MeridianFilterField`, for what is named besides any owner.
+  uint32_t fields;
+  // It is seen on this layer, which is its root's.
+  uint32_t layer;
+  // Unless this is null: it has this owner, or else has none and is among the ids.
+  const char *owner;
+  // What a player has made has no owner, and an id from its token.
+  uint64_t first_id;
+  uint64_t last_id;
+  // Its place in the world is in this area.
+  struct MeridianArea area;
+} MeridianFilter;
+
 #ifdef __cplusplus
 extern "C" {
 #endif // __cplusplus
@@ -773,6 +791,26 @@ MeridianStatus meridian_object_rules(const struct MeridianObject *object,
 
 // Makes the library hit a bug, in this call or on its own thread, to test that a game survives it.
 MeridianStatus meridian_test_panic(struct MeridianClient *client, bool on_its_thread);
+
+// For a service or an operator: asks for the objects that pass a filter. They come in order of id, as the
+// `owned` of the answer's `scan`.
+MeridianStatus meridian_find(struct MeridianClient *client,
+                             const struct MeridianFilter *filter,
+                             uint64_t *request);
+
+// The same as `meridian_set_parcel`, for only what is seen on one layer.
+MeridianStatus meridian_set_parcel_on(struct MeridianClient *client,
+                                      uint32_t layer,
+                                      const struct MeridianArea *area,
+                                      const char *const *accounts,
+                                      size_t account_count,
+                                      uint64_t *request);
+
+// Ends such a parcel.
+MeridianStatus meridian_free_parcel_on(struct MeridianClient *client,
+                                       uint32_t layer,
+                                       const struct MeridianArea *area,
+                                       uint64_t *request);
 
 // Calls the game's backend with up to 4,096 bytes. The answer has one service's reply as its `payload`.
 MeridianStatus meridian_call(struct MeridianClient *client,

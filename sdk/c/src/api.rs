@@ -193,7 +193,11 @@ pub unsafe extern "C" fn meridian_set_parcel(
     unsafe {
         ask(client, request, |_| {
             let accounts = Some(rules::accounts(accounts, account_count)?);
-            Ok(Request::Rule(Ruling::Parcel(Parcel { area: (*one(area)?).into(), accounts })))
+            Ok(Request::Rule(Ruling::Parcel(Parcel {
+                area: (*one(area)?).into(),
+                accounts,
+                only_layer: None,
+            })))
         })
     }
 }
@@ -207,7 +211,11 @@ pub unsafe extern "C" fn meridian_free_parcel(
 ) -> Status {
     unsafe {
         ask(client, request, |_| {
-            Ok(Request::Rule(Ruling::Parcel(Parcel { area: (*one(area)?).into(), accounts: None })))
+            Ok(Request::Rule(Ruling::Parcel(Parcel {
+                area: (*one(area)?).into(),
+                accounts: None,
+                only_layer: None,
+            })))
         })
     }
 }

@@ -69,6 +69,8 @@ pub enum AccessVerb {
     Revoke = 2,
     /// Takes it away until the next login.
     Withdraw = 3,
+    /// Puts the avatar on the layer, now and at each login, and has its player create things there. Layer 0 ends that.
+    Pin = 4,
 }
 
 /// What a change has to do with control. A player's verbs need the object's `term`.
@@ -334,11 +336,12 @@ impl Change {
     fn access(&self) -> Result<Option<Access>, Problem> {
         use AccessVerb as It;
         let layer = Layer(self.access_layer);
-        Ok(match pick(self.access, [It::None, It::Grant, It::Revoke, It::Withdraw])? {
+        Ok(match pick(self.access, [It::None, It::Grant, It::Revoke, It::Withdraw, It::Pin])? {
             It::None => None,
             It::Grant => Some(Access::Grant(layer)),
             It::Revoke => Some(Access::Revoke(layer)),
             It::Withdraw => Some(Access::Withdraw(layer)),
+            It::Pin => Some(Access::Pin(layer)),
         })
     }
 

@@ -16,6 +16,7 @@ mod events;
 mod glide;
 mod hints;
 mod inbox;
+mod instances;
 mod lag;
 mod members;
 mod network;

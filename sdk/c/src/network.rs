@@ -51,6 +51,7 @@ pub enum Request {
     Read(ObjectId),
     ReadAvatar(ObjectId),
     Scan(RegionId),
+    Find(meridian_world::Filter),
     Rule(Ruling),
     Transact(String, Vec<DealPart>),
     Call(Vec<u8>),
@@ -237,6 +238,12 @@ fn ask(client: &Client, request: Request) -> LocalBoxFuture<'static, Result<Answ
         }
         Request::Read(id) => client.read(id).map_ok(Answer::Read).boxed_local(),
         Request::ReadAvatar(id) => client.read_avatar(id).map_ok(Answer::Read).boxed_local(),
+        Request::Find(filter) => client
+            .find(&filter)
+            .map_ok(|owned| {
+                Answer::Scanned(Box::new(meridian_client::Scan { owned, ..Default::default() }))
+            })
+            .boxed_local(),
         Request::Scan(region) => client.scan(region).map_ok(Answer::Scanned).boxed_local(),
     }
 }

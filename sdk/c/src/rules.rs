@@ -161,6 +161,6 @@ impl From<&world::ObjectRules> for Rules {
 }
 
 /// Which of the `known` bits are set, unless any other is.
-fn split<const N: usize>(bits: u32, known: [u32; N]) -> Option<[bool; N]> {
+pub fn split<const N: usize>(bits: u32, known: [u32; N]) -> Option<[bool; N]> {
     (bits & !known.iter().sum::<u32>() == 0).then(|| known.map(|bit| bits & bit != 0))
 }

@@ -44,6 +44,7 @@ pub enum Status {
     OnParcel = 36,
     WrongValue = 37,
     BadCondition = 38,
+    BadFilter = 39,
     BadDeal = 50,
     InDeal = 51,
     DuplicateDeal = 52,
@@ -116,7 +117,7 @@ impl From<Refusal> for Status {
             WrongVersion, Superseded, Unavailable, Forbidden, OverLimit, Forgotten, UnknownParent,
             WrongParent, Cycle, GroupTooLarge, BadLayer, TooManyLayers, BadThreshold, WrongKind,
             NotInControl, BadProperty, PropertiesTooLong, BadArea, BadOutfit, BadRule, NotOwner,
-            Reserved, TooFast, Moved, OnParcel, WrongValue, BadCondition, BadDeal, InDeal, DuplicateDeal)
+            Reserved, TooFast, Moved, OnParcel, WrongValue, BadCondition, BadFilter, BadDeal, InDeal, DuplicateDeal)
     }
 }
 

@@ -27,8 +27,18 @@ fn the_header_is_current() {
 fn the_declarations_for_csharp_are_current() {
     let folder = tempfile::tempdir().unwrap();
     let file = folder.path().join("Native.g.cs");
-    let modules =
-        ["api", "change", "events", "glide", "options", "rules", "status", "talk", "values"];
+    let modules = [
+        "api",
+        "change",
+        "events",
+        "glide",
+        "instances",
+        "options",
+        "rules",
+        "status",
+        "talk",
+        "values",
+    ];
     let builder = csbindgen::Builder::default()
         .always_included_types([
             "Verb",
@@ -38,6 +48,7 @@ fn the_declarations_for_csharp_are_current() {
             "ObjectFlag",
             "ReservedField",
             "MovementFlag",
+            "FilterField",
         ])
         .csharp_dll_name("meridian_c")
         .csharp_dll_name_if("UNITY_IOS && !UNITY_EDITOR", "__Internal")
@@ -52,7 +63,7 @@ fn the_declarations_for_csharp_are_current() {
             "Bytes" | "Change" | "Event" | "Object" | "Options" | "Property" | "Scan" | "World" => {
                 format!("Native{name}")
             }
-            "Garment" | "Movement" | "Reserved" | "Rules" => format!("Native{name}"),
+            "Filter" | "Garment" | "Movement" | "Reserved" | "Rules" => format!("Native{name}"),
             // Unity has a type of that name.
             "Pose" => "ExactPose".to_owned(),
             _ => name,

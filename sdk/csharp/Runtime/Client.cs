@@ -186,6 +186,20 @@ namespace Meridian
             return Await(request, then);
         }
 
+        /// <summary>For a service or an operator: asks for the objects that pass a filter. They come in order of id, in the answer's <c>Scan.Owned</c>.</summary>
+        public ulong Find(Filter filter, Action<Answer> then = null)
+        {
+            ulong request;
+            try
+            {
+                NativeFilter native = filter.ToNative();
+                if (filter.Owner != null) native.owner = marshaller.Copy(filter.Owner, "the owner");
+                handle.Check(Native.meridian_find(handle.Pointer, &native, &request));
+            }
+            finally { marshaller.Free(); }
+            return Await(request, then);
+        }
+
         /// <summary>
         /// For a service: makes all these updates, or none. One id has one outcome, which any later call for it
         /// is given too. A deal doesn't wait for earlier changes, so await those that it depends on.
@@ -214,6 +228,24 @@ namespace Meridian
         {
             ulong request;
             handle.Check(Native.meridian_free_parcel(handle.Pointer, &area, &request));
+            return Await(request, then);
+        }
+
+        /// <summary>The same as <see cref="SetParcel"/>, for only what is seen on one layer.</summary>
+        public ulong SetParcelOn(uint layer, Area area, string[] accounts, Action<Answer> then = null)
+        {
+            if (accounts == null) throw new ArgumentNullException(nameof(accounts));
+            ulong request;
+            try { handle.Check(Native.meridian_set_parcel_on(handle.Pointer, layer, &area, marshaller.Copy(accounts, "an account"), (UIntPtr)accounts.Length, &request)); }
+            finally { marshaller.Free(); }
+            return Await(request, then);
+        }
+
+        /// <summary>Ends such a parcel.</summary>
+        public ulong FreeParcelOn(uint layer, Area area, Action<Answer> then = null)
+        {
+            ulong request;
+            handle.Check(Native.meridian_free_parcel_on(handle.Pointer, layer, &area, &request));
             return Await(request, then);
         }
 

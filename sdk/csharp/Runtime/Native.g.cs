@@ -238,6 +238,25 @@ namespace Meridian
         internal static extern Status meridian_test_panic(void* client, [MarshalAs(UnmanagedType.U1)] bool on_its_thread);
 
         /// <summary>
+        ///  For a service or an operator: asks for the objects that pass a filter. They come in order of id, as the
+        ///  `owned` of the answer's `scan`.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "meridian_find", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status meridian_find(void* client, NativeFilter* filter, ulong* request);
+
+        /// <summary>
+        ///  The same as `meridian_set_parcel`, for only what is seen on one layer.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "meridian_set_parcel_on", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status meridian_set_parcel_on(void* client, uint layer, Area* area, byte** accounts, System.UIntPtr account_count, ulong* request);
+
+        /// <summary>
+        ///  Ends such a parcel.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "meridian_free_parcel_on", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status meridian_free_parcel_on(void* client, uint layer, Area* area, ulong* request);
+
+        /// <summary>
         ///  Calls the game's backend with up to 4,096 bytes. The answer has one service's reply as its `payload`.
         /// </summary>
         [DllImport(__DllName, EntryPoint = "meridian_call", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
@@ -449,6 +468,35 @@ namespace Meridian
         public float qz;
         public float qw;
         public float size_mm;
+    }
+
+    /// <summary>
+    ///  An object passes if it meets all that is named. At least one thing must be.
+    /// </summary>
+    [StructLayout(LayoutKind.Sequential)]
+    internal unsafe partial struct NativeFilter
+    {
+        /// <summary>
+        ///  Bits of `MeridianFilterField`, for what is named besides any owner.
+        /// </summary>
+        public uint fields;
+        /// <summary>
+        ///  It is seen on this layer, which is its root's.
+        /// </summary>
+        public uint layer;
+        /// <summary>
+        ///  Unless this is null: it has this owner, or else has none and is among the ids.
+        /// </summary>
+        public byte* owner;
+        /// <summary>
+        ///  What a player has made has no owner, and an id from its token.
+        /// </summary>
+        public ulong first_id;
+        public ulong last_id;
+        /// <summary>
+        ///  Its place in the world is in this area.
+        /// </summary>
+        public Area area;
     }
 
     /// <summary>
@@ -757,6 +805,10 @@ namespace Meridian
         ///  Takes it away until the next login.
         /// </summary>
         Withdraw = 3,
+        /// <summary>
+        ///  Puts the avatar on the layer, now and at each login, and has its player create things there. Layer 0 ends that.
+        /// </summary>
+        Pin = 4,
     }
 
     /// <summary>
@@ -884,6 +936,16 @@ namespace Meridian
     }
 
     /// <summary>
+    ///  The bits of a `MeridianFilter`'s `fields`.
+    /// </summary>
+    internal enum FilterField : uint
+    {
+        Ids = 1,
+        Layer = 2,
+        Area = 4,
+    }
+
+    /// <summary>
     ///  The bits of a `MeridianReserved`'s `fields`.
     /// </summary>
     internal enum ReservedField : uint
@@ -954,6 +1016,7 @@ namespace Meridian
         OnParcel = 36,
         WrongValue = 37,
         BadCondition = 38,
+        BadFilter = 39,
         BadDeal = 50,
         InDeal = 51,
         DuplicateDeal = 52,

@@ -74,6 +74,25 @@ namespace Meridian
         }
     }
 
+    /// <summary>An object passes if it meets all that is named. At least one thing must be.</summary>
+    public struct Filter
+    {
+        /// <summary>It has this owner, or else has none and is among the ids.</summary>
+        public string Owner;
+        /// <summary>What a player has made has no owner, and an id from its token. Both are 0 for no range.</summary>
+        public ulong FirstId, LastId;
+        /// <summary>It is seen on this layer, which is its root's.</summary>
+        public uint? Layer;
+        /// <summary>Its place in the world is in this area.</summary>
+        public Area? Area;
+
+        internal NativeFilter ToNative()
+        {
+            FilterField fields = ((FirstId | LastId) != 0 ? FilterField.Ids : 0) | (Layer.HasValue ? FilterField.Layer : 0) | (Area.HasValue ? FilterField.Area : 0);
+            return new NativeFilter { fields = (uint)fields, layer = Layer.GetValueOrDefault(), first_id = FirstId, last_id = LastId, area = Area.GetValueOrDefault() };
+        }
+    }
+
     /// <summary>An object's rules, from a read or a scan.</summary>
     public struct Rules
     {

@@ -23,7 +23,7 @@ static class Economy
     }
 
     /// <summary>What an answer says, taken while its object is still lent.</summary>
-    static T Await<T>(Action<Action<Answer>> request, Func<Answer, T> take)
+    public static T Await<T>(Action<Action<Answer>> request, Func<Answer, T> take)
     {
         bool isAnswered = false;
         T taken = default(T);
@@ -32,7 +32,7 @@ static class Economy
         return taken;
     }
 
-    static Status StatusOf(Action<Action<Answer>> request) => Await(request, it => it.Status);
+    public static Status StatusOf(Action<Action<Answer>> request) => Await(request, it => it.Status);
     static string GoldOf(ulong avatar) => Await(then => service.ReadAvatar(avatar, then), it => Text(it.Object.PrivateProperty(Gold)));
     static Property[] Purse(string gold) => new[] { new Property(Gold, Bytes(gold)) };
 

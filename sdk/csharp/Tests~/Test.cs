@@ -15,6 +15,7 @@ static class Test
     {
         if (args[0] == "features") Features.Run();
         else if (args[0] == "economy") Economy.Run();
+        else if (args[0] == "instances") Instances.Run();
         else if (args[0] == "garbage") Garbage.Run();
         else if (args[0] == "oversized") Oversized.Run(args[1]);
         else if (args[0] == "logout") Oversized.LogOutWithNoAvatar();

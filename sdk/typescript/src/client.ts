@@ -13,6 +13,7 @@ import { type DealPart, updatesOf } from "./deals.js";
 import { RefusedError, StoppedError } from "./errors.js";
 import type { ClientEvents } from "./events.js";
 import { Moves } from "./moves.js";
+import { checkedFilter, type Filter, newestOf } from "./finds.js";
 import { budget, checkedOptions, type Options } from "./options.js";
 import type { Properties } from "./properties.js";
 import * as requests from "./requests.js";
@@ -191,6 +192,15 @@ export class Client {
     return this.#write({ verb: "update", id: avatar, access: { verb: "withdraw", layer } });
   }
 
+  /**
+   * For a service: puts an avatar on a private layer that it then sees, now and at each login, and has
+   * its player create things there. Layer 0 ends that. With a `place`, the same change moves it.
+   */
+  async pin(avatar: number, layer: number, to: { place?: Place } = {}): Promise<number> {
+    const { place } = fieldsOf("the options", to, ["place"]);
+    return this.#write({ verb: "update", id: avatar, place, access: { verb: "pin", layer } });
+  }
+
   /** For a service: gives control, offers it, or with `{}` takes it back. Resolves to the new term. */
   async setControl(id: number, to: { holder?: number; isClaimable?: boolean }): Promise<number> {
     const { holder, isClaimable } = fieldsOf("the control", to, ["holder", "isClaimable"]);
@@ -257,6 +267,15 @@ export class Client {
   }
 
   /**
+   * For a service or an operator: the objects that pass a filter, in order of id. It has each that
+   * passes all along, wherever that goes meanwhile, and none that passes at no time during the call.
+   */
+  async find(filter: Filter): Promise<WorldObject[]> {
+    const checked = checkedFilter(filter);
+    return newestOf(((await this.#query("the find", (n) => requests.find(n, checked))) as Scan).owned);
+  }
+
+  /**
    * For a service: makes all the `parts`, or none. One `dealId` has one outcome, which any later call
    * for it is given too. A deal doesn't wait for earlier writes, so await those that it depends on.
    */
@@ -265,16 +284,16 @@ export class Client {
     await this.#rule(`deal ${dealId}`, (n) => requests.transact(n, dealId, updates));
   }
 
-  /** For a service: reserves an area for these accounts, in place of any that the same area had. */
-  async setParcel(area: Area, accounts: readonly string[]): Promise<void> {
+  /** For a service: reserves an area for these accounts, in place of any that the same area and layer had. */
+  async setParcel(area: Area, accounts: readonly string[], on: { layer?: number } = {}): Promise<void> {
     const names = check.list("accounts", accounts).map((it) => account("an account", it));
     if (names.length > MAX_PARCEL_ACCOUNTS) throw new RefusedError("BAD_RULE", "accounts");
-    await this.#writeParcel(area, names);
+    await this.#writeParcel(area, on, names);
   }
 
-  /** For a service: ends the parcel that has just this area. */
-  freeParcel(area: Area): Promise<void> {
-    return this.#writeParcel(area);
+  /** For a service: ends the parcel that has just this area and layer. */
+  freeParcel(area: Area, on: { layer?: number } = {}): Promise<void> {
+    return this.#writeParcel(area, on);
   }
 
   /** For a service or an operator: keeps an account out until then. A time in the past lifts a ban. */
@@ -377,12 +396,15 @@ export class Client {
     return this.#write({ ...change, id, area, place: cameraPlace(world, area) });
   }
 
-  async #writeParcel(given: Area, accounts?: string[]): Promise<void> {
+  async #writeParcel(given: Area, on: { layer?: number }, accounts?: string[]): Promise<void> {
     const edge = (it: keyof Area) => check.number(`area.${it}`, given?.[it]);
     const area = { minX: edge("minX"), minY: edge("minY"), maxX: edge("maxX"), maxY: edge("maxY") };
     const isLegal = Object.values(area).every((mm) => isWhole(mm) && mm < 2 ** 32);
     if (!isLegal) throw new RefusedError("BAD_RULE", "the parcel");
-    await this.#rule("the parcel", (n) => requests.parcel(n, area, accounts));
+    const { layer } = fieldsOf("the options", on, ["layer"]);
+    if (layer !== undefined && !(isWhole(check.number("layer", layer)) && layer < CAMERA_LAYER))
+      throw new RefusedError("BAD_LAYER", "the parcel");
+    await this.#rule("the parcel", (n) => requests.parcel(n, area, accounts, layer));
   }
 
   #tellOfMove(): void {

@@ -25,7 +25,7 @@ const REFUSALS = {
     16,
     "a group has at most 384 objects, 8 levels and 500 m of offsets below its root",
   ],
-  BAD_LAYER: [18, "layers run from 0, which can't be granted or revoked, to 2^32 - 2"],
+  BAD_LAYER: [18, "layers run from 0, which can't be granted or revoked, to 2^32 - 2; a revoked one can't be pinned"],
   TOO_MANY_LAYERS: [
     19,
     "a viewer sees at most 64 layers and has at most 256 revoked; withdraw some",
@@ -59,6 +59,10 @@ const REFUSALS = {
   BAD_CONDITION: [
     38,
     "a version says nothing of private properties; name the values that you expect instead",
+  ],
+  BAD_FILTER: [
+    39,
+    "a filter names an owner of 1 to 256 bytes, a range of ids, a layer or an area, each with its lower end first",
   ],
   BAD_DEAL: [
     50,

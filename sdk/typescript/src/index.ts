@@ -17,6 +17,7 @@ export {
   UnreachableError,
 } from "./errors.js";
 export type { ClientEvents } from "./events.js";
+export type { Filter } from "./finds.js";
 export { Interpolator, type InterpolatorOptions } from "./interpolator.js";
 export type { Options } from "./options.js";
 export type { Garment, NewGarment, OutfitPatch } from "./outfits.js";

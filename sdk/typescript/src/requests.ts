@@ -1,6 +1,7 @@
 // What a client sends. The field numbers are those of meridian.proto.
 
 import type { Area } from "./areas.js";
+import type { Filter } from "./finds.js";
 import type { NewGarment } from "./outfits.js";
 import type { Expected, ExpectedValues } from "./properties.js";
 import type { Ban, Reserved } from "./rules.js";
@@ -12,7 +13,7 @@ const PROTOCOL = 2;
 const FIXED_64 = 1;
 const DEAL_TAG = varint((80 << 3) | 2);
 const VERBS = { update: 0, create: 1, login: 2, delete: 3, deleteWithChildren: 4, emit: 10 };
-const ACCESS_VERBS = { grant: 0, revoke: 1, withdraw: 2 };
+const ACCESS_VERBS = { grant: 0, revoke: 1, withdraw: 2, pin: 3 };
 const CONTROL_VERBS = { set: 0, claim: 1, use: 2, release: 3 };
 const [EXTRAS, EVENTS, PARTS] = [0x01, 0x20, 0x40];
 const [PACKED, RULES, TALK] = [0x80, 0x1000, 0x10000];
@@ -225,10 +226,20 @@ export function scan(request: number, region: number): Encoded {
   return message(5, [...number(1, request), ...number(2, region)]);
 }
 
+export function find(request: number, { owner, ids, layer, area: where }: Filter): Encoded {
+  const filter = [
+    ...(owner === undefined ? [] : message(1, utf8.encode(owner))),
+    ...(ids ? message(2, [...number(1, ids[0]), ...number(2, ids[1])]) : []),
+    ...optional(3, layer),
+    ...(where ? area(4, where) : []),
+  ];
+  return message(5, [...number(1, request), ...message(4, filter)]);
+}
+
 /** With no `accounts` at all, it frees the parcel. */
-export function parcel(request: number, where: Area, accounts?: readonly string[]): Encoded {
+export function parcel(request: number, where: Area, accounts?: readonly string[], layer?: number): Encoded {
   const terms = accounts?.flatMap((it) => message(2, utf8.encode(it))) ?? number(3, 1);
-  return setRule(request, message(1, [...area(1, where), ...terms]));
+  return setRule(request, message(1, [...area(1, where), ...terms, ...optional(4, layer)]));
 }
 
 export function ban(request: number, { account, untilS, reason }: Ban): Encoded {

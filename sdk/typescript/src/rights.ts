@@ -23,7 +23,7 @@ export interface ViewSettings {
 
 /** A service's change to the layers that one viewer may see. */
 export interface Access {
-  readonly verb: "grant" | "revoke" | "withdraw";
+  readonly verb: "grant" | "revoke" | "withdraw" | "pin";
   readonly layer: number;
 }
 

@@ -39,6 +39,8 @@ export interface Rules {
 export interface Parcel {
   readonly area: Area;
   readonly accounts: readonly string[];
+  /** If it has one, it binds only what is seen on that layer. */
+  readonly layer?: number;
 }
 
 /** Keeps an account out of the world. */
@@ -105,6 +107,7 @@ function readParcel(message: Reader): Parcel {
   message.fields({
     1: (field) => (parcel.area = readArea(field)),
     2: (field) => parcel.accounts.push(field.string()),
+    4: (field) => Object.assign(parcel, { layer: field.varint() }),
   });
   return parcel;
 }

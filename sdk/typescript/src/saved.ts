@@ -26,6 +26,7 @@ export function readSaved(rule: Reader): Partial<WorldObject> {
   rule.fields({
     3: (field) => (saved = readSavedAvatar(field)),
     4: (field) => (saved = { privateProperties: readPrivateProperties(field).properties }),
+    5: (field) => field.fields({ 2: (field) => (saved = { layer: field.varint() }) }),
   });
   return saved;
 }

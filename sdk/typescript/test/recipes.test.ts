@@ -1,4 +1,4 @@
-// Runs the examples of docs/building/recipes.md, rules.md and economy.md, against what would be published.
+// Runs the examples of docs/building/recipes.md, rules.md, economy.md and instances.md, against what would be published.
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
@@ -36,6 +36,11 @@ const ECONOMY = {
   "economy/lock": "RESERVED\nRESERVED\n",
 };
 
+const INSTANCES = {
+  "instances/find": "9000321 9000329\nBAD_FILTER\n",
+  "instances/home": "ON_PARCEL\n9000310 is at home\n9000311 is at home\n",
+};
+
 function assertShown(name: string) {
   const guide = `docs/building/${name.includes("/") ? name.split("/")[0] : "recipes"}.md`;
   const isShown = readText(guide).includes(readText(`sdk/typescript/examples/${name}.mjs`));
@@ -46,7 +51,7 @@ test("each recipe is in the guide, and runs", { timeout: 120_000 }, async (t) =>
   const { servers } = await startCluster(t, 3);
   assertShown("rules/cast");
   assertShown("economy/purse");
-  for (const [name, expected] of Object.entries({ ...RECIPES, ...RULES, ...ECONOMY })) {
+  for (const [name, expected] of Object.entries({ ...RECIPES, ...RULES, ...ECONOMY, ...INSTANCES })) {
     assertShown(name);
     const args = [`examples/${name}.mjs`, servers[0]!];
     const { stdout } = await promisify(execFile)("node", args, { cwd: SDK, signal: t.signal });

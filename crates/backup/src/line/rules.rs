@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use meridian_world::{
-    Account, Area, Ban, Change, DealId, DealRefusal, Edit, Garment, Land, Lasting, Movement,
+    Account, Area, Ban, Change, DealId, DealRefusal, Edit, Garment, Land, Lasting, Layer, Movement,
     ObjectId, Offset, Outfit, Parcel, Place, Refusal, Reserved, Ruling, SavedAvatar, SavedRule,
     Stamp, Verdict,
 };
@@ -15,7 +15,7 @@ use super::{
     is_default, or_default, rotation,
 };
 
-/// A line for a parcel, a ban, an avatar's rules or private properties, or a deal's outcome.
+/// A line for a parcel, a ban, an avatar's rules, private properties or pin, or a deal's outcome.
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub(crate) enum RuleLine {
@@ -23,7 +23,15 @@ pub(crate) enum RuleLine {
     Ban(BanFields),
     AvatarRules(AvatarFields),
     AvatarPrivate(PrivateFields),
+    Pin(PinFields),
     Deal(DealFields),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct PinFields {
+    avatar: Whole<u64>,
+    layer: Whole<u32>,
 }
 
 /// It has either `parties` or `refused`.
@@ -52,6 +60,8 @@ pub(crate) struct ParcelFields {
     /// The lowest x and y, and the highest.
     area: [Whole<u32>; 4],
     accounts: Vec<Account>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    layer: Option<Whole<u32>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,9 +98,17 @@ pub(crate) struct AvatarFields {
 impl From<&SavedRule> for RuleLine {
     fn from(rule: &SavedRule) -> Self {
         match rule.clone() {
-            SavedRule::Ruling(Ruling::Parcel(Parcel { area: Area { min, max }, accounts })) => {
+            SavedRule::Ruling(Ruling::Parcel(Parcel {
+                area: Area { min, max },
+                accounts,
+                only_layer,
+            })) => {
                 let area = [min[0], min[1], max[0], max[1]].map(Whole);
-                Self::Parcel(ParcelFields { area, accounts: accounts.unwrap_or_default() })
+                Self::Parcel(ParcelFields {
+                    area,
+                    accounts: accounts.unwrap_or_default(),
+                    layer: only_layer.map(|it| Whole(it.0)),
+                })
             }
             SavedRule::Ruling(Ruling::Ban(Ban { account, until_s, reason })) => {
                 Self::Ban(BanFields { account, until_s: Whole(until_s), reason })
@@ -101,6 +119,9 @@ impl From<&SavedRule> for RuleLine {
                 refused: outcome.err().map(|it| it.refusal),
                 part: outcome.err().and_then(|it| it.part).map(|id| Whole(id.0)),
             }),
+            SavedRule::Pin(id, layer) => {
+                Self::Pin(PinFields { avatar: Whole(id.0), layer: Whole(layer.0) })
+            }
             SavedRule::Private(id, private) => Self::AvatarPrivate(PrivateFields {
                 id: Whole(id.0),
                 private: encode_properties(&private),
@@ -123,9 +144,13 @@ impl From<&SavedRule> for RuleLine {
 impl RuleLine {
     pub fn check(self, land: &Land) -> Result<SavedRule, String> {
         let rule = match self {
-            Self::Parcel(ParcelFields { area: [min_x, min_y, max_x, max_y], accounts }) => {
+            Self::Parcel(ParcelFields { area: [min_x, min_y, max_x, max_y], accounts, layer }) => {
                 let area = Area { min: [min_x.0, min_y.0], max: [max_x.0, max_y.0] };
-                SavedRule::Ruling(Ruling::Parcel(Parcel { area, accounts: Some(accounts) }))
+                SavedRule::Ruling(Ruling::Parcel(Parcel {
+                    area,
+                    accounts: Some(accounts),
+                    only_layer: layer.map(|it| Layer(it.0)),
+                }))
             }
             Self::Ban(BanFields { account, until_s: Whole(until_s), reason }) => {
                 SavedRule::Ruling(Ruling::Ban(Ban { account, until_s, reason }))
@@ -140,6 +165,7 @@ impl RuleLine {
                 };
                 SavedRule::Verdict(Verdict { deal: id, outcome, owed: Vec::new() })
             }
+            Self::Pin(it) => SavedRule::Pin(ObjectId(it.avatar.0), Layer(it.layer.0)),
             Self::AvatarPrivate(it) => {
                 SavedRule::Private(ObjectId(it.id.0), decode_private(it.private)?)
             }
@@ -160,7 +186,10 @@ impl RuleLine {
         let verdict = match &rule {
             SavedRule::Ruling(ruling) => ruling.validate(land),
             SavedRule::Verdict(verdict) => verdict.validate(),
-            SavedRule::Private(id, _) if !id.is_legal() => Err(Refusal::BadId),
+            SavedRule::Private(id, _) | SavedRule::Pin(id, _) if !id.is_legal() => {
+                Err(Refusal::BadId)
+            }
+            SavedRule::Pin(_, layer) => layer.is_private().then_some(()).ok_or(Refusal::BadLayer),
             SavedRule::Private(_, private) => private.validate(),
             &SavedRule::Avatar(id, ref saved) => {
                 Change { id, edit: Edit::Update(saved.to_patch()), expected: None }.validate(land)

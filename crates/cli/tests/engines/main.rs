@@ -83,6 +83,18 @@ fn csharp_keeps_an_economy() {
 }
 
 #[test]
+fn c_finds_objects_and_keeps_instances() {
+    let mut stage = Stage::secure(1);
+    stage.pass(&mut stage.c("tests/instances.c"));
+}
+
+#[test]
+fn csharp_finds_objects_and_keeps_instances() {
+    let mut stage = Stage::secure(1);
+    stage.pass(stage.csharp("Tests~").arg("instances"));
+}
+
+#[test]
 fn c_refuses_an_oversized_request_by_name_and_goes_on() {
     let mut stage = Stage::open(1);
     stage.pass(stage.c("tests/oversized.c").arg(sdk("oversized.txt")));

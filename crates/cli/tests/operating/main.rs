@@ -9,6 +9,7 @@ mod drill;
 mod durability;
 mod failing_disk;
 mod histories;
+mod instances;
 mod lifetime;
 mod logs;
 mod monitoring;

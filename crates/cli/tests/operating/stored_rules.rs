@@ -33,7 +33,7 @@ pub async fn decree(client: &Client, round: u8) {
     client.update(ADA, reserving(gold(round)).into()).await.unwrap();
     client.set_access(ADA, Access::Revoke(Layer(round.into()))).await.unwrap();
     let accounts = Some(vec![format!("tenant {round}").as_str().into()]);
-    client.rule(Ruling::Parcel(Parcel { area: PLOT, accounts })).await.unwrap();
+    client.rule(Ruling::Parcel(Parcel { area: PLOT, accounts, only_layer: None })).await.unwrap();
     for (banned, until_s) in [(round, Ban::FOR_GOOD_S), (round - 1, 0)] {
         let account = format!("eve {banned}").as_str().into();
         client.rule(Ruling::Ban(Ban { account, until_s, reason: String::new() })).await.unwrap();
@@ -102,7 +102,7 @@ fn salvage_gives_the_rulings_of_every_keeper_and_a_record_that_is_on_its_way_hom
         client.set_access(id, Access::Revoke(Layer(7))).await.unwrap();
         let ban = Ban { account: "eve".into(), until_s: Ban::FOR_GOOD_S, reason: String::new() };
         client.rule(Ruling::Ban(ban)).await.unwrap();
-        let parcel = Parcel { area: land.area(), accounts: Some(Vec::new()) };
+        let parcel = Parcel { area: land.area(), accounts: Some(Vec::new()), only_layer: None };
         client.rule(Ruling::Parcel(parcel)).await.unwrap();
         ada
     });

@@ -171,7 +171,7 @@ async fn an_illegal_change_is_refused_by_name() {
 async fn a_message_that_breaks_the_protocol_ends_only_its_own_connection() {
     use CloseReason::{BadTicket, Malformed, OverLimit, WrongProtocol};
     let scene = Scene::new().await;
-    let scan = request(Kind::Scan(wire::Scan { request: 1, region: 16, cut: None }));
+    let scan = request(Kind::Scan(wire::Scan { request: 1, region: 16, cut: None, filter: None }));
     let watch = request(Kind::Watch(wire::Watch::default()));
     for (messages, reason, words) in [
         (vec![Saying::Raw(Message::text("hello"))], Malformed, "binary"),

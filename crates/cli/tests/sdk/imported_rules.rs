@@ -25,12 +25,22 @@ async fn an_import_completes_a_parcel_that_only_some_of_its_regions_have() {
     let config = meridian_client::Config { servers, ..game.config("service game") };
     let service = soon(meridian_client::Client::connect(config)).await.unwrap();
     // A connection's first parcel needs every region.
-    soon(service.rule(Ruling::Parcel(Parcel { area: land.area(), accounts: None }))).await.unwrap();
+    soon(service.rule(Ruling::Parcel(Parcel {
+        area: land.area(),
+        accounts: None,
+        only_layer: None,
+    })))
+    .await
+    .unwrap();
     victims.iter().for_each(|&it| game.cluster.kill(it));
 
     // From now on no former owner takes anything into its log.
     soon(service.scan(stopped)).await.unwrap_err();
-    drop(service.rule(Ruling::Parcel(Parcel { area: land.area(), accounts: Some(Vec::new()) })));
+    drop(service.rule(Ruling::Parcel(Parcel {
+        area: land.area(),
+        accounts: Some(Vec::new()),
+        only_layer: None,
+    })));
     while soon(service.scan(first)).await.unwrap().rules.is_empty() {}
     drop(service);
     // By then the server has given up on the ruling too.
@@ -50,7 +60,11 @@ async fn an_import_completes_a_parcel_that_only_some_of_its_regions_have() {
 async fn what_a_visitor_held_or_drove_on_a_parcel_is_imported_where_a_logout_leaves_it() {
     let (old, new, [car, wheel]) = (Game::start(1), Game::start(1), [12, 13].map(ObjectId));
     let (service, ada) = (old.service().await, old.log_in(ADA, Extras::NONE).await.unwrap());
-    let parcel = Parcel { area: Area::under(FAR).widened(5000), accounts: Some(Vec::new()) };
+    let parcel = Parcel {
+        area: Area::under(FAR).widened(5000),
+        accounts: Some(Vec::new()),
+        only_layer: None,
+    };
     soon(service.rule(Ruling::Parcel(parcel))).await.unwrap();
     for id in [SIGN, car, wheel] {
         soon(ada.create(id, person(HERE), b"")).await.unwrap();

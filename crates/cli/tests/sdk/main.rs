@@ -7,6 +7,7 @@ mod economy;
 mod events;
 mod failures;
 mod imported_rules;
+mod instances;
 mod layers;
 mod objects;
 mod observer;

@@ -92,6 +92,7 @@ fn logged_out(id: ObjectId, saved: Vec<SavedRule>) -> Object {
                         .edit(|rules| (rules.reserved, rules.movement) = (it.reserved, it.movement))
                 });
             }
+            SavedRule::Pin(_, layer) => data.edit_extras(|extras| extras.layer = layer),
             SavedRule::Private(_, it) => {
                 data.edit_extras(|extras| extras.rules.edit(|rules| rules.private = it))
             }

@@ -7,6 +7,7 @@ mod clock;
 mod displacement;
 mod driver;
 mod economy;
+mod instances;
 mod moves;
 mod news;
 mod pipe;

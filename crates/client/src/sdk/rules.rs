@@ -53,12 +53,12 @@ impl Client {
         accounts: &[&str],
     ) -> impl Future<Output = Result<(), Error>> + use<> {
         let accounts = Some(accounts.iter().copied().map(Account::from).collect());
-        self.rule(Ruling::Parcel(Parcel { area, accounts }))
+        self.rule(Ruling::Parcel(Parcel { area, accounts, only_layer: None }))
     }
 
     /// For a service: ends the parcel that has just this area.
     pub fn free_parcel(&self, area: Area) -> impl Future<Output = Result<(), Error>> + use<> {
-        self.rule(Ruling::Parcel(Parcel { area, accounts: None }))
+        self.rule(Ruling::Parcel(Parcel { area, accounts: None, only_layer: None }))
     }
 
     /// When a server last welcomed this client, in seconds since 1970 by the clock that judges bans.

@@ -11,8 +11,8 @@ use meridian_protocol::{
     wire::{self, request::Kind},
 };
 use meridian_world::{
-    Change, CutRequest, Deal, Moment, ObjectId, Properties, Proviso, Refusal, RegionId, Ruling,
-    SavedRule, Stamp, Verdict, World,
+    Change, CutRequest, Deal, Filter, Moment, ObjectId, Properties, Proviso, Refusal, RegionId,
+    Ruling, SavedRule, Stamp, Verdict, World,
 };
 use prost::Message;
 use smallvec::SmallVec;
@@ -184,6 +184,16 @@ impl<S: Holder> Session<S> {
         self.ask_region(region, None)
     }
 
+    /// Queues a find, and returns its number. It is answered as a scan is, in which an object may come several times.
+    pub fn find(&mut self, filter: &Filter) -> Result<u64, Error> {
+        self.check_room()?;
+        filter.validate()?;
+        let filter = Some(filter.into());
+        Ok(self
+            .outbox
+            .push_query(|request| Kind::Scan(wire::Scan { request, filter, ..Default::default() })))
+    }
+
     /// Queues a request about a cut, and returns its number. It is answered as a scan is.
     pub fn cut(&mut self, region: RegionId, request: CutRequest) -> Result<u64, Error> {
         let is_read = matches!(request, CutRequest::Read(..));
@@ -238,7 +248,9 @@ impl<S: Holder> Session<S> {
         if self.world.as_ref().is_some_and(|world| !world.land.has(RegionId(region))) {
             return Err(Refusal::OffLand.into());
         }
-        Ok(self.outbox.push_query(|request| Kind::Scan(wire::Scan { request, region, cut })))
+        Ok(self
+            .outbox
+            .push_query(|request| Kind::Scan(wire::Scan { request, region, cut, filter: None })))
     }
 
     /// Changes the most that this viewer wants to be sent. 0 means the server's default.

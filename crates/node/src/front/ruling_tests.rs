@@ -19,7 +19,7 @@ fn outcomes(town: &mut Town) -> Vec<Result<(), Refusal>> {
 
 fn closed(min_m: [u32; 2]) -> Ruling {
     let area = Area { min: min_m.map(|it| it * 1000), max: [199_999; 2] };
-    Ruling::Parcel(Parcel { area, accounts: Some(Vec::new()) })
+    Ruling::Parcel(Parcel { area, accounts: Some(Vec::new()), only_layer: None })
 }
 
 #[test]

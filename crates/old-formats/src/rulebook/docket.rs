@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use meridian_world::{Ruling, Stamp};
+use crate::ruling::Ruling;
+use meridian_world::Stamp;
 use serde::{Deserialize, Serialize};
 
 use super::RulingSubject;

@@ -1,6 +1,7 @@
 //! Rulings in formats 10 and 11, where a session stamped each one, and every keeper judged it alone.
 
-use meridian_world::{Ruling, Stamp};
+use crate::ruling::Ruling;
+use meridian_world::Stamp;
 use serde::{Deserialize, Serialize};
 
 use super::{Rulebook, RulingCopy};

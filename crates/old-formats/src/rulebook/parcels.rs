@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use meridian_world::{Account, Area, Parcel, Stamp};
+use crate::ruling::Parcel;
+use meridian_world::{Account, Area, Stamp};
 use rstar::{AABB, RTree, primitives::Rectangle};
 use serde::{Deserialize, Serialize};
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meridian_world::Ruling;
+use crate::ruling::Ruling;
 
 use super::{RulingCopy, RulingStep};
 use crate::{WriterId, commit::Commit, passage};

@@ -27,6 +27,7 @@ impl From<&Proviso> for wire::Proviso {
             }
             Proviso::Expected(it) => Kind::Expected(it.into()),
             Proviso::NeverPrivate => Kind::NeverPrivate(true),
+            Proviso::Hidden => return Self::default(),
             Proviso::Ungranted(read_at) => Kind::Ungranted(read_at.0),
             Proviso::Unridden { parts, vehicles } => {
                 let [parts, vehicles] =

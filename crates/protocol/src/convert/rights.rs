@@ -137,6 +137,7 @@ impl From<Access> for wire::Access {
             Access::Grant(_) => AccessVerb::Grant,
             Access::Revoke(_) => AccessVerb::Revoke,
             Access::Withdraw(_) => AccessVerb::Withdraw,
+            Access::Pin(_) => AccessVerb::Pin,
         };
         Self { verb: verb.into(), layer: access.layer().0 }
     }
@@ -150,6 +151,7 @@ impl TryFrom<wire::Access> for Access {
             AccessVerb::Grant => Self::Grant(Layer(layer)),
             AccessVerb::Revoke => Self::Revoke(Layer(layer)),
             AccessVerb::Withdraw => Self::Withdraw(Layer(layer)),
+            AccessVerb::Pin => Self::Pin(Layer(layer)),
         })
     }
 }

@@ -1,9 +1,9 @@
 //! Between the world's types and the schema's, for outfits and a game's own rules.
 
 use meridian_world::{
-    Account, Ban, Edit, Extras, ExtrasPatch, Garment, Lasting, Movement, ObjectId, ObjectRules,
-    Outfit, Parcel, Private, Reserved, RulesPatch, Ruling, SavedAvatar, SavedRule, SharedRules,
-    Stamp, Version,
+    Account, Ban, Edit, Extras, ExtrasPatch, Garment, Lasting, Layer, Movement, ObjectId,
+    ObjectRules, Outfit, Parcel, Private, Reserved, RulesPatch, Ruling, SavedAvatar, SavedRule,
+    SharedRules, Stamp, Version,
 };
 
 use super::{gather, list};
@@ -190,11 +190,12 @@ impl From<wire::Lasting> for Lasting {
 impl From<&SavedRule> for wire::Rule {
     fn from(rule: &SavedRule) -> Self {
         let kind = match rule {
-            SavedRule::Ruling(Ruling::Parcel(Parcel { area, accounts })) => {
+            SavedRule::Ruling(Ruling::Parcel(Parcel { area, accounts, only_layer })) => {
                 Kind::Parcel(wire::Parcel {
                     area: Some((*area).into()),
                     accounts: accounts.iter().flatten().map(Account::to_string).collect(),
                     is_freed: accounts.is_none(),
+                    layer: only_layer.map(|it| it.0),
                 })
             }
             SavedRule::Ruling(Ruling::Ban(ban)) => Kind::Ban(wire::Ban {
@@ -209,6 +210,7 @@ impl From<&SavedRule> for wire::Rule {
                     ..Default::default()
                 })
             }
+            SavedRule::Pin(id, layer) => Kind::Pin(wire::Pin { avatar: id.0, layer: layer.0 }),
             SavedRule::Verdict(it) => Kind::Verdict(it.into()),
             SavedRule::Avatar(id, saved) => Kind::Avatar(wire::SavedAvatar {
                 id: id.0,
@@ -232,16 +234,21 @@ impl TryFrom<wire::Rule> for SavedRule {
 
     fn try_from(rule: wire::Rule) -> Result<Self, Malformed> {
         Ok(match rule.kind.ok_or("a rule is empty, or of an unknown kind")? {
-            Kind::Parcel(wire::Parcel { area, accounts, is_freed }) => {
+            Kind::Parcel(wire::Parcel { area, accounts, is_freed, layer }) => {
                 let accounts =
                     (!is_freed).then(|| accounts.iter().map(|it| it[..].into()).collect());
                 let area = area.ok_or("a parcel has no area")?.into();
-                Self::Ruling(Ruling::Parcel(Parcel { area, accounts }))
+                Self::Ruling(Ruling::Parcel(Parcel {
+                    area,
+                    accounts,
+                    only_layer: layer.map(Layer),
+                }))
             }
             Kind::Ban(wire::Ban { account, until_s, reason }) => {
                 Self::Ruling(Ruling::Ban(Ban { account: account[..].into(), until_s, reason }))
             }
             Kind::PrivateProperties(it) => Self::Private(ObjectId(it.id), gather(&it.properties)),
+            Kind::Pin(it) => Self::Pin(ObjectId(it.avatar), Layer(it.layer)),
             Kind::Verdict(it) => Self::Verdict(it.into()),
             Kind::Avatar(it) => {
                 let saved = SavedAvatar {

@@ -2,15 +2,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use meridian_world::{Account, Area, Parcel, Place, Stamp};
+use meridian_world::{Account, Area, Layer, Parcel, Place, Plot, Stamp};
 use rstar::{AABB, RTree, primitives::Rectangle};
 use serde::{Deserialize, Serialize};
 
 use super::Rank;
 
 /// With no accounts at all, the area has been freed.
-type Rulings = BTreeMap<Area, (Rank, Option<Vec<Account>>)>;
-pub(crate) type ListedParcel = (Area, (Rank, Option<Vec<Account>>));
+type Rulings = BTreeMap<Plot, (Rank, Option<Vec<Account>>)>;
+pub(crate) type ListedParcel = (Plot, (Rank, Option<Vec<Account>>));
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(from = "(bool, Rulings)")]
@@ -18,9 +18,10 @@ pub(crate) struct Parcels {
     /// Whether the world has ever had one. Until then, no change needs to look for any.
     are_in_use: bool,
     rulings: Rulings,
-    /// The areas that are reserved. Those that were freed would only slow each search.
+    /// The areas that are reserved. Those that were freed would only slow each search. The third axis is the layer,
+    /// since any number of instances may have the same area.
     #[serde(skip)]
-    index: RTree<Rectangle<[f64; 2]>>,
+    index: RTree<Rectangle<[f64; 3]>>,
 }
 
 impl Parcels {
@@ -29,25 +30,42 @@ impl Parcels {
         self.are_in_use
     }
 
-    /// Whether any of `area` is reserved, and not for `account`.
-    pub fn are_closed_to(&self, account: Option<&Account>, area: Area) -> bool {
-        self.index.locate_in_envelope_intersecting(envelope(area)).any(|found| {
-            let [min, max] = [found.lower(), found.upper()].map(|it| it.map(|mm| mm as u32));
-            let (_, accounts) = &self.rulings[&Area { min, max }];
+    /// Whether any of `area` is reserved on `layer`, and not for `account`.
+    pub fn are_closed_to(&self, account: Option<&Account>, area: Area, layer: Layer) -> bool {
+        self.closed_to(account, area, layer).next().is_some()
+    }
+
+    /// The parcels by which it is.
+    pub fn closed_to(
+        &self,
+        account: Option<&Account>,
+        area: Area,
+        layer: Layer,
+    ) -> impl Iterator<Item = Plot> {
+        let found = self
+            .index
+            .locate_in_envelope_intersecting(envelope(Plot { area, only_layer: Some(layer) }));
+        let plots = found.map(|found| {
+            let [min, max] = [found.lower(), found.upper()].map(|it| it.map(|along| along as u32));
+            let area = Area { min: [min[0], min[1]], max: [max[0], max[1]] };
+            Plot { area, only_layer: (min[2] == max[2]).then_some(Layer(min[2])) }
+        });
+        plots.filter(move |plot| {
+            let (_, accounts) = &self.rulings[plot];
             accounts.as_ref().is_some_and(|all| account.is_none_or(|it| !all.contains(it)))
         })
     }
 
     pub(super) fn list(&self) -> VecDeque<ListedParcel> {
-        self.rulings.iter().map(|(&area, ruling)| (area, ruling.clone())).collect()
+        self.rulings.iter().map(|(&plot, ruling)| (plot, ruling.clone())).collect()
     }
 
     pub(super) fn begin_use(&mut self) {
         self.are_in_use = true;
     }
 
-    pub(super) fn rank_of(&self, area: Area) -> Option<Rank> {
-        self.rulings.get(&area).map(|(rank, _)| *rank)
+    pub(super) fn rank_of(&self, plot: Plot) -> Option<Rank> {
+        self.rulings.get(&plot).map(|(rank, _)| *rank)
     }
 
     pub(super) fn newest(&self) -> Stamp {
@@ -55,36 +73,39 @@ impl Parcels {
     }
 
     pub(super) fn set(&mut self, parcel: &Parcel, rank: Rank) {
-        let earlier = self.rulings.insert(parcel.area, (rank, parcel.accounts.clone()));
+        let earlier = self.rulings.insert(parcel.plot(), (rank, parcel.accounts.clone()));
         match (earlier.and_then(|(_, accounts)| accounts), &parcel.accounts) {
-            (None, Some(_)) => self.index.insert(envelope(parcel.area).into()),
-            (Some(_), None) => _ = self.index.remove(&envelope(parcel.area).into()),
+            (None, Some(_)) => self.index.insert(envelope(parcel.plot()).into()),
+            (Some(_), None) => _ = self.index.remove(&envelope(parcel.plot()).into()),
             _ => {}
         }
     }
 
     pub(super) fn all(&self) -> impl Iterator<Item = (Stamp, Parcel)> {
-        self.rulings
-            .iter()
-            .map(|(&area, (rank, all))| (rank.0, Parcel { area, accounts: all.clone() }))
+        self.rulings.iter().map(|(&plot, (rank, all))| (rank.0, Parcel::from((plot, all.clone()))))
     }
 
     /// Those whose lowest corner is in `area`.
     pub(super) fn starting_in(&self, area: Area) -> impl Iterator<Item = Parcel> {
         let starts = move |it: &Area| area.contains(Place::new(it.min[0], it.min[1], 0));
-        let rulings = self.rulings.iter().filter(move |(it, (_, all))| starts(it) && all.is_some());
-        rulings.map(|(&area, (_, accounts))| Parcel { area, accounts: accounts.clone() })
+        let rulings =
+            self.rulings.iter().filter(move |(it, (_, all))| starts(&it.area) && all.is_some());
+        rulings.map(|(&plot, (_, accounts))| Parcel::from((plot, accounts.clone())))
     }
 }
 
-fn envelope(Area { min, max }: Area) -> AABB<[f64; 2]> {
-    AABB::from_corners(min.map(f64::from), max.map(f64::from))
+fn envelope(Plot { area: Area { min, max }, only_layer }: Plot) -> AABB<[f64; 3]> {
+    let [lowest, highest] = only_layer.map_or([0, u32::MAX], |it| [it.0; 2]);
+    AABB::from_corners(
+        [min[0], min[1], lowest].map(f64::from),
+        [max[0], max[1], highest].map(f64::from),
+    )
 }
 
 impl From<(bool, Rulings)> for Parcels {
     fn from((are_in_use, rulings): (bool, Rulings)) -> Self {
         let reserved = rulings.iter().filter(|(_, (_, accounts))| accounts.is_some());
-        let index = RTree::bulk_load(reserved.map(|(&area, _)| envelope(area).into()).collect());
+        let index = RTree::bulk_load(reserved.map(|(&plot, _)| envelope(plot).into()).collect());
         Self { are_in_use, rulings, index }
     }
 }

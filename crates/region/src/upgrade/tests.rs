@@ -20,7 +20,9 @@ const DROPPED: [&str; 9] = [
     "cargo",
 ];
 /// Those that only the current format has, as a conversion leaves them.
-const ADDED: [&str; 4] = [
+const ADDED: [&str; 6] = [
+    ", only_layer: None",
+    ", pin: None",
     ", has_lost_nothing: false",
     ", recovery: [Stamp(0), Stamp(0)]",
     ", private: None",

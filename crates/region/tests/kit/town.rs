@@ -190,5 +190,5 @@ pub fn outfit(slots: impl IntoIterator<Item = u8>, bytes: usize) -> Outfit {
 pub fn parcel(x_m: u32, accounts: Option<&[&str]>) -> Ruling {
     let area = Area { min: [x_m * 1000, 40_000], max: [x_m * 1000 + 20_000, 60_000] };
     let accounts = accounts.map(|all| all.iter().map(|&it| it.into()).collect());
-    Ruling::Parcel(Parcel { area, accounts })
+    Ruling::Parcel(Parcel { area, accounts, only_layer: None })
 }

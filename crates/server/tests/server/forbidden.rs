@@ -79,7 +79,7 @@ impl Client {
     }
 
     fn scan(&mut self) -> wire::Scanned {
-        self.say(Kind::Scan(wire::Scan { request: 1, region: 0, cut: None }));
+        self.say(Kind::Scan(wire::Scan { request: 1, region: 0, cut: None, filter: None }));
         self.expect(|mut notice| notice.scans.pop())
     }
 }

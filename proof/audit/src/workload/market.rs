@@ -63,7 +63,10 @@ async fn rule(stage: Arc<Stage>, mut rng: StdRng) -> Vec<Log> {
             let accounts =
                 builders.chain(FIRST_PLAYER..FIRST_PLAYER + PLAYERS).map(account_of).collect();
             let is_freed = rng.random_bool(0.1);
-            decree(&mut session, rule::Kind::Parcel(Parcel { area, accounts, is_freed }));
+            decree(
+                &mut session,
+                rule::Kind::Parcel(Parcel { area, accounts, is_freed, layer: None }),
+            );
         } else if rng.random_ratio(1, TICKS_PER_BAN) {
             decree(&mut session, ban(ROGUE, rng.random()));
         }

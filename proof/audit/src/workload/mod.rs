@@ -138,7 +138,7 @@ pub async fn play(
     for region in 0..world.regions() {
         // One scan that is never answered has failed the run, and the verdict needn't wait for more.
         let patience_us = if clerk.is_answered() { PATIENCE_US } else { SECOND };
-        clerk.ask(|request| Kind::Scan(Scan { request, region, cut: None }));
+        clerk.ask(|request| Kind::Scan(Scan { request, region, cut: None, filter: None }));
         wait_until(&mut clerk, patience_us, Session::is_answered).await;
     }
     stage.barrier.wait().await;

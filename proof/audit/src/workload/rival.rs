@@ -23,7 +23,7 @@ pub(super) async fn play(stage: Arc<Stage>, mut rng: StdRng) -> Vec<Log> {
         let id = if rng.random_bool(0.6) { prize } else { other };
         let region = rng.random_range(0..stage.world.regions());
         if rng.random_bool(0.005) {
-            session.ask(|request| Kind::Scan(Scan { request, region, cut: None }));
+            session.ask(|request| Kind::Scan(Scan { request, region, cut: None, filter: None }));
         } else {
             session.ask(|request| Kind::Read(Read { request, id }));
         }

@@ -14,8 +14,12 @@ impl ChangeLog {
     /// A session asked for a parcel or a ban. `request` is any number that is its own in that session.
     pub fn ruling(&mut self, session: u64, request: u64, at: Moment, ruling: &Ruling) {
         match ruling {
-            Ruling::Parcel(Parcel { area, accounts }) => {
-                let line = self.0.word("parcel").numbers([at.0, session, request]);
+            Ruling::Parcel(Parcel { area, accounts, only_layer }) => {
+                let word = if only_layer.is_some() { "layer-parcel" } else { "parcel" };
+                let line = self.0.word(word).numbers([at.0, session, request]);
+                if let Some(layer) = only_layer {
+                    line.number(layer.0.into());
+                }
                 line.optional(Some(area.min)).optional(Some(area.max));
                 line.word(if accounts.is_some() { " for-good" } else { " lifted" });
                 accounts.iter().flatten().fold(line, |line, it| line.number(crc(it)))

@@ -51,6 +51,7 @@ pub(super) fn trace(
     findings: &mut Findings,
 ) -> Track {
     let terms = evidence.terms;
+    super::pins::note_in_creations(changes, others, terms);
     // What a recovery may lose has a check of its own.
     let loss =
         survival::loss(id, changes, evidence).filter(|_| evidence.rollbacks_of(id).is_none());
@@ -298,6 +299,7 @@ impl Chain<'_> {
         }
         let settings = &mut self.track.settings;
         if change.has_control()
+            || change.pins.is_some()
             || change.verb == Verb::Login && self.others.is_parent(self.track.id)
         {
             let after = self.guesses.iter().flat_map(|it| it.after(change, version + 1, settings));
@@ -564,6 +566,9 @@ impl Chain<'_> {
             track.authors.extend(asked.filter_map(|it| Some((version, it.author?))));
         }
         track.saved.extend(guesses.iter().any(Guess::is_saved).then_some(version));
+        if guesses.iter().any(|it| it.pin() != 0) {
+            track.pins.insert(version, guesses.iter().map(Guess::pin).collect());
+        }
         if guesses.iter().any(|it| !it.revoked().is_empty()) {
             track.revoked.insert(version, distinct(guesses.iter().map(Guess::revoked)));
         }

@@ -82,6 +82,8 @@ impl Guess {
                 .rights
                 .iter()
                 .all(|it| it.suits(is_avatar) && it.is_allowed_by(self.tenure()));
+        let fits =
+            fits && !change.asked().pin().is_some_and(|it| self.rights.revoked.contains(&it));
         let is_camera = match change.verb {
             Verb::Update => self.rights.layer == CAMERA,
             _ => change.rights.as_ref().is_some_and(|it| it.is_camera()),
@@ -116,6 +118,11 @@ impl Guess {
         if matches!(next.step, Some(Step::LoggedInAgain(_))) {
             return next.logged_in_again(self);
         }
+        if let Some(pins) = change.pins.as_ref().filter(|_| change.asked().layer().is_none()) {
+            let on =
+                |&layer| Self { rights: Rights { layer, ..next.rights.clone() }, ..next.clone() };
+            return pins.iter().map(on).collect();
+        }
         let names_parent = change.more().hanging.parent.is_some() || change.verb != Verb::Update;
         if names_parent || next.tenure().holder == self.tenure().holder {
             return vec![next];
@@ -134,6 +141,9 @@ impl Guess {
             (version, change.scheduled),
             settings,
         );
+        let is_a_players_login = change.verb == Verb::Login && change.player.is_some();
+        let pin = self.rights.pin.filter(|_| is_a_players_login && !change.asked().is_camera());
+        self.rights.layer = pin.unwrap_or(self.rights.layer);
         if change.verb != Verb::Update {
             self.properties = Properties::default();
         }
@@ -176,7 +186,7 @@ impl Guess {
             self.forget(kept);
         } else if change.verb == Verb::Login {
             self.is_players_avatar = change.player.is_some();
-            let is_plain = was_live && self.parent == 0 && change.asked().layer().is_none();
+            let is_plain = was_live && self.parent == 0 && change.asked().layer().or(pin).is_none();
             self.step = change.player.clone().filter(|_| is_plain).map(Step::LoggedInAgain);
         }
         self.player = match change.verb {
@@ -245,12 +255,15 @@ impl Guess {
             is_players_avatar,
             rules,
             outfit_bytes,
+            pin: self.rights.pin,
         }
     }
 
     /// Whether it is a logged-out avatar of which something is saved.
     pub fn is_saved(&self) -> bool {
-        self.body.is_none() && self.saved.as_ref().is_some_and(|it| it.gives_anything())
+        self.body.is_none()
+            && (self.saved.as_ref().is_some_and(|it| it.gives_anything())
+                || self.rights.pin.is_some())
     }
 
     pub fn is_present(&self) -> bool {
@@ -260,6 +273,11 @@ impl Guess {
     /// The layers that are revoked for the avatar with this id.
     pub fn revoked(&self) -> &std::collections::BTreeSet<u32> {
         &self.rights.revoked
+    }
+
+    /// The layer that the avatar with this id is pinned to, or else the public one.
+    pub fn pin(&self) -> u32 {
+        self.rights.pin.unwrap_or_default()
     }
 
     pub fn tenure(&self) -> Tenure {

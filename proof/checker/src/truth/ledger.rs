@@ -1,6 +1,7 @@
 //! The writers' logs, read and sorted by object.
 
 use std::{
+    collections::BTreeSet,
     fmt,
     sync::{Arc, LazyLock},
 };
@@ -112,6 +113,8 @@ pub(super) struct Submission {
     pub answered: Time,
     /// Whether its writer's set lacked what it claims or boards, while it was under way.
     pub was_unseen: bool,
+    /// For a creation by a player that is ever pinned: the layers that it may have been pinned to meanwhile.
+    pub pins: Option<Box<BTreeSet<u32>>>,
 }
 
 impl Submission {
@@ -419,6 +422,7 @@ impl Reader {
             answer: Answer::None,
             answered: NEVER,
             was_unseen: false,
+            pins: None,
         };
         (change.rights, change.more) = read_ending(line)?;
         if let (Verb::Login, Some(player)) = (verb, &session.player) {
@@ -467,7 +471,9 @@ impl Reader {
                 let since = at - Time::from(session.round_trip.microseconds);
                 all.banned.push((session.player.clone().ok_or(NO_PLAYER)?, since..at + 1));
             }
-            b"parcel" | b"ban" | b"ruled" => all.rulings.read(word, writer, at, line)?,
+            b"parcel" | b"layer-parcel" | b"ban" | b"ruled" => {
+                all.rulings.read(word, writer, at, line)?
+            }
             b"knows" => {
                 let (id, told) = Telling::read(session.player.clone(), at, line)?;
                 all.tellings.entry(id).or_default().push(told);

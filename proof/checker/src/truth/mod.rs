@@ -14,6 +14,7 @@ mod ledger;
 mod numbering;
 mod oracle;
 mod passes;
+mod pins;
 mod players;
 mod properties;
 mod recovered;
@@ -82,6 +83,8 @@ pub(crate) struct Truth {
     players: HashMap<ObjectId, Arc<Player>>,
     /// The objects for which any change sets a rule.
     ruled: HashSet<ObjectId>,
+    /// For each avatar that any change pins, all the layers that those name.
+    pinned: HashMap<ObjectId, BTreeSet<u32>>,
     rulings: Rulings,
     caps_speed: bool,
 }
@@ -98,6 +101,7 @@ impl Truth {
             attached: 0,
             players: HashMap::default(),
             ruled: HashSet::default(),
+            pinned: HashMap::default(),
             rulings: Rulings::default(),
             caps_speed: terms.run.caps.speed,
         }
@@ -150,10 +154,16 @@ impl Truth {
 
     fn trace_dependants(&mut self, objects: &mut [Changes], evidence: &Evidence) -> Findings {
         objects.iter().for_each(|(id, changes)| self.note_parents(*id, changes));
+        for (id, changes) in &*objects {
+            for layer in changes.iter().filter_map(|it| it.asked().pin()) {
+                self.pinned.entry(*id).or_default().insert(layer);
+            }
+        }
         // Control ends with its holder's avatar, so avatars are traced first.
         let is_avatar = |(_, all): &Changes| {
             all.iter().any(|it| {
-                it.verb == Verb::Login && !matches!(it.answer, ledger::Answer::Refused(_))
+                (it.verb == Verb::Login || it.asked().pin().is_some())
+                    && !matches!(it.answer, ledger::Answer::Refused(_))
             })
         };
         objects.sort_by_cached_key(|it| !is_avatar(it));

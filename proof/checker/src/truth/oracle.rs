@@ -152,6 +152,10 @@ impl Case<'_> {
             return false;
         };
         let Some(track) = at.truth.track(player.avatar) else { return true };
+        // Even a player that is logged out may use the layer that it is pinned to.
+        if !self.was_refused && self.may_be_pinned_to(at, layer) {
+            return false;
+        }
         if self.change.verb == Verb::Login {
             let version = at.ask(self.id, |version, _| version);
             return !player.layers.contains(&layer)
@@ -160,6 +164,18 @@ impl Case<'_> {
             return at.state(self.id, |it| track.settings.allows(it.settings, layer)) != Some(true);
         }
         sight.may_find_layer(layer, !self.was_refused) == self.was_refused
+    }
+
+    /// For a login or a creation. The public layer stands for no pin.
+    fn may_be_pinned_to(&self, at: &mut Instant, layer: u32) -> bool {
+        match (self.change.verb, &self.change.pins) {
+            (Verb::Login, _) => {
+                let version = at.ask(self.id, |version, _| version);
+                at.truth.track(self.id).is_some_and(|it| it.pins_at(version).contains(&layer))
+            }
+            (_, Some(pins)) => pins.contains(&layer),
+            (_, None) => layer == PUBLIC,
+        }
     }
 
     /// The parent that the object has after the change.
@@ -239,6 +255,13 @@ impl Case<'_> {
         let (Some((player, _)), named) = (&self.player, self.change.asked().layer()) else {
             return false;
         };
+        // A service has chosen the layer of a pinned player's login.
+        if self.change.verb == Verb::Login
+            && named != Some(CAMERA)
+            && !self.may_be_pinned_to(at, PUBLIC)
+        {
+            return false;
+        }
         // A login that names no layer may leave a hidden avatar on its own, but not a camera.
         let leaves_cameras =
             self.change.verb == Verb::Login && at.own_layer(self.id) == Some(CAMERA);

@@ -180,7 +180,12 @@ fn is_put_back(stored: &Object, accepted: &[(u64, &Submission)], truth: &Truth) 
     };
     let since = drive.scheduled..NEVER;
     let is_closed = |place| {
-        truth.rulings.is_closed(place, Some(player.account_crc()), &since, Certainty::Perhaps)
+        truth.rulings.is_closed(
+            (place, None),
+            Some(player.account_crc()),
+            &since,
+            Certainty::Perhaps,
+        )
     };
     let is_a_thing = |id| !truth.players.contains_key(id);
     let may_reach_in =

@@ -132,7 +132,9 @@ impl Request<'_> {
             return None;
         }
         let before = version.checked_sub(u64::from(change.verb != Verb::Emit))?;
-        let is_plain = change.rights.is_none() && change.more().hanging == Default::default();
+        let is_plain = change.rights.is_none()
+            && change.pins.is_none()
+            && change.more().hanging == Default::default();
         let is_free = |it: &State| self.track.ties(it.ties).tenure.holder.is_none();
         let is_avatar = change.player.as_ref().is_some_and(|it| it.avatar == id);
         // A login of an avatar that may not teleport goes where that was, whatever parent it names.
@@ -325,8 +327,14 @@ impl Request<'_> {
                 let most = self.terms.run.caps.property_bytes.filter(|_| change.player.is_some());
                 most.is_some_and(|most| bytes_after() > most as usize)
             }
+            Refusal::BadLayer
+                if asked.pin().is_some() && change.more().hanging.named().is_some() =>
+            {
+                true
+            }
             Refusal::BadLayer => {
                 asked.layer().is_some() && updated.is_some_and(|it| it.layer == CAMERA)
+                    || asked.pin().is_some_and(|it| track.may_find_revoked(version, it, true))
             }
             Refusal::TooManyLayers => {
                 let sees = &track.settings.get(state.map_or(0, |it| it.settings)).layers;

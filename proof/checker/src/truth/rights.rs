@@ -66,6 +66,7 @@ enum Access {
     Grant,
     Revoke,
     Withdraw,
+    Pin,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -100,6 +101,7 @@ impl Asked {
             b"grant" => self.access = Some((Access::Grant, line.number()?)),
             b"revoke" => self.access = Some((Access::Revoke, line.number()?)),
             b"withdraw" => self.access = Some((Access::Withdraw, line.number()?)),
+            b"pin" => self.access = Some((Access::Pin, line.number()?)),
             b"control" => {
                 let holder = line.optional()?.map(|[id]| ObjectId(id));
                 self.control =
@@ -157,6 +159,11 @@ impl Asked {
         self.access.is_some()
     }
 
+    /// The layer that it pins its avatar to, or the public one if it ends a pin.
+    pub fn pin(&self) -> Option<u32> {
+        self.access.filter(|it| it.0 == Access::Pin).map(|it| it.1)
+    }
+
     pub fn is_only_access(&self) -> bool {
         self.has_access()
             && !self.has_more()
@@ -170,11 +177,11 @@ impl Asked {
         is_for_avatar
             && (owner, acknowledged_move) == (None, None)
             && !self.has_more()
-            && !self.has_access()
+            && (!self.has_access() || self.pin().is_some())
     }
 
     fn has_more(&self) -> bool {
-        self.layer.is_some()
+        self.layer.is_some() && self.pin().is_none()
             || self.threshold.is_some()
             || self.area.is_some()
             || self.has_control()
@@ -224,8 +231,10 @@ impl Asked {
 
     /// Why it is illegal whatever the object's state, in a world with this `rule`.
     pub fn flaw(&self, verb: Verb, rule: &Rule) -> Option<Refusal> {
-        let mut granted = self.layers.iter().chain(self.access.as_ref().map(|(_, layer)| layer));
+        let access = self.access.filter(|&it| it != (Access::Pin, PUBLIC));
+        let mut granted = self.layers.iter().chain(access.as_ref().map(|(_, layer)| layer));
         if granted.any(|layer| [PUBLIC, CAMERA].contains(layer))
+            || self.pin().is_some_and(|it| Some(it) != self.layer)
             || (self.layer == Some(CAMERA) && verb != Verb::Login)
         {
             return Some(Refusal::BadLayer);
@@ -241,7 +250,9 @@ impl Asked {
     /// Whether it would leave a viewer that `sees` these layers and has those `revoked` with too many.
     pub fn has_too_many_layers(&self, sees: &BTreeSet<u32>, revoked: &BTreeSet<u32>) -> bool {
         match self.access {
-            Some((Access::Grant, layer)) => sees.len() >= MAX_LAYERS && !sees.contains(&layer),
+            Some((Access::Grant | Access::Pin, layer)) => {
+                sees.len() >= MAX_LAYERS && !sees.contains(&layer)
+            }
             Some((Access::Revoke, layer)) => {
                 revoked.len() >= MAX_REVOCATIONS && !revoked.contains(&layer)
             }
@@ -270,6 +281,8 @@ pub(crate) struct Ties {
     pub is_players_avatar: bool,
     pub rules: Rules,
     pub outfit_bytes: u16,
+    /// The layer that it is pinned to.
+    pub pin: Option<u32>,
 }
 
 /// All of this that is known of one id at one version.
@@ -280,6 +293,7 @@ pub(super) struct Rights {
     /// Its position in the track's [`SettingsTable`].
     pub settings: u32,
     pub revoked: BTreeSet<u32>,
+    pub pin: Option<u32>,
     pub is_featured: bool,
 }
 
@@ -297,6 +311,10 @@ impl Rights {
             self.clear();
             self.is_featured = is_featured;
         }
+        if let Some(pin) = self.pin.filter(|_| verb == Verb::Login) {
+            let layers = [pin].into();
+            self.settings = table.position_of(Settings { layers, ..Settings::default() });
+        }
         let Some(asked) = asked else { return };
         self.layer = asked.layer.unwrap_or(self.layer);
         self.is_featured = asked.is_featured.unwrap_or(self.is_featured);
@@ -304,12 +322,17 @@ impl Rights {
         settings.threshold = asked.threshold.unwrap_or(settings.threshold);
         settings.area = asked.area.or(settings.area);
         settings.layers.extend(asked.layers.difference(&self.revoked));
-        if let Some((access, layer)) = asked.access {
+        if let Some(earlier) = self.pin.take_if(|_| asked.pin().is_some()) {
+            settings.layers.remove(&earlier);
+        }
+        if let Some((access, layer)) = asked.access.filter(|it| it.1 != PUBLIC) {
+            self.pin.take_if(|it| *it == layer && access != Access::Grant);
             (_, _) = (settings.layers.remove(&layer), self.revoked.remove(&layer));
             match access {
                 Access::Grant => _ = settings.layers.insert(layer),
                 Access::Revoke => _ = self.revoked.insert(layer),
                 Access::Withdraw => {}
+                Access::Pin => (_, self.pin) = (settings.layers.insert(layer), Some(layer)),
             }
         }
         self.settings = table.position_of(settings);
@@ -323,9 +346,10 @@ impl Rights {
         self.tenure = Tenure { holder, is_claimable, term: version, since: at };
     }
 
-    /// Only revocations outlive an object.
+    /// Only revocations and a pin outlive an object.
     pub fn clear(&mut self) {
-        *self = Self { revoked: std::mem::take(&mut self.revoked), ..Self::default() };
+        *self =
+            Self { revoked: std::mem::take(&mut self.revoked), pin: self.pin, ..Self::default() };
     }
 
     /// The servers have taken control from a holder that is gone, which made `version`.

@@ -18,7 +18,8 @@ const BAN_DELAY: Time = 2 * SECOND;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Subject {
-    Parcel(Area),
+    /// On one layer, or on all.
+    Parcel(Area, Option<u32>),
     /// The CRC of an account.
     Ban(u32),
 }
@@ -56,7 +57,7 @@ pub(super) struct Rulings {
 }
 
 impl Rulings {
-    /// Takes the rest of a line that begins with `parcel`, `ban` or `ruled`.
+    /// Takes the rest of a line that begins with `parcel`, `layer-parcel`, `ban` or `ruled`.
     pub fn read(
         &mut self,
         word: &[u8],
@@ -66,7 +67,10 @@ impl Rulings {
     ) -> Result<(), Problem> {
         let request = (writer, line.number()?);
         let subject = match word {
-            b"parcel" => Subject::Parcel(Area(line.optional()?.ok_or("a parcel needs an area")?)),
+            b"parcel" | b"layer-parcel" => {
+                let layer = (word != b"parcel").then(|| line.number()).transpose()?;
+                Subject::Parcel(Area(line.optional()?.ok_or("a parcel needs an area")?), layer)
+            }
             b"ban" => Subject::Ban(line.number()?),
             _ => {
                 let ruling = self.all.iter_mut().rfind(|it| it.request == request);
@@ -92,19 +96,32 @@ impl Rulings {
     }
 
     pub fn has_parcels(&self) -> bool {
-        self.all.iter().any(|it| matches!(it.subject, Subject::Parcel(_)))
+        self.all.iter().any(|it| matches!(it.subject, Subject::Parcel(..)))
     }
 
-    /// Whether `place` was on a parcel of others during `span`. With no account, any parcel counts.
+    /// Whether a parcel that only `layer` has may have been closed to an account during `span`, anywhere.
+    pub fn may_close_layer(&self, layer: u32, account: u32, span: &Span) -> bool {
+        let is_there =
+            |it: &&Ruling| matches!(it.subject, Subject::Parcel(_, only) if only == Some(layer));
+        self.all
+            .iter()
+            .filter(is_there)
+            .any(|it| self.stands(it, Some(account), span, Certainty::Perhaps))
+    }
+
+    /// Whether `place` was on a parcel of others during `span`. With no account, any parcel counts. A `layer`
+    /// that isn't known may be any.
     pub fn is_closed(
         &self,
-        place: Place,
+        (place, layer): (Place, Option<u32>),
         account: Option<u32>,
         span: &Span,
         certainty: Certainty,
     ) -> bool {
-        let covers =
-            |it: &&Ruling| matches!(it.subject, Subject::Parcel(area) if area.shows(place, PUBLIC));
+        let binds = |only: Option<u32>| {
+            only.is_none_or(|only| layer.map_or(certainty == Certainty::Perhaps, |it| it == only))
+        };
+        let covers = |it: &&Ruling| matches!(it.subject, Subject::Parcel(area, only) if area.shows(place, PUBLIC) && binds(only));
         self.all.iter().filter(covers).any(|it| self.stands(it, account, span, certainty))
     }
 

@@ -179,6 +179,8 @@ pub(crate) struct Track {
     ties: Vec<Ties>,
     /// By version, the layers that may be revoked for it. Versions that have none are left out.
     pub revoked: BTreeMap<u64, Vec<BTreeSet<u32>>>,
+    /// The same for its pin. The public layer stands for none.
+    pub pins: BTreeMap<u64, BTreeSet<u32>>,
     /// The versions at which it may be a logged-out avatar of which something is saved.
     pub saved: BTreeSet<u64>,
     pub(super) adoptions: Adoptions,
@@ -248,6 +250,7 @@ impl Track {
             settings: SettingsTable::default(),
             ties: Vec::new(),
             revoked: BTreeMap::new(),
+            pins: BTreeMap::new(),
             saved: BTreeSet::new(),
             adoptions: Adoptions::default(),
             last_known: 0,

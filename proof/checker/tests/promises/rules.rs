@@ -22,7 +22,11 @@ pub const PARCEL_MM: u32 = 240_000;
 pub fn with_a_pack() -> Story {
     let mut story = Story::new();
     let area = Area { min: [230_000, 0], max: [250_000, 9000] };
-    story.rulings.push(Ruling::Parcel(Parcel { area, accounts: Some(vec!["bob".into()]) }));
+    story.rulings.push(Ruling::Parcel(Parcel {
+        area,
+        accounts: Some(vec!["bob".into()]),
+        only_layer: None,
+    }));
     let (avatar, objects) = (ObjectId(ADA), Some(ObjectId(PACK)..=ObjectId(FLAG)));
     let (layers, account) = ([].into(), "ada".into());
     story.players.insert(ADA, Player { avatar, objects, may_be_camera: false, layers, account });

@@ -69,6 +69,8 @@ pub struct Scenario {
     pub(crate) has_outfits: bool,
     /// Whether any client uses private properties.
     pub(crate) has_economy: bool,
+    /// Whether its test of secrecy has a pinned player.
+    pub(crate) has_instances: bool,
     pub(crate) feed: meridian_feed::Config,
     pub(crate) most_latency_us: u32,
     /// What each way of each link between servers carries. No seed draws this, so bytes take no time.
@@ -206,6 +208,7 @@ impl Scenario {
             time_of_a_view: None,
             has_outfits: false,
             has_economy: false,
+            has_instances: false,
             feed: meridian_feed::Config::default(),
             most_latency_us: dice.scale(100..=2000),
             link_bytes_per_s: None,

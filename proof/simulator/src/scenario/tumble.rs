@@ -68,6 +68,7 @@ impl Scenario {
             time_of_a_view: None,
             has_outfits: false,
             has_economy: false,
+            has_instances: false,
             feed: meridian_feed::Config::default(),
             most_latency_us: dice.scale(100..=2000),
             link_bytes_per_s: None,

@@ -47,6 +47,8 @@ pub(super) const GAVE_UP: &str = "logins refused with a time to retry, and given
 pub(super) type Told = String;
 
 pub(super) struct Clients<'a> {
+    /// By client and request.
+    pub finds: BTreeMap<(usize, u64), super::finds::Asked>,
     /// One for each role, and then the auditor, who reads the world back.
     all: Vec<Client<'a>>,
     log: ChangeLog,
@@ -104,6 +106,7 @@ impl<'a> Clients<'a> {
             terms: Terms::default(),
             outages: Outages::default(),
             told: None,
+            finds: BTreeMap::new(),
             scans: BTreeMap::new(),
             scanned: BTreeMap::new(),
         }
@@ -235,6 +238,10 @@ impl<'a> Clients<'a> {
         client.reads.extend(request.map(|request| (request, (id, now, oldest))));
     }
 
+    pub fn find(&mut self, index: usize, filter: &meridian_world::Filter) -> Option<u64> {
+        self.all[index].session.as_mut()?.find(filter).ok()
+    }
+
     fn newest(&self, id: ObjectId) -> Version {
         self.newest.get(&id).copied().unwrap_or_default()
     }
@@ -362,6 +369,7 @@ impl Simulation<'_> {
             Deed::Scan(region) => {
                 self.clients.all[index].session.iter_mut().for_each(|it| _ = it.scan(region))
             }
+            Deed::Find(filter) => self.find(index, filter),
             Deed::Rule(ruling) => {
                 let client = &mut self.clients.all[index];
                 if let Some(Ok(request)) = client.session.as_mut().map(|it| it.rule(ruling.clone()))
@@ -497,6 +505,14 @@ impl Simulation<'_> {
                     &private,
                 );
                 self.count("private properties: notices", 1);
+            }
+            News::Scanned { request, result }
+                if let Some(asked) = self.clients.finds.remove(&(index, request)) =>
+            {
+                self.judge_find(
+                    &asked,
+                    result.as_ref().map(|it| &it.owned[..]).map_err(|why| *why),
+                );
             }
             News::Scanned { request, result } if self.clients.all[index].role.is_some() => {
                 if self.clients.all[index].rulings.remove(&request) && result.is_ok() {

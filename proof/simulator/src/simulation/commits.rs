@@ -67,6 +67,10 @@ impl Commits {
     }
 
     /// The regions that a follower would have in another state than an owner, after the same entries.
+    pub fn has_recovered(&self) -> bool {
+        self.is_recovering
+    }
+
     pub fn divergent_regions(&self) -> BTreeSet<RegionId> {
         let divergent = self.shadows.iter().filter(|(_, [owner, follower])| owner != follower);
         divergent.map(|(&(_, region), _)| region).collect()
@@ -167,6 +171,20 @@ impl Stock {
 
     pub fn object(&self, id: ObjectId) -> Option<&Object> {
         self.versions[&(id, self.newest.get(&id)?.0)].as_ref()
+    }
+
+    pub fn newest_versions(&self) -> impl Iterator<Item = (ObjectId, Version)> {
+        self.newest.iter().map(|(&id, &(version, _))| (id, version))
+    }
+
+    /// What an id has been, from the `first` of these versions on.
+    pub fn states_since(
+        &self,
+        id: ObjectId,
+        first: Version,
+    ) -> impl Iterator<Item = Option<&Object>> {
+        let versions = (first.0..=self.newest[&id].0.0).map(Version);
+        versions.filter_map(move |version| self.versions.get(&(id, version))).map(Option::as_ref)
     }
 
     pub fn region_of(&self, id: ObjectId) -> Option<RegionId> {

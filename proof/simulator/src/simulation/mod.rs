@@ -10,6 +10,7 @@ mod costs;
 mod cpu;
 mod ending;
 mod excursions;
+mod finds;
 mod mischief;
 mod network;
 mod operator;

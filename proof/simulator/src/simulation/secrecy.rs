@@ -3,6 +3,7 @@
 //!
 //! With an economy, the secrets include private properties, of anything but the first player's ids. The second player
 //! may know some of those, so only the first is compared.
+//! With instances, they include a pinned player and all that it creates.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -10,14 +11,15 @@ use meridian_world::{Object, ObjectId, Pose, Version};
 
 use super::{Simulation, clients::Told};
 use crate::{
-    Bug, Verdict,
+    Bug, Secrets, Verdict,
     dice::Dice,
     scenario::{
         OPENING,
         hostile::{
             self, Deed, Improviser,
             secrecy::{
-                HIDDEN, KEEPER, PLAYERS, Plot, SERVICE, Turn, free_on, kept_hidden, private_change,
+                HERMIT, HIDDEN, KEEPER, PLAYERS, Plot, SERVICE, Turn, free_on, kept_hidden,
+                private_change,
             },
         },
     },
@@ -31,9 +33,13 @@ const PATIENCE: Duration = Duration::from_secs(30);
 /// All that the players have been told so far, and all that they now hold, by client.
 type Knowledge = BTreeSet<(usize, Told)>;
 
-pub(crate) fn compare((seed, has_economy): (u64, bool), bug: Option<Bug>, verdict: &mut Verdict) {
+pub(crate) fn compare((seed, secrets): (u64, Secrets), bug: Option<Bug>, verdict: &mut Verdict) {
     let mut plot = Plot::new(seed);
-    (plot.scenario.bug, plot.scenario.has_economy) = (bug, has_economy);
+    (plot.scenario.bug, plot.scenario.has_economy) = (bug, secrets.private);
+    plot.scenario.has_instances = secrets.pins;
+    if secrets.pins {
+        plot.add_hermit();
+    }
     let [mut with, mut without] =
         [true, false].map(|has_secrets| Performance::new(&plot, has_secrets));
     for (number, turn) in plot.turns.iter().enumerate() {
@@ -152,7 +158,7 @@ impl<'a> Performance<'a> {
                 [Some(change.id), change.edit.parent()]
             }
             Deed::Read(id) => [Some(*id), None],
-            Deed::HangUp | Deed::Scan(_) | Deed::Rule(_) => [None; 2],
+            Deed::HangUp | Deed::Scan(_) | Deed::Find(_) | Deed::Rule(_) => [None; 2],
         };
         self.probes += u64::from(
             client != KEEPER && named.iter().flatten().any(|it| self.hidden.contains(it)),
@@ -167,7 +173,7 @@ impl<'a> Performance<'a> {
 
     fn await_answers(&mut self) {
         let limit = self.simulation.agenda.now + PATIENCE;
-        while self.simulation.clients.waiting().iter().any(|&it| it != KEEPER) {
+        while self.simulation.clients.waiting().iter().any(|&it| it != KEEPER && it != HERMIT) {
             if self.simulation.agenda.now > limit {
                 return self
                     .simulation
@@ -189,6 +195,10 @@ impl<'a> Performance<'a> {
                         .into_iter()
                         .for_each(|it| self.act(KEEPER, Deed::Submit(it)));
                 }
+            }
+            if self.has_secrets && self.plot.scenario.has_instances && self.keepers_dice.chance(5) {
+                let change = self.plot.hermits_change(&mut self.keepers_dice);
+                self.act(HERMIT, Deed::Submit(change));
             }
             if self.has_secrets && self.plot.scenario.has_economy && self.keepers_dice.chance(30) {
                 self.act(

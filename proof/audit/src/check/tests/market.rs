@@ -74,7 +74,7 @@ fn a_parcel_binds_once_it_is_acknowledged_and_not_before_it_is_set() {
         tale.changes.push((2000, 1, Change { rules: Some(owned_by("ada")), ..update(LAMP) }, 2));
         tale.changes.push((3000, 0, put(Verb::Update, LAMP, 5000), outcome));
         let area = Some(Area { max_x: 5000, ..Area::default() });
-        let parcel = Parcel { area, accounts: vec!["bob".into()], is_freed: false };
+        let parcel = Parcel { area, accounts: vec!["bob".into()], is_freed: false, layer: None };
         let mut record = tale.into_record();
         record.sessions.push(session(None, ruling(1, set_ms, rule::Kind::Parcel(parcel))));
         judge_rules(broken, record);

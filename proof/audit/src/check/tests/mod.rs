@@ -108,6 +108,7 @@ impl Story {
             (
                 9000,
                 Entry::Scheduled(wire::encode(Kind::Scan(Scan {
+                    filter: None,
                     request: 2,
                     region: 0,
                     cut: None,

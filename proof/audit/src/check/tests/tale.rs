@@ -213,7 +213,12 @@ impl Tale {
         let scans = vec![Scanned { request: 1, owned, revoked, ..Scanned::default() }];
         service.push((
             9000,
-            Entry::Scheduled(wire::encode(Kind::Scan(Scan { request: 1, region: 0, cut: None }))),
+            Entry::Scheduled(wire::encode(Kind::Scan(Scan {
+                request: 1,
+                region: 0,
+                cut: None,
+                filter: None,
+            }))),
         ));
         service.push((9010, received(Notice { scans, ..Notice::default() }, &[])));
         let viewer = Log {

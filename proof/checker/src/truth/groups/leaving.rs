@@ -227,7 +227,7 @@ impl<'a> Closed<'a> {
     }
 
     fn covers(&self, place: Place) -> bool {
-        self.truth.rulings.is_closed(place, self.account, &self.span, self.certainty)
+        self.truth.rulings.is_closed((place, None), self.account, &self.span, self.certainty)
     }
 
     /// Whether an object with this `stance` is on one, or anything that it carries but for riders.

@@ -521,7 +521,10 @@ impl Passage<'_> {
         Some(above.unwrap_or(self.after.layer)) != before.group_layer(self.moved)
             && before.below(self.rider).into_iter().chain([self.rider]).any(|it| {
                 let ties = before.ties(it);
-                ties.tenure.holder.is_some() || ties.rules.reserved.layer || ties.hung_by.is_none()
+                ties.tenure.holder.is_some()
+                    || ties.rules.reserved.layer
+                    || ties.hung_by.is_none()
+                    || ties.pin.is_some()
             })
     }
 }

@@ -4,7 +4,11 @@ use meridian_world::{ObjectId, Place, Refusal};
 
 use super::{Case, Rule};
 use crate::truth::{
-    Instant, Stance, falls::Falls, ledger::Verb, rights::CAMERA, rulings::Certainty,
+    Instant, Stance,
+    falls::Falls,
+    ledger::Verb,
+    rights::{CAMERA, PUBLIC},
+    rulings::Certainty,
 };
 
 pub(in crate::truth) const OF_THE_GAME: &[Rule] = &[
@@ -47,6 +51,20 @@ pub(in crate::truth) const OF_THE_GAME: &[Rule] = &[
     (Refusal::Reserved, "it took a locked object to another layer", |it, at| {
         it.relayers_a_lock(at)
     }),
+    (Refusal::Reserved, "it took its avatar off the layer that it is pinned to", |it, at| {
+        it.leaves_its_pin(at)
+    }),
+    (Refusal::Reserved, "it created something in public while it was pinned", |it, at| {
+        let is_pinned =
+            it.change.pins.is_some() && (it.was_refused || !it.may_be_pinned_to(at, PUBLIC));
+        is_pinned && it.named().is_some_and(|to| at.group_layer(to) == Some(PUBLIC))
+    }),
+    (Refusal::Forbidden, "its pin ended while it created something", |it, _| {
+        it.was_refused && it.change.pins.as_ref().is_some_and(|pins| pins.len() > 1)
+    }),
+    (Refusal::OnParcel, "it brought a thing onto a parcel of another layer", |it, at| {
+        it.may_bring_onto_a_parcel(at)
+    }),
     (Refusal::Moved, "a service's move had yet to be acknowledged", |it, at| {
         let is_other = |version| Some(version) != it.change.asked().rules.acknowledged_move;
         it.change.is_a_move() && at.ties(it.id).rules.unacknowledged_move.is_some_and(is_other)
@@ -78,7 +96,10 @@ impl Case<'_> {
 
     fn relayers_a_lock(&self, at: &mut Instant) -> bool {
         let moved = self.descendant(at).unwrap_or(self.id);
-        if self.change.verb != Verb::Update || !at.ties(moved).rules.reserved.layer {
+        let pin = at.ties(moved).pin.filter(|_| moved != self.id);
+        let is_locked = at.ties(moved).rules.reserved.layer
+            || pin.is_some_and(|it| Some(it) != self.layer_after(at));
+        if self.change.verb != Verb::Update || !is_locked {
             return false;
         }
         let before = at.seen_layer(self.id);
@@ -92,6 +113,44 @@ impl Case<'_> {
                     && (parent.is_none() || self.was_refused && self.change.has_control())
             }
         }
+    }
+
+    fn leaves_its_pin(&self, at: &mut Instant) -> bool {
+        let Some(track) = at.truth.track(self.id).filter(|it| !it.pins.is_empty()) else {
+            return false;
+        };
+        let pins = track.pins_at(at.ask(self.id, |version, _| version));
+        let named = self.change.asked().layer().filter(|_| self.change.verb == Verb::Update);
+        let boarded = self.named().and_then(|to| at.seen_layer(to));
+        let leaves =
+            |&pin: &u32| pin != PUBLIC && named.into_iter().chain(boarded).any(|it| it != pin);
+        if self.was_refused { pins.iter().any(leaves) } else { pins.iter().all(leaves) }
+    }
+
+    /// The layer on which the change leaves the object's group, if that can be told.
+    fn layer_after(&self, at: &mut Instant) -> Option<u32> {
+        let named = self.change.asked().layer();
+        match (self.parent_after(at), self.change.verb) {
+            (Some(parent), _) => {
+                at.group_layer(parent).filter(|&it| it != CAMERA && !self.change.has_control())
+            }
+            (None, Verb::Update) if !self.is_avatar() => named.or_else(|| at.group_layer(self.id)),
+            (None, Verb::Create) if self.change.pins.is_none() => named.or(Some(PUBLIC)),
+            (None, _) => named,
+        }
+    }
+
+    /// No history shows where a thing would be put back, so any parcel of the new layer is a cause for a refusal.
+    fn may_bring_onto_a_parcel(&self, at: &mut Instant) -> bool {
+        let Some((player, _)) = self.player.as_ref().filter(|_| self.was_refused) else {
+            return false;
+        };
+        let layer = self.layer_after(at).or((self.change.verb == Verb::Login).then_some(PUBLIC));
+        let under_way = self.change.scheduled..self.change.answered + 1;
+        layer.is_some_and(|layer| {
+            at.truth.rulings.may_close_layer(layer, player.account_crc(), &under_way)
+                && at.group_layer(self.id).is_some_and(|before| before != layer)
+        })
     }
 
     fn certainty(&self) -> Certainty {
@@ -143,9 +202,10 @@ impl Case<'_> {
         let Some(place) = self.place_after(at, moved) else { return false };
         let certainty = self.certainty();
         let under_way = self.change.scheduled..self.change.answered + 1;
-        let rulings = &at.truth.rulings;
-        let is_closed =
-            |place| rulings.is_closed(place, Some(player.account_crc()), &under_way, certainty);
+        let (layer, rulings) = (self.layer_after(at), &at.truth.rulings);
+        let is_closed = |place| {
+            rulings.is_closed((place, layer), Some(player.account_crc()), &under_way, certainty)
+        };
         if self.was_refused
             && let Some(parent) = self.parent_after(at)
         {

@@ -1,14 +1,15 @@
 //! What a hostile player, or the service beside it, does at one turn.
 
 mod economy;
+mod instances;
 mod rules;
 mod schemes;
 
 use meridian_access::Grant;
 use meridian_world::{
     Access, Attachment, Change, Control, ControlChange, Data, Edit, Emission, Expected,
-    ExtrasPatch, Layer, MAX_SIZE_MM, Object, ObjectId, Offset, Patch, Place, Pose, Properties,
-    RegionId, Rotation, Ruling, Tenure, Version, World,
+    ExtrasPatch, Filter, Layer, MAX_SIZE_MM, Object, ObjectId, Offset, Patch, Place, Pose,
+    Properties, RegionId, Rotation, Ruling, Tenure, Version, World,
 };
 
 pub(super) use self::rules::dress_for_login;
@@ -20,6 +21,7 @@ pub(crate) enum Deed {
     SubmitIf(Change, Expected),
     Read(ObjectId),
     Scan(RegionId),
+    Find(Filter),
     Rule(Ruling),
     /// Breaks its connection, so that it sends all that is unanswered again.
     HangUp,
@@ -46,6 +48,7 @@ impl Improviser<'_> {
         let avatar = self.grant.and_then(|it| it.avatar);
         (0..count)
             .map(|_| match avatar {
+                None if self.stage.has_warden => self.of_warden(),
                 None if self.stage.is_a_bank => self.of_banker(),
                 _ if self.stage.has_schemers && self.dice.chance(45) => {
                     avatar.map(|it| self.of_schemer(it)).unwrap_or_else(|| self.of_shopkeeper())

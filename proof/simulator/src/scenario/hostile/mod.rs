@@ -86,10 +86,9 @@ impl Scenario {
 
     /// The same with two bankers on the hostile players' stage, if there is one. Those players then read more.
     pub fn with_economy(mut self) -> Self {
-        let mut cues = self.roles.iter().flat_map(|role| &role.cues);
-        let stage = cues
-            .find_map(|(_, cue)| if let Cue::Improvise(it, _) = cue { Some(*it) } else { None });
-        let Some(stage) = stage.map(|it| Stage { is_a_bank: true, ..it }) else { return self };
+        let Some(stage) = self.stage().map(|it| Stage { is_a_bank: true, ..it }) else {
+            return self;
+        };
         let mut dice = Dice::new(self.luck ^ u64::from_be_bytes(*b"economy!"));
         let ids = Vec::from_iter(ids());
         for role in &mut self.roles {
@@ -102,6 +101,22 @@ impl Scenario {
         let bankers = [cast.service(), cast.service()];
         self.roles.extend(bankers);
         Self { has_economy: true, ..self }
+    }
+
+    /// The same with a warden on that stage.
+    pub fn with_instances(mut self) -> Self {
+        let Some(stage) = self.stage().map(|it| Stage { has_warden: true, ..it }) else {
+            return self;
+        };
+        let dice = Dice::new(self.luck ^ u64::from_be_bytes(*b"instance"));
+        let warden = Cast { dice, world: &self.world, stage, span: OPENING..self.quiet }.service();
+        self.roles.push(warden);
+        Self { has_instances: true, ..self }
+    }
+
+    fn stage(&self) -> Option<Stage> {
+        let mut cues = self.roles.iter().flat_map(|role| &role.cues);
+        cues.find_map(|(_, cue)| if let Cue::Improvise(it, _) = cue { Some(*it) } else { None })
     }
 }
 
@@ -136,6 +151,8 @@ pub(crate) struct Stage {
     has_schemers: bool,
     /// Whether its service has to do only with private properties, conditions and locks.
     is_a_bank: bool,
+    /// Whether its service has to do only with pins, finds, and parcels on one layer.
+    has_warden: bool,
 }
 
 impl Stage {
@@ -152,6 +169,7 @@ impl Stage {
             has_rules: false,
             has_schemers: false,
             is_a_bank: false,
+            has_warden: false,
         }
     }
 

@@ -6,9 +6,10 @@
 
 use std::{ops::Range, time::Duration};
 
+use meridian_access::Grant;
 use meridian_world::{
-    Change, Control, Data, Edit, Extras, ExtrasPatch, Layer, ObjectId, Offset, Patch, Pose,
-    RulesPatch, Version,
+    Access, Change, Control, Data, Edit, Extras, ExtrasPatch, Layer, Layers, ObjectId, Offset,
+    Patch, Pose, RulesPatch, Version,
 };
 
 use super::{AVATARS, LAYERS, Stage, caps, grant, ids};
@@ -33,6 +34,9 @@ pub(crate) const PLAYERS: Range<usize> = 0..2;
 pub(crate) const SERVICE: usize = 2;
 /// The service that has the hidden objects. It acts at any time.
 pub(crate) const KEEPER: usize = 3;
+/// A player whom the keeper pins to the hidden layer. It acts at any time, and in the other run is only a camera.
+pub(crate) const HERMIT: usize = 4;
+const HERMITS_AVATAR: ObjectId = ObjectId(832_000);
 
 pub(crate) struct Plot {
     pub scenario: Scenario,
@@ -80,6 +84,46 @@ impl Plot {
             }
         }
         plot
+    }
+
+    pub fn add_hermit(&mut self) {
+        let mut dice = Dice::new(self.scenario.luck ^ u64::from_be_bytes(*b"a hermit"));
+        let pin = ExtrasPatch { access: Some(Access::Pin(HIDDEN)), ..ExtrasPatch::default() };
+        let pin = Change { id: HERMITS_AVATAR, edit: Edit::Update(pin.into()), expected: None };
+        self.scenario.roles[KEEPER].cues.push((OPENING, Cue::Submit(pin)));
+        let pose = Pose { size_mm: 1, ..self.pose(&mut dice) };
+        let camera = Data::default().with_extras(Extras { layer: Layer::CAMERA, ..Extras::NONE });
+        let login = Change { id: HERMITS_AVATAR, edit: Edit::Login(pose, camera), expected: None };
+        self.scenario.roles.push(Role {
+            avatar: Some((HERMITS_AVATAR, pose.place)),
+            grant: Some(Grant {
+                camera: true,
+                layers: Layers::NONE,
+                ..grant(&mut dice, HERMITS_AVATAR)
+            }),
+            cues: vec![(OPENING + Duration::from_secs(1), Cue::Submit(login))],
+            ..Role::default()
+        });
+    }
+
+    /// One of the hermit's tries to be seen, or to make something that is.
+    pub fn hermits_change(&self, dice: &mut Dice) -> Change {
+        let thing = ObjectId(HERMITS_AVATAR.0 + u64::from(dice.roll(1..=4)));
+        let (pose, other) = (self.pose(dice), dice.pick(&Vec::from_iter(ids())));
+        let held = Pose { place: Offset::new(100, 0, 0).into(), ..pose };
+        let (id, edit) = match dice.roll(0..=9) {
+            0 | 1 => (HERMITS_AVATAR, Edit::Login(pose, Data::default())),
+            2 => (HERMITS_AVATAR, put_on(Layer::PUBLIC)),
+            3 => (HERMITS_AVATAR, Edit::Update(Patch::attach(other))),
+            4 => (
+                HERMITS_AVATAR,
+                Edit::Update(Patch { place: Some(pose.place), ..Patch::default() }),
+            ),
+            5 => (thing, Edit::Delete),
+            6 => (thing, Edit::Create(held, Data::default().with_parent(Some(HERMITS_AVATAR)))),
+            _ => (thing, Edit::Create(pose, Data::default())),
+        };
+        Change { id, edit, expected: None }
     }
 
     /// The ids that only the keeper writes to.

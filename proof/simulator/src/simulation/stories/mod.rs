@@ -75,6 +75,7 @@ impl Scenario {
         Self {
             has_outfits: false,
             has_economy: false,
+            has_instances: false,
             weather: Weather::Showers,
             bug: None,
             links: Links::Local,

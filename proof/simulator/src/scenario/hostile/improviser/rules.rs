@@ -63,7 +63,11 @@ impl Improviser<'_> {
     fn parcel(&mut self) -> Ruling {
         let area = self.plot();
         let accounts = AVATARS.into_iter().filter(|_| self.dice.chance(30)).map(account).collect();
-        Ruling::Parcel(Parcel { area, accounts: self.dice.chance(80).then_some(accounts) })
+        Ruling::Parcel(Parcel {
+            area,
+            accounts: self.dice.chance(80).then_some(accounts),
+            only_layer: None,
+        })
     }
 
     /// It acknowledges a service's move, dresses, sets what may be reserved, or drives what it rides.

@@ -1,0 +1,41 @@
+//! Pins, as docs/building/instances.md has them: which one a player's creation may have met.
+
+use std::collections::BTreeSet;
+
+use super::{
+    Track, Truth,
+    ledger::{Submission, Verb},
+    rights::PUBLIC,
+};
+use crate::{
+    Terms,
+    spans::{NEVER, Span},
+};
+
+/// Fills in [`Submission::pins`]. The avatars have been traced.
+pub(super) fn note_in_creations(changes: &mut [Submission], others: &Truth, terms: &Terms) {
+    for change in changes.iter_mut().filter(|it| it.verb == Verb::Create) {
+        let avatar = change.player.as_ref().and_then(|it| others.track(it.avatar));
+        let Some(avatar) = avatar.filter(|it| others.pinned.contains_key(&it.id)) else { continue };
+        let end = if change.is_open() { NEVER } else { change.answered + 1 };
+        let pins = match avatar.pins_during(&(change.scheduled..end), others) {
+            Some(pins) if terms.forced.is_none() => pins,
+            _ => others.pinned[&avatar.id].iter().copied().chain([PUBLIC]).collect(),
+        };
+        change.pins = pins.iter().any(|&it| it != PUBLIC).then(|| Box::new(pins));
+    }
+}
+
+impl Track {
+    /// The layers that it may be pinned to at `version`. The public one stands for no pin.
+    pub(super) fn pins_at(&self, version: u64) -> BTreeSet<u32> {
+        self.pins.get(&version).cloned().unwrap_or_else(|| [PUBLIC].into())
+    }
+
+    /// `None` if not all its versions of that time are known.
+    fn pins_during(&self, span: &Span, truth: &Truth) -> Option<BTreeSet<u32>> {
+        let versions = self.versions_in(span, truth.clock_error);
+        (versions.end < self.untraced_from)
+            .then(|| versions.flat_map(|it| self.pins_at(it)).collect())
+    }
+}
