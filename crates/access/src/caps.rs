@@ -30,6 +30,8 @@ pub struct Caps {
     pub property_bytes: Option<u32>,
     /// How many messages a player may send. [`Accounts`](crate::Accounts) says what each counts for.
     pub messages_per_s: Option<NonZeroU32>,
+    /// How many frames a player may ask for. It gets the usual tick in any case.
+    pub frames_per_s: Option<u32>,
 }
 
 impl Caps {
@@ -46,6 +48,7 @@ impl Caps {
         carried: None,
         property_bytes: None,
         messages_per_s: None,
+        frames_per_s: None,
     };
 
     pub(crate) fn is_giant(&self, size_mm: u32) -> bool {
@@ -68,6 +71,7 @@ impl Default for Caps {
             carried: Some(16),
             property_bytes: Some(1024),
             messages_per_s: NonZeroU32::new(100),
+            frames_per_s: Some(50),
         }
     }
 }

@@ -106,7 +106,17 @@ impl Export {
         &self,
         is_wanted: impl Fn(&Item) -> bool,
     ) -> Result<Self, TempFileError> {
+        self.select_with(is_wanted, []).await
+    }
+
+    /// The same, with some `others` whose ids are not among those.
+    pub(crate) async fn select_with(
+        &self,
+        is_wanted: impl Fn(&Item) -> bool,
+        others: impl IntoIterator<Item = &Item>,
+    ) -> Result<Self, TempFileError> {
         let mut items = Sorter::new();
+        others.into_iter().try_for_each(|it| items.push(it.object.id.0, it))?;
         self.visit(|it| if is_wanted(it) { items.push(it.object.id.0, it) } else { Ok(()) })
             .await?;
         Ok(Self::of(items))

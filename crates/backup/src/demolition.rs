@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, iter::successors};
 
 use meridian_client::Client;
-use meridian_world::{Area, Edit, HashMap, HashSet, Likeness, ObjectId, Proviso};
+use meridian_world::{Account, Area, Edit, HashMap, HashSet, Likeness, ObjectId, Proviso};
 
 use crate::{
     ImportError,
@@ -21,11 +21,12 @@ pub(crate) struct Demolition {
 /// An object that is to be deleted, as it was when the world was read.
 pub(crate) struct Doomed {
     pub parent: Option<ObjectId>,
+    pub owner: Option<Account>,
     pub method: Method,
 }
 
 pub(crate) enum Method {
-    /// With the doomed objects under it, if it still stands in the area, and nobody rides a foreign one among them.
+    /// With the doomed objects under it, if it still stands in the area, nobody rides a foreign one among them, and none has been sold.
     WithParts {
         /// Whether the backup lacks it.
         is_foreign: bool,
@@ -60,7 +61,7 @@ impl Demolition {
         let Demolished { mut spared, mut boarded, .. } = Demolished::default();
         for level in levels.into_values() {
             let mut pipeline = Pipeline::new(client);
-            for (id, Doomed { parent, method }) in level {
+            for (id, Doomed { parent, method, .. }) in level {
                 if let Some(parent) = parent.filter(|it| spared.contains(it)) {
                     spared.insert(id);
                     boarded.extend(boarded.contains(&parent).then_some(id));
@@ -77,7 +78,12 @@ impl Demolition {
                         };
                         let vehicles =
                             parts.iter().chain([&id]).filter(is_foreign).copied().collect();
-                        (Edit::DeleteInArea(self.area), Proviso::Unridden { parts, vehicles })
+                        let owner = |id: &ObjectId| Some((*id, self.doomed[id].owner.clone()?));
+                        let owners = parts.iter().chain([&id]).filter_map(owner).collect();
+                        (
+                            Edit::DeleteInArea(self.area),
+                            Proviso::UnriddenUnsold { parts, vehicles, owners },
+                        )
                     }
                     Method::Alone(likeness) => (Edit::Delete, Proviso::Alike(*likeness.clone())),
                 };

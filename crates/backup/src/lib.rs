@@ -20,6 +20,7 @@ mod pipeline;
 mod replacement;
 mod rules;
 mod salvage;
+mod scope;
 mod sorter;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,9 +33,10 @@ pub use import::{Import, ImportError, Imported, import, list_ids};
 pub use item::Item;
 pub use line::FORMAT;
 use meridian_world::{Area, HashMap, Layers, ObjectId, RegionId, Stamp};
-pub use replacement::{Replaced, Replacement};
+pub use replacement::{Preview, Replaced, Replacement};
 pub use rules::Rules;
 pub use salvage::Salvage;
+pub use scope::Scope;
 pub use sorter::TempFileError;
 
 /// The layers that are revoked for each avatar, whether or not it is logged in.

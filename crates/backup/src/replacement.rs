@@ -1,16 +1,17 @@
 //! Putting one area of a live world back as a backup has it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use meridian_client::Client;
-use meridian_world::{Area, HashSet, Likeness, ObjectId};
+use meridian_world::{Area, HashSet, Land, Likeness, ObjectId, SavedRule};
 
 use crate::{
-    Baseline, Export, ImportError, Imported, Item,
+    Baseline, Export, ImportError, Imported, Item, Rules, Scope,
     area::{Groups, ancestors, with_descendants},
     demolition::{Demolished, Demolition, Doomed, Method},
     import::load,
     item::in_regions,
+    scope::{Exempt, Items, owner},
 };
 
 /// What a [`Replacement`] did.
@@ -26,6 +27,23 @@ pub struct Replaced {
     pub doubtful: Vec<ObjectId>,
     /// Vehicles in the area that are not the backup's and that somebody rides, with their parts. It left those alone too.
     pub ridden: Vec<ObjectId>,
+    /// The same for the objects that have changed owner, with their parts.
+    pub sold: Vec<ObjectId>,
+}
+
+/// What a [`Replacement`] would do, if the world held still.
+#[derive(Clone, Debug, Default)]
+pub struct Preview {
+    /// The world's objects that it would delete for good.
+    pub deleted: Vec<Item>,
+    /// Those that it would delete, and create again as the backup has them.
+    pub put_back: Vec<Item>,
+    /// The backup's objects that the world lacks.
+    pub created: Vec<Item>,
+    /// The same for its parcels.
+    pub parcels: Vec<SavedRule>,
+    /// What it would leave alone. The counts are all 0.
+    pub left_alone: Replaced,
 }
 
 /// All that it takes to make an area hold what it does in an export. An object that differs is deleted, and created
@@ -39,28 +57,54 @@ pub struct Replacement {
     taken: BTreeSet<ObjectId>,
     doubtful: Vec<ObjectId>,
     ridden: BTreeSet<ObjectId>,
+    /// Objects outside the scope, on which some of the export's hang. They count as the export's too.
+    supports: Items,
+    preview: Preview,
 }
-
-type Items = BTreeMap<ObjectId, Item>;
 
 impl Replacement {
     /// Reads the world, and changes nothing.
     pub async fn plan(client: &Client, export: &Export, area: Area) -> Result<Self, ImportError> {
-        Self::new(export, area, Baseline::read(client).await?).await
+        Self::new(export, area, &Scope::default(), Baseline::read(client).await?).await
     }
 
-    /// The same, if the world has been read already.
+    /// The same for any `scope`, if the world has been read already.
     pub async fn new(
         export: &Export,
         area: Area,
+        scope: &Scope,
         Baseline(world): Baseline,
     ) -> Result<Self, ImportError> {
         let part = export.within(area).await?;
-        let wanted = part.select(|_| true).await?.load()?.items;
-        let found = world.select(|it| wanted.contains_key(&it.object.id)).await?.load()?.items;
+        let mut wanted = part.select(|_| true).await?.load()?.items;
         let groups = world.groups_in(area, |_| None).await?;
-
         let inside = with_descendants(groups.roots.clone(), &groups.parents);
+        let over = with_descendants(groups.hanging_over.iter().copied().collect(), &groups.parents);
+        let is_concerned = |Item { object, .. }: &Item| {
+            wanted.contains_key(&object.id)
+                || inside.contains(&object.id)
+                || over.contains(&object.id)
+        };
+        // What has been sold may have come from anywhere.
+        let then = export.select(is_concerned).await?.load()?.items;
+        let now = world.select(is_concerned).await?.load()?.items;
+        let Exempt { mut sold, spared, then: excluded, now: untouched } = scope.exempt(&then, &now);
+        sold.retain(|id| now.contains_key(id) || wanted.contains_key(id));
+        wanted.retain(|id, _| ![&sold, &spared, &excluded].iter().any(|it| it.contains(id)));
+        let is_exempt =
+            |id: &ObjectId| [&sold, &spared, &untouched].iter().any(|it| it.contains(id));
+        let found: Items =
+            wanted.keys().filter_map(|id| Some((*id, now.get(id)?.clone()))).collect();
+        let supports = parents_of(&wanted).filter_map(|(_, id)| {
+            let is_the_same =
+                |it: &&Item| then.get(&id).is_some_and(|then| then.imported_life() == it.life);
+            Some((
+                id,
+                now.get(&id).filter(|_| !wanted.contains_key(&id)).filter(is_the_same)?.clone(),
+            ))
+        });
+        let supports: Items = supports.collect();
+
         let mut taken = left_alone(&wanted, &found, &inside);
         let is_doubtful = |(id, now): &(&ObjectId, &Item)| {
             let then = &wanted[*id];
@@ -70,6 +114,7 @@ impl Replacement {
                 && !then.lives_on_as(now)
         };
         let doubtful = found.iter().filter(is_doubtful).map(|(&id, _)| id).collect();
+        taken.extend(found.keys().copied().filter(is_exempt));
         taken.extend(world.rules.avatars().filter(|id| wanted.contains_key(id)));
         let is_fetched =
             |id: &ObjectId| found.contains_key(id) && !inside.contains(id) && !taken.contains(id);
@@ -77,7 +122,7 @@ impl Replacement {
         let falls = |id: &&ObjectId| !wanted.contains_key(id) && is_fetched(&groups.parents[id]);
         let fallen = groups.hanging_over.iter().filter(falls).copied().collect();
         let mut foreign = &inside | &with_descendants(fallen, &groups.parents);
-        foreign.retain(|id| !wanted.contains_key(id));
+        foreign.retain(|id| !wanted.contains_key(id) && !is_exempt(id));
         let bearers = groups.bearers();
         let ridden = &with_descendants(&foreign & &bearers, &groups.parents) & &foreign;
 
@@ -90,7 +135,8 @@ impl Replacement {
         let differing = found.keys().filter(differs).chain(foreign.difference(&ridden));
         // A deletion would detach them, so an object's children go with it.
         let doomed = with_descendants(differing.copied().collect(), &parents);
-        let is_kept = |id| found.contains_key(&id) && !doomed.contains(&id);
+        let is_kept =
+            |id| found.contains_key(&id) && !doomed.contains(&id) || supports.contains_key(&id);
         let kept = world.select(|it| is_kept(it.object.id)).await?;
 
         let doom = |id| {
@@ -100,17 +146,58 @@ impl Replacement {
                 }
                 own => Method::WithParts { is_foreign: own.is_none() },
             };
-            (id, Doomed { parent: parents.get(&id).copied(), method })
+            let owner = now.get(&id).and_then(owner).cloned();
+            (id, Doomed { parent: parents.get(&id).copied(), owner, method })
+        };
+        let mut rules = Rules::default();
+        part.rules
+            .iter()
+            .filter(|it| scope.restores(it))
+            .for_each(|it| _ = rules.insert(it.clone()));
+        let (put_back, deleted) =
+            (now.values().filter(|it| doomed.contains(&it.object.id)).cloned())
+                .partition(|it| wanted.contains_key(&it.object.id));
+        let is_missing =
+            |it: &&Item| !found.contains_key(&it.object.id) && !taken.contains(&it.object.id);
+        let preview = Preview {
+            deleted,
+            put_back,
+            created: wanted.values().filter(is_missing).cloned().collect(),
+            parcels: rules
+                .iter()
+                .filter(|it| world.rules.rival_of(it).is_none())
+                .cloned()
+                .collect(),
+            left_alone: Replaced {
+                sold: BTreeSet::from_iter(sold).into_iter().collect(),
+                ..Replaced::default()
+            },
         };
         Ok(Self {
-            part,
+            part: Export { rules, ..part },
             kept: Export { rules: world.rules, ruled_until: world.ruled_until, ..kept },
             demolition: Demolition::new(area, doomed.into_iter().map(doom).collect()),
             wanted: wanted.into_keys().collect(),
             taken: taken.into_iter().collect(),
             doubtful,
             ridden: ridden.into_iter().collect(),
+            supports,
+            preview,
         })
+    }
+
+    /// How many of the export's objects it is about.
+    pub fn objects(&self) -> usize {
+        self.wanted.len()
+    }
+
+    /// In place of [`Self::carry_out`]. It fails if that would fail before its first change.
+    pub fn preview(self, land: &Land) -> Result<Preview, ImportError> {
+        self.part.check_has_all_regions(land)?;
+        let [taken, ridden] = [self.taken, self.ridden].map(Vec::from_iter);
+        let left_alone =
+            Replaced { taken, ridden, doubtful: self.doubtful, ..self.preview.left_alone };
+        Ok(Preview { left_alone, ..self.preview })
     }
 
     /// If this is interrupted, a new plan goes on from there. `on_progress` is told how many of the area's items are done.
@@ -120,19 +207,40 @@ impl Replacement {
         on_progress: impl Fn(u64),
     ) -> Result<Replaced, ImportError> {
         self.part.check_has_all_regions(&client.world().land)?;
-        let Self { part, kept, demolition, wanted, mut taken, doubtful, mut ridden } = self;
-        let changed = &changed_since(client, &kept).await? - &taken;
+        let Self {
+            part,
+            kept,
+            demolition,
+            wanted,
+            mut taken,
+            doubtful,
+            mut ridden,
+            supports,
+            preview,
+        } = self;
+        let mut changed = &changed_since(client, &kept).await? - &taken;
+        changed.retain(|id| !supports.contains_key(id));
         let Demolished { deleted, spared, boarded } = demolition.carry_out(client).await?;
         taken.extend(spared.intersection(&wanted));
         ridden.extend(boarded.difference(&wanted));
 
-        let free = part.select(|it| !taken.contains(&it.object.id)).await?;
-        let free = Export { rules: part.rules, ..free };
+        let is_free = |it: &Item| wanted.contains(&it.object.id) && !taken.contains(&it.object.id);
+        let free = Export {
+            rules: part.rules.clone(),
+            ..part.select_with(is_free, supports.values()).await?
+        };
         let mut loaded = load(client, &free, kept, on_progress).await?;
-        loaded.imported.present -= changed.len();
+        loaded.imported.present -= changed.len() + supports.len();
         taken.extend(changed.into_iter().chain(loaded.taken));
         let [taken, ridden] = [taken, ridden].map(Vec::from_iter);
-        Ok(Replaced { imported: loaded.imported, deleted, taken, doubtful, ridden })
+        Ok(Replaced {
+            imported: loaded.imported,
+            deleted,
+            taken,
+            doubtful,
+            ridden,
+            ..preview.left_alone
+        })
     }
 }
 

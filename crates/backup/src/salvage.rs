@@ -21,7 +21,7 @@ pub struct Salvage {
 struct Record {
     version: Version,
     revoked: Option<Layers>,
-    rule: Option<Box<SavedRule>>,
+    rules: Box<[SavedRule]>,
 }
 
 impl Salvage {
@@ -54,9 +54,9 @@ impl Salvage {
     fn add_record(&mut self, id: ObjectId, version: Version, from: &Holdings) {
         if self.records.get(&id).is_none_or(|newest| newest.version < version) {
             let revoked = from.revoked.iter().find(|it| it.0 == id).map(|it| it.1.clone());
-            let rule =
-                from.rules.iter().find(|it| matches!(it, SavedRule::Avatar(of, _) if *of == id));
-            self.records.insert(id, Record { version, revoked, rule: rule.cloned().map(Box::new) });
+            let is_its = |it: &&_| matches!(it, SavedRule::Avatar(of, _) | SavedRule::Pin(of, _) if *of == id);
+            let rules = from.rules.iter().filter(is_its).cloned().collect();
+            self.records.insert(id, Record { version, revoked, rules });
         }
     }
 
@@ -73,10 +73,10 @@ impl Salvage {
             }
         }
         backup.detach_secrets();
-        for (id, Record { revoked, rule, .. }) in records {
+        for (id, Record { revoked, rules, .. }) in records {
             backup.revoked.extend(revoked.map(|layers| (id, layers)));
-            if let Some(rule) = rule {
-                backup.rules.insert(*rule);
+            for rule in rules {
+                backup.rules.insert(rule);
             }
         }
         for item in backup.items.values() {

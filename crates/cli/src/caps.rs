@@ -50,6 +50,9 @@ pub struct CapFlags {
     /// How many messages a player may send a second, to all servers together [default: 100]
     #[arg(long, value_name = "N", value_parser = rate)]
     max_rate: Option<Cap<NonZeroU32>>,
+    /// How many frames a second a player may ask for. It gets 10 in any case [default: 50]
+    #[arg(long, value_name = "N", value_parser = |text: &str| cap(text, |it| Ok(it.parse::<u32>()?)))]
+    max_frame_rate: Option<Cap<u32>>,
 }
 
 impl CapFlags {
@@ -71,6 +74,7 @@ impl CapFlags {
             carried: self.max_carried.map_or(unset.carried, |it| it.0),
             property_bytes: self.max_property_bytes.map_or(unset.property_bytes, |it| it.0),
             messages_per_s: self.max_rate.map_or(unset.messages_per_s, |it| it.0),
+            frames_per_s: self.max_frame_rate.map_or(unset.frames_per_s, |it| it.0),
         }
     }
 }

@@ -15,6 +15,7 @@ use meridian_world::Area;
 use crate::{
     connection::{Connection, progress},
     export::{AREA, STANDARD_STREAM, check_area, parse_area},
+    rollback::{self, RollbackFlags},
 };
 
 #[derive(clap::Args)]
@@ -24,11 +25,13 @@ pub struct Args {
     /// Take only what stands in this area, in millimetres.
     #[arg(long, value_name = AREA, value_parser = parse_area)]
     area: Option<Area>,
-    /// Delete whatever in that area is not as the file has it.
+    /// Delete whatever in that area is not as the file has it, unless it has changed owner.
     #[arg(long, requires = "area")]
     replace: bool,
     #[command(flatten)]
     connection: Connection,
+    #[command(flatten)]
+    rollback: RollbackFlags,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -50,41 +53,41 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let export =
         Export::read(file, &land).with_context(|| format!("nothing was loaded from {name}"))?;
 
-    let Replaced { imported, deleted, taken, doubtful, ridden } =
-        args.connection.run(async |client| {
-            let export = match args.area {
-                Some(area) => export.within(area).await?,
-                None => export,
-            };
-            let bar = progress(export.objects(), "objects");
-            let show = |done| bar.set_position(done);
-            let outcome = match args.area.filter(|_| args.replace) {
-                Some(area) => {
-                    async {
-                        Replacement::new(&export, area, baseline)
-                            .await?
-                            .carry_out(&client, show)
-                            .await
-                    }
-                    .await
-                }
-                None => Import::new(&export, baseline)
-                    .carry_out(&client, show)
-                    .await
-                    .map(|imported| Replaced { imported, ..Replaced::default() }),
-            };
-            bar.finish_and_clear();
-            if let Err(ImportError::Incomplete { imported, .. }) = &outcome {
-                report(imported);
+    let (area, scope) = (args.area.filter(|_| args.replace), args.rollback.scope());
+    let outcome = args.connection.run(async |client| {
+        if let Some(area) = area {
+            let replacement = Replacement::new(&export, area, &scope, baseline).await?;
+            if args.rollback.dry_run {
+                let preview = replacement.preview(&land)?;
+                rollback::print(&preview);
+                return Ok(preview.left_alone);
             }
-            Ok(outcome?)
-        })?;
-    if args.replace {
+            let bar = progress(replacement.objects(), "objects");
+            let outcome = replacement.carry_out(&client, |done| bar.set_position(done)).await;
+            bar.finish_and_clear();
+            return Ok(outcome?);
+        }
+        let export = match args.area {
+            Some(area) => export.within(area).await?,
+            None => export,
+        };
+        let bar = progress(export.objects(), "objects");
+        let outcome =
+            Import::new(&export, baseline).carry_out(&client, |done| bar.set_position(done)).await;
+        bar.finish_and_clear();
+        if let Err(ImportError::Incomplete { imported, .. }) = &outcome {
+            report(imported);
+        }
+        Ok(Replaced { imported: outcome?, ..Replaced::default() })
+    })?;
+    let Replaced { imported, deleted, taken, doubtful, ridden, sold } = outcome;
+    if args.replace && !args.rollback.dry_run {
         println!("Deleted {deleted} objects.");
     }
     for (ids, what) in [
         (taken, "These of the file's objects have been changed or replaced"),
         (ridden, "These are vehicles that have riders, or their parts"),
+        (sold, "These have changed owner, or are parts of what has"),
     ] {
         if !ids.is_empty() {
             println!("{what}, and are left alone: {}", list_ids(&ids));
@@ -96,7 +99,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             "The file has no `created`, so these may be its own or others that look the same: {ids}"
         );
     }
-    report(&imported);
+    if !args.rollback.dry_run {
+        report(&imported);
+    }
     Ok(())
 }
 

@@ -29,6 +29,7 @@ mod recover;
 mod reload;
 mod restore_directory;
 mod rig;
+mod rollback;
 mod salvage;
 mod script;
 mod security;

@@ -23,6 +23,9 @@ pub struct Config {
     /// Whether to have all but the 50 nearest and the featured objects updated only twice a second.
     /// That halves a city's bytes, but lets them be 750 ms old (journal/less-detail.md).
     pub less_detail: bool,
+    /// At least so many frames a second, up to 50, while anything in sight changes. 0 means the usual 10.
+    /// More show fast movers sooner, but cost bytes and the cluster's seats (journal/faster-tick.md).
+    pub frames_per_s: u32,
     /// Whether to move the connection to the server that computes the view, when asked. That saves
     /// the cluster some work, and makes no difference to the client.
     pub follows_view: bool,
@@ -43,6 +46,7 @@ impl Config {
             budget_bytes_per_s: 0,
             spends_budget: false,
             less_detail: false,
+            frames_per_s: 0,
             follows_view: true,
             patience: Duration::from_secs(30),
             max_unanswered: 1 << 20,

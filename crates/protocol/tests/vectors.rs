@@ -151,12 +151,13 @@ fn requests_are_encoded_as_the_vectors_say() {
             "less_detail",
             Kind::SetBudget(wire::SetBudget { less_detail: true, ..Default::default() }),
         ),
+        ("frame_rate", Kind::SetBudget(wire::SetBudget { frames_per_s: 25, ..Default::default() })),
         (
             "spend_budget",
             Kind::SetBudget(wire::SetBudget {
                 bytes_per_s: 99,
                 spend_all: true,
-                less_detail: false,
+                ..Default::default()
             }),
         ),
         ("pong", Kind::Pong(wire::Pong { ping: u32::MAX })),

@@ -76,9 +76,10 @@ pub(crate) fn check(
             None => true,
         },
         (Proviso::Alike(seen), _) => record.body.is_none() || is_like(id, record, seen),
-        (Proviso::Unridden { vehicles, .. }, &Edit::DeleteInArea(area))
-            if forest.stands_in(id, area) =>
-        {
+        (
+            Proviso::Unridden { vehicles, .. } | Proviso::UnriddenUnsold { vehicles, .. },
+            &Edit::DeleteInArea(area),
+        ) if forest.stands_in(id, area) => {
             let is_ridden = |forest: &mut Forest| {
                 let riders = forest.downward(id).filter(|it| it.record.is_avatar());
                 riders.flat_map(|rider| forest.upward(rider.id)).any(|it| vehicles.contains(&it.id))
@@ -86,7 +87,13 @@ pub(crate) fn check(
             if absence::with_stand_ins(forest, &[id], is_ridden) {
                 return Err(Refusal::WrongKind);
             }
-            true
+            let Proviso::UnriddenUnsold { parts, owners, .. } = proviso else { return Ok(()) };
+            let owner_then = |id| owners.iter().find(|it| it.0 == id).map(|it| &it.1);
+            absence::with_stand_ins(forest, &[id], |forest| {
+                let mut doomed =
+                    forest.downward(id).filter(|it| it.id == id || parts.contains(&it.id));
+                doomed.all(|it| it.record.rules().owner.as_ref() == owner_then(it.id))
+            })
         }
         _ => true,
     };
@@ -148,7 +155,9 @@ pub(crate) fn carry_out(
 ) -> Version {
     let (id, proviso) = (attempt.id(), attempt.submission.proviso.as_deref());
     match (proviso, attempt.edit()) {
-        (Some(Proviso::Unridden { parts, .. }), _) => let_off_all_but(parts, id, forest, site),
+        (Some(Proviso::Unridden { parts, .. } | Proviso::UnriddenUnsold { parts, .. }), _) => {
+            let_off_all_but(parts, id, forest, site)
+        }
         (Some(Proviso::Unruled(lasting, _)), Edit::Update(patch)) => {
             let earlier = Inheritance::of(&forest[id], None);
             let version = permit.carry_out(forest, site, now);

@@ -36,6 +36,16 @@ pub(crate) fn steps_per_tick(
     allowed.min(config.steps_per_tick - 1).max(1)
 }
 
+/// The most steps from one frame to the next that give a viewer so many `frames_per_s`.
+pub(crate) fn steps_for_rate(config: &Config, frames_per_s: u32) -> u32 {
+    (1000 / config.step_ms).checked_div(frames_per_s).unwrap_or(u32::MAX).max(1)
+}
+
+/// The fewest that give it no more than a `cap`, or than the usual tick does.
+pub(crate) fn steps_within(config: &Config, cap: u32) -> u32 {
+    (1000 / config.step_ms).div_ceil(cap.max(1))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -44,6 +54,17 @@ mod tests {
     fn a_farther_viewer_gets_frames_more_often_up_to_the_promised_distance() {
         let steps = |ms| steps_per_tick(&Config::default(), Duration::from_millis(ms), true, 0);
         assert_eq!([0, 21, 40, 85, 125, 5000].map(steps), [5, 5, 4, 3, 2, 2]);
+    }
+
+    #[test]
+    fn a_rate_is_rounded_up_to_whole_steps_and_a_cap_down() {
+        let config = Config::default();
+        let asked = [0, 10, 20, 25, 30, 50, 999].map(|it| steps_for_rate(&config, it));
+        assert_eq!(asked, [u32::MAX, 5, 2, 2, 1, 1, 1]);
+        assert_eq!(
+            [0, 10, 20, 25, 30, 50].map(|it| steps_within(&config, it)),
+            [50, 5, 3, 2, 2, 1]
+        );
     }
 
     #[test]

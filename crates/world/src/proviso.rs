@@ -38,6 +38,15 @@ pub enum Proviso {
     NeverPrivate,
     /// A creation is made only if it is seen on a private layer. A session adds this for a pinned player, and no client can.
     Hidden,
+    /// The same as `Unridden`, if also neither the object nor any of the parts has changed owner.
+    UnriddenUnsold {
+        /// As in `Unridden`.
+        parts: Vec<ObjectId>,
+        /// The same.
+        vehicles: Vec<ObjectId>,
+        /// Those of them all that had one.
+        owners: Vec<(ObjectId, Account)>,
+    },
 }
 
 /// What makes an object the same thing, wherever it has been taken.
@@ -73,6 +82,11 @@ impl Proviso {
             (Self::Unridden { parts, vehicles }, Edit::DeleteInArea(_)) => {
                 vehicles.len() <= 1 + parts.len() && parts.len() < MAX_GROUP_OBJECTS
             }
+            (Self::UnriddenUnsold { parts, vehicles, owners }, Edit::DeleteInArea(_)) => {
+                vehicles.len().max(owners.len()) <= 1 + parts.len()
+                    && parts.len() < MAX_GROUP_OBJECTS
+                    && owners.iter().all(|(_, it)| it.validate().is_ok())
+            }
             (Self::Alike(it), Edit::Delete) => {
                 it.data.len() <= MAX_DATA_BYTES && it.owner.iter().all(|it| it.validate().is_ok())
             }
@@ -103,6 +117,11 @@ impl Proviso {
             Self::Expected(it) => it.size_bytes(),
             Self::Unridden { parts, vehicles } => {
                 size_of_val(&parts[..]) + size_of_val(&vehicles[..])
+            }
+            Self::UnriddenUnsold { parts, vehicles, owners } => {
+                let names: usize =
+                    owners.iter().map(|(id, it)| size_of_val(id) + it.as_str().len()).sum();
+                size_of_val(&parts[..]) + size_of_val(&vehicles[..]) + names
             }
             Self::Alike(it) => it.data.len() + it.owner.as_ref().map_or(0, |it| it.as_str().len()),
         }

@@ -247,6 +247,12 @@ pub unsafe extern "C" fn meridian_set_budget(client: *mut Client, bytes_per_s: u
     unsafe { with(client, |client| client.command(Command::SetBudget(bytes_per_s))) }
 }
 
+/// Asks for at least so many frames a second, up to 50, while anything in sight changes. 0 means the usual 10.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_set_frame_rate(client: *mut Client, frames_per_s: u32) -> Status {
+    unsafe { with(client, |client| client.command(Command::SetFrameRate(frames_per_s))) }
+}
+
 /// Changes whether all but the 50 nearest and the featured objects are updated only twice a second.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn meridian_set_less_detail(

@@ -36,6 +36,7 @@ pub enum Command {
     Leave(u64),
     SetBudget(u32),
     SetLessDetail(bool),
+    SetFrameRate(u32),
     SetTakesCalls(bool),
     Reply(u64, Vec<u8>),
     CatchUp,
@@ -168,6 +169,7 @@ async fn serve(
                     answers.push(ask(client, request).map(move |answer| (number, answer)));
                 }
                 Some(Command::SetBudget(bytes_per_s)) => client.set_budget(bytes_per_s),
+                Some(Command::SetFrameRate(frames_per_s)) => client.set_frame_rate(frames_per_s),
                 Some(Command::SetLessDetail(less_detail)) => client.set_less_detail(less_detail),
                 Some(Command::SetTakesCalls(takes_calls)) => client.set_takes_calls(takes_calls),
                 Some(Command::Reply(call, payload)) => {

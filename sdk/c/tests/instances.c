@@ -28,6 +28,7 @@ int main(void) {
   OK(make(service, (MeridianChange){.id = ADA, .access = MERIDIAN_ACCESS_VERB_PIN, .access_layer = HOME}).status);
   Game *ada = log_in("ADA", ADA, HERE);
   UNTIL(ada, ada->versions[ADA]);
+  OK(meridian_set_frame_rate(ada->client, 50));
   OK(make(service, (MeridianChange){.verb = MERIDIAN_VERB_CREATE, .id = LAMP, .place = HERE, .size_mm = 900, .owner = "ada",
                                     .layer = HOME, .fields = PLACED | MERIDIAN_FIELD_OWNER | MERIDIAN_FIELD_LAYER}).status);
 

@@ -298,6 +298,9 @@ namespace Meridian
         /// <summary>Changes whether all but the 50 nearest and the featured objects are updated only twice a second.</summary>
         public void SetLessDetail(bool lessDetail) => handle.Check(Native.meridian_set_less_detail(handle.Pointer, lessDetail));
 
+        /// <summary>Asks for at least so many frames a second, up to 50, while anything in sight changes. 0 means the usual 10.</summary>
+        public void SetFrameRate(uint framesPerS) => handle.Check(Native.meridian_set_frame_rate(handle.Pointer, framesPerS));
+
         /// <summary>Replaces the token with a newer one that has the same claims, before the old one expires.</summary>
         public void SetToken(string token)
         {

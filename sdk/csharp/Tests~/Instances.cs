@@ -15,13 +15,14 @@ static class Instances
         var here = new Place(100000, 100000, 0);
         var plot = new Area(90000, 90000, 110000, 110000);
         Client service = Open();
-        string Find(Filter filter) => Await(then => service.Find(filter, then), it => string.Join(" ", it.Scan.Owned.Select(one => one.Id)));
+        System.Func<Filter, string> Find = filter => Await(then => service.Find(filter, then), it => string.Join(" ", it.Scan.Owned.Select(one => one.Id)));
 
         Check(StatusOf(then => service.Update(new Change { Id = Ada, Access = AccessVerb.Pin, AccessLayer = Home }, then)) == Status.Ok);
         Client ada = Open(new Change { Id = Ada, Place = here, SizeMm = 1800 }, "ADA");
         Until(() => ada.Sees(Ada));
         Check(StatusOf(then => service.Create(new Change { Id = Lamp, Place = here, SizeMm = 900, Owner = "ada", Layer = Home }, then)) == Status.Ok);
 
+        ada.SetFrameRate(50);
         Check(Find(new Filter { Layer = Home, Area = plot }) == "1 10");
         Check(Find(new Filter { Owner = "ada" }) == "10" && Find(new Filter { FirstId = 1, LastId = 99 }) == "1");
         Check(StatusOf(then => service.Find(new Filter(), then)) == Status.BadFilter);

@@ -14,7 +14,7 @@ import { RefusedError, StoppedError } from "./errors.js";
 import type { ClientEvents } from "./events.js";
 import { Moves } from "./moves.js";
 import { checkedFilter, type Filter, newestOf } from "./finds.js";
-import { budget, checkedOptions, type Options } from "./options.js";
+import { budget, checkedOptions, frameRate, type Options } from "./options.js";
 import type { Properties } from "./properties.js";
 import * as requests from "./requests.js";
 import { CAMERA_LAYER, type ControlChange, type ViewSettings } from "./rights.js";
@@ -336,6 +336,11 @@ export class Client {
   /** Changes whether all of the budget is spent in a crowd, on fresher distant objects. */
   setSpendsBudget(spends: boolean): void {
     this.#session.setSpendsBudget(check.boolean("spends", spends));
+  }
+
+  /** Asks for at least so many frames a second, up to 50, while anything in sight changes. 0 means the usual 10. */
+  setFrameRate(framesPerS: number): void {
+    this.#session.setFrameRate(frameRate(framesPerS));
   }
 
   /** Changes whether all but the 50 nearest and the featured objects are updated only twice a second. */

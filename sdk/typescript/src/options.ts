@@ -23,6 +23,8 @@ export interface Options {
   spendsBudget?: boolean;
   /** Whether to have all but the 50 nearest and the featured objects updated only twice a second. */
   lessDetail?: boolean;
+  /** At least so many frames a second, up to 50, while anything in sight changes. The usual is 10. */
+  framesPerS?: number;
   /** How long to look for a server before ending with an `UnreachableError`. 30 s by default. */
   patienceMs?: number;
   /** Opens WebSockets some other way, for example to trust a private certificate in Node. */
@@ -37,6 +39,7 @@ const FIELDS = [
   "budgetBytesPerS",
   "spendsBudget",
   "lessDetail",
+  "framesPerS",
   "patienceMs",
   "openSocket",
 ];
@@ -57,12 +60,18 @@ export function checkedOptions(given: Options): Options {
   optional(options.lessDetail, (it) => check.boolean("lessDetail", it));
   optional(options.patienceMs, (it) => notNegative("patienceMs", it));
   optional(options.openSocket, (it) => check.callable("openSocket", it));
-  return { ...options, servers, budgetBytesPerS: optional(options.budgetBytesPerS, budget) };
+  const framesPerS = optional(options.framesPerS, frameRate);
+  return { ...options, servers, framesPerS, budgetBytesPerS: optional(options.budgetBytesPerS, budget) };
 }
 
 /** A budget as the wire carries it. The largest there is as good as `Infinity`. */
 export function budget(bytesPerS: number): number {
   return Math.min(Math.ceil(notNegative("the budget", bytesPerS)), 2 ** 32 - 1);
+}
+
+/** A frame rate as the wire carries it. */
+export function frameRate(framesPerS: number): number {
+  return Math.min(Math.ceil(notNegative("the frame rate", framesPerS)), 2 ** 32 - 1);
 }
 
 function notNegative(name: string, value: number): number {

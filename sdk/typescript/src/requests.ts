@@ -271,9 +271,9 @@ export function isDeal([low, high]: Encoded): boolean {
   return low === DEAL_TAG[0] && high === DEAL_TAG[1];
 }
 
-export function setBudget(bytesPerS: number, spendAll: boolean, lessDetail: boolean): Encoded {
+export function setBudget(bytesPerS: number, spendAll: boolean, lessDetail: boolean, framesPerS = 0): Encoded {
   const wishes = [...number(2, Number(spendAll)), ...number(3, Number(lessDetail))];
-  return message(6, [...number(1, bytesPerS), ...wishes]);
+  return message(6, [...number(1, bytesPerS), ...wishes, ...number(4, framesPerS)]);
 }
 
 export function pong(ping: number): Encoded {

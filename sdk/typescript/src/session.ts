@@ -79,6 +79,7 @@ export class Session {
   #budgetBytesPerS: number;
   #spendsBudget: boolean;
   #lessDetail: boolean;
+  #framesPerS: number;
   #ticket?: Uint8Array;
   #floor = NO_BYTES;
   #flags = { throttled: false, pushedBack: false };
@@ -98,6 +99,7 @@ export class Session {
     this.#budgetBytesPerS = options.budgetBytesPerS ?? 0;
     this.#spendsBudget = options.spendsBudget ?? false;
     this.#lessDetail = options.lessDetail ?? false;
+    this.#framesPerS = options.framesPerS ?? 0;
     this.#roster = new Roster(options.servers);
     this.#dialer = new Dialer({
       roster: this.#roster,
@@ -163,8 +165,13 @@ export class Session {
 
   setBudget(bytesPerS: number): void {
     this.#budgetBytesPerS = bytesPerS;
-    const request = requests.setBudget(bytesPerS, this.#spendsBudget, this.#lessDetail);
+    const request = requests.setBudget(bytesPerS, this.#spendsBudget, this.#lessDetail, this.#framesPerS);
     this.#current?.connection.send(request);
+  }
+
+  setFrameRate(framesPerS: number): void {
+    this.#framesPerS = framesPerS;
+    this.setBudget(this.#budgetBytesPerS);
   }
 
   setLessDetail(lessDetail: boolean): void {
@@ -276,7 +283,7 @@ export class Session {
     const [pieces, heardAt] = [new Pieces(), this.#clock.now()];
     this.#current = { connection, pulse, sender, pieces, token, heardAt, isStale: false };
     this.talk.switchTo(connection);
-    if (this.#budgetBytesPerS > 0 || this.#spendsBudget || this.#lessDetail) {
+    if (this.#budgetBytesPerS > 0 || this.#spendsBudget || this.#lessDetail || this.#framesPerS > 0) {
       this.setBudget(this.#budgetBytesPerS);
     }
     this.#takeFlags({ throttled: false, pushedBack: false });

@@ -16,6 +16,8 @@ const RECIPES = {
   room: "I see the painting on layer 7\nIt is hidden again\n",
   phone: "I see the bush\nAt 0.08 the bush is too small\n",
   ball: "I have kicked the ball\nNOT_IN_CONTROL\n",
+  kart: "I draw it at 15 m\nA wall has stopped it at 13 m\n",
+  pool: "The first worker drives the guard\nThe second has taken over\n",
   singer: "The star has moved\n",
   host: "9000062 has come\n9000062 rings: Ding dong\n9000062 has gone\n",
 };

@@ -344,6 +344,8 @@ test("a wrong argument is rejected at once and by name, and nothing is sent", as
   for (const call of [
     () => js.setBudget(-1),
     () => js.setBudget(NaN),
+    () => js.setFrameRate(-1),
+    () => js.setFrameRate(NaN),
     () => js.setToken(undefined),
     () => js.on("entre", () => {}),
     () => new Client({ servers: "ws://a" } as any),

@@ -173,6 +173,7 @@ test("requests are encoded as the vectors say", () => {
     scan: requests.scan(2, 0),
     set_budget: requests.setBudget(0, false, false),
     less_detail: requests.setBudget(0, false, true),
+    frame_rate: requests.setBudget(0, false, false, 25),
     spend_budget: requests.setBudget(99, true, false),
     pong: requests.pong(2 ** 32 - 1),
     renew: requests.renew("jéton"),

@@ -2,11 +2,12 @@
 
 use meridian_backup::{Backup, Export, Import};
 use meridian_client::Client;
+use meridian_launcher::DirectoryPlan;
 use meridian_world::{Area, Layer, ObjectId, Ruling, SavedRule};
 
 use crate::{
-    one_area::at,
-    stage::Stage,
+    one_area::{at, states},
+    stage::{Stage, TOWN, Traffic},
     stored_rules::{export, salvage},
 };
 
@@ -63,4 +64,27 @@ fn an_import_undoes_no_pin_that_is_made_or_ended_while_it_runs() {
         import.carry_out(&service, |_| ()).await.unwrap();
     });
     assert_eq!(layers_in(&export(&new)), [7, 8, 9]);
+}
+
+#[test]
+fn a_world_grows_by_an_export_and_an_import_as_the_guide_says() {
+    let guide = include_str!("../../../../docs/operating/backups.md");
+    let recipe = guide.split("## ").find(|it| it.starts_with("Growing the land")).unwrap();
+    let commands = Vec::from_iter(recipe.lines().filter_map(|it| it.strip_prefix("    meridian ")));
+    // The launcher does as the second does.
+    let [export_it, _create, import_it] = commands[..] else { panic!("{commands:?}") };
+    let mut old = Stage::new(1);
+    let _ada = build_homes(&old);
+    Traffic::start(&old).stop(&old);
+    old.run(export_it).unwrap();
+
+    let larger = TOWN.replace("[3, 3]", "[5, 4]");
+    let mut new = Stage::of(&larger, DirectoryPlan::Embedded { port: None }, 1);
+    let [from, to] = [&old, &new].map(|it| it.folder.path().join("world.jsonl"));
+    std::fs::copy(from, to).unwrap();
+    new.run(import_it).unwrap();
+    let [mut then, now] = [&old, &new].map(|it| it.runtime.block_on(states(&it.connect())));
+    then.retain(|it| it.0 != ADA.0);
+    assert_eq!((then, layers_in(&export(&old))), (now, layers_in(&export(&new))));
+    new.runtime.block_on(new.connect().move_to(ObjectId(1), at(450).place)).unwrap();
 }

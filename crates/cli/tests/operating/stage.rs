@@ -34,7 +34,11 @@ impl Stage {
     }
 
     pub fn on(directory: DirectoryPlan, servers: usize) -> Self {
-        let (folder, world) = (TempDir::new().unwrap(), World::from_toml(TOWN).unwrap());
+        Self::of(TOWN, directory, servers)
+    }
+
+    pub fn of(config: &str, directory: DirectoryPlan, servers: usize) -> Self {
+        let (folder, world) = (TempDir::new().unwrap(), World::from_toml(config).unwrap());
         let plan = ClusterPlan::new(MERIDIAN, folder.path(), world, servers);
         let cluster = LocalCluster::start(ClusterPlan { directory, ..plan }).unwrap();
         Self { cluster, folder, runtime: Runtime::new().unwrap() }

@@ -491,6 +491,11 @@ impl Client {
         self.shared.act(|state| state.session.set_less_detail(less_detail));
     }
 
+    /// Changes [`Config::frames_per_s`].
+    pub fn set_frame_rate(&self, frames_per_s: u32) {
+        self.shared.act(|state| state.session.set_frame_rate(frames_per_s));
+    }
+
     /// Replaces the token with a newer one that has the same claims, before the old one expires.
     pub fn set_token(&self, token: String) {
         self.shared.act(|state| state.session.set_token(token));

@@ -256,13 +256,24 @@ impl<S: Holder> Session<S> {
     /// Changes the most that this viewer wants to be sent. 0 means the server's default.
     pub fn set_budget(&mut self, bytes_per_s: u32) {
         self.config.budget_bytes_per_s = bytes_per_s;
-        let Config { spends_budget: spend_all, less_detail, .. } = self.config;
-        self.send(Kind::SetBudget(wire::SetBudget { bytes_per_s, spend_all, less_detail }));
+        let Config { spends_budget: spend_all, less_detail, frames_per_s, .. } = self.config;
+        self.send(Kind::SetBudget(wire::SetBudget {
+            bytes_per_s,
+            spend_all,
+            less_detail,
+            frames_per_s,
+        }));
     }
 
     /// Changes whether all of the budget is spent in a crowd, on fresher distant objects.
     pub fn set_spends_budget(&mut self, spends: bool) {
         self.config.spends_budget = spends;
+        self.set_budget(self.config.budget_bytes_per_s);
+    }
+
+    /// Changes [`Config::frames_per_s`].
+    pub fn set_frame_rate(&mut self, frames_per_s: u32) {
+        self.config.frames_per_s = frames_per_s;
         self.set_budget(self.config.budget_bytes_per_s);
     }
 

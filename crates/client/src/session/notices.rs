@@ -103,6 +103,7 @@ impl<S: Holder> Session<S> {
         if self.config.budget_bytes_per_s > 0
             || self.config.spends_budget
             || self.config.less_detail
+            || self.config.frames_per_s > 0
         {
             self.set_budget(self.config.budget_bytes_per_s);
         }

@@ -116,8 +116,11 @@ fn a_transfer_reads_the_new_connection_only_after_the_last_message_of_the_old() 
     assert_eq!(stage.open(), ["d"]);
     assert_eq!(stage.session.set().0, [1, 9, 8, 3, 4], "in order, and never renumbered");
     assert_eq!(stage.events(), [Event::Status(Status::Connected { url: "d".to_owned() })]);
-    let budget =
-        Kind::SetBudget(wire::SetBudget { bytes_per_s: 5000, spend_all: true, less_detail: false });
+    let budget = Kind::SetBudget(wire::SetBudget {
+        bytes_per_s: 5000,
+        spend_all: true,
+        ..Default::default()
+    });
     assert_eq!(stage.end("d").inbox.remove(0), budget, "and no Watch");
     assert_eq!(
         stage.submits("d"),

@@ -19,6 +19,10 @@ impl From<&Proviso> for wire::Proviso {
                 parent_life,
             })
         };
+        let unridden = |parts: &Vec<ObjectId>, vehicles| {
+            let [parts, vehicles] = [parts, vehicles].map(|it| it.iter().map(|id| id.0).collect());
+            proviso::Unridden { parts, vehicles, ..Default::default() }
+        };
         let kind = match proviso {
             Proviso::Missing(life, past) => missing(life, past, None),
             Proviso::MissingChild(life, past, parent) => missing(life, past, Some(parent.0)),
@@ -29,10 +33,18 @@ impl From<&Proviso> for wire::Proviso {
             Proviso::NeverPrivate => Kind::NeverPrivate(true),
             Proviso::Hidden => return Self::default(),
             Proviso::Ungranted(read_at) => Kind::Ungranted(read_at.0),
-            Proviso::Unridden { parts, vehicles } => {
-                let [parts, vehicles] =
-                    [parts, vehicles].map(|it| it.iter().map(|id| id.0).collect());
-                Kind::Unridden(proviso::Unridden { parts, vehicles })
+            Proviso::Unridden { parts, vehicles } => Kind::Unridden(unridden(parts, vehicles)),
+            Proviso::UnriddenUnsold { parts, vehicles, owners } => {
+                let owner = |(id, it): &(ObjectId, Account)| proviso::Owner {
+                    id: id.0,
+                    account: it.to_string(),
+                };
+                let owners = owners.iter().map(owner).collect();
+                Kind::Unridden(proviso::Unridden {
+                    is_unsold: true,
+                    owners,
+                    ..unridden(parts, vehicles)
+                })
             }
             Proviso::Alike(it) => Kind::Alike(proviso::Likeness {
                 life: it.life.0,
@@ -65,7 +77,12 @@ impl wire::Proviso {
             Kind::Unridden(it) => {
                 let [parts, vehicles] =
                     [it.parts, it.vehicles].map(|it| it.into_iter().map(ObjectId).collect());
-                Proviso::Unridden { parts, vehicles }
+                let owners =
+                    it.owners.iter().map(|it| (ObjectId(it.id), it.account[..].into())).collect();
+                match it.is_unsold {
+                    true => Proviso::UnriddenUnsold { parts, vehicles, owners },
+                    false => Proviso::Unridden { parts, vehicles },
+                }
             }
             Kind::Alike(it) => Proviso::Alike(Likeness {
                 life: Version(it.life),

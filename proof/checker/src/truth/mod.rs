@@ -160,9 +160,10 @@ impl Truth {
             }
         }
         // Control ends with its holder's avatar, so avatars are traced first.
-        let is_avatar = |(_, all): &Changes| {
+        let is_avatar = |(id, all): &Changes| {
             all.iter().any(|it| {
-                (it.verb == Verb::Login || it.asked().pin().is_some())
+                (it.verb == Verb::Login
+                    || it.asked().pin().is_some() && self.players.contains_key(id))
                     && !matches!(it.answer, ledger::Answer::Refused(_))
             })
         };

@@ -56,6 +56,7 @@ pub(crate) enum Cue {
     Trade(u64),
     SetBudget(u32),
     SetLessDetail(bool),
+    SetFrameRate(u32),
     /// Goes without logging out.
     Vanish,
 }

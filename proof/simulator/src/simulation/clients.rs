@@ -72,6 +72,7 @@ struct Client<'a> {
     sights: Option<SightLog>,
     first_frame_at: Option<Moment>,
     frame_bytes: usize,
+    frames: usize,
     pipes: BTreeMap<ConnectionId, usize>,
     /// For each read that is awaited, its object, when it was asked for, and the oldest version that it may find.
     reads: BTreeMap<u64, (ObjectId, Moment, Version)>,
@@ -151,6 +152,11 @@ impl<'a> Clients<'a> {
     #[cfg(test)]
     pub fn frame_bytes(&self, client: usize) -> usize {
         self.all[client].frame_bytes
+    }
+
+    #[cfg(test)]
+    pub fn frames(&self, client: usize) -> usize {
+        self.all[client].frames
     }
 
     /// What each region was last found to store.
@@ -345,6 +351,9 @@ impl Simulation<'_> {
                 client.budget = Some(*bytes_per_s);
                 client.sights.iter_mut().for_each(|sights| sights.budget(now, *bytes_per_s));
             }
+            &Cue::SetFrameRate(rate) => {
+                clients.all[index].session.iter_mut().for_each(|it| it.set_frame_rate(rate))
+            }
             &Cue::SetLessDetail(is_on) => {
                 let client = &mut clients.all[index];
                 client.session.iter_mut().for_each(|session| session.set_less_detail(is_on));
@@ -408,7 +417,7 @@ impl Simulation<'_> {
 
     pub(super) fn reach_client(&mut self, index: usize, id: ConnectionId, segment: Segment) {
         let (now, told) = (self.agenda.now, &mut self.clients.told);
-        let Client { session: Some(session), sights, first_frame_at, frame_bytes, .. } =
+        let Client { session: Some(session), sights, first_frame_at, frame_bytes, frames, .. } =
             &mut self.clients.all[index]
         else {
             return;
@@ -435,6 +444,7 @@ impl Simulation<'_> {
                     sights.frame(now, version);
                     first_frame_at.get_or_insert(now);
                     *frame_bytes += frame.len();
+                    *frames += 1;
                     Ok(())
                 });
             }

@@ -103,12 +103,15 @@ impl Scenario {
         Self { has_economy: true, ..self }
     }
 
-    /// The same with a warden on that stage.
+    /// The same with a warden on that stage. Some viewers then ask for a faster tick.
     pub fn with_instances(mut self) -> Self {
         let Some(stage) = self.stage().map(|it| Stage { has_warden: true, ..it }) else {
             return self;
         };
-        let dice = Dice::new(self.luck ^ u64::from_be_bytes(*b"instance"));
+        let mut dice = Dice::new(self.luck ^ u64::from_be_bytes(*b"instance"));
+        for role in self.roles.iter_mut().filter(|it| it.avatar.is_some() && !it.cues.is_empty()) {
+            role.cues.insert(1, (role.cues[0].0, Cue::SetFrameRate(dice.pick(&[0, 0, 25, 50]))));
+        }
         let warden = Cast { dice, world: &self.world, stage, span: OPENING..self.quiet }.service();
         self.roles.push(warden);
         Self { has_instances: true, ..self }
