@@ -369,6 +369,24 @@ typedef uint32_t MeridianMovementFlag;
 #endif // __STDC_VERSION__ >= 202311L
 #endif // __cplusplus
 
+// The bits of a `MeridianFilter`'s `fields`.
+enum MeridianFilterField
+#if defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+  : uint32_t
+#endif // defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+ {
+  MERIDIAN_FILTER_FIELD_IDS = 1,
+  MERIDIAN_FILTER_FIELD_LAYER = 2,
+  MERIDIAN_FILTER_FIELD_AREA = 4,
+};
+#ifndef __cplusplus
+#if __STDC_VERSION__ >= 202311L
+typedef enum MeridianFilterField MeridianFilterField;
+#else
+typedef uint32_t MeridianFilterField;
+#endif // __STDC_VERSION__ >= 202311L
+#endif // __cplusplus
+
 // One session with a cluster, which outlives any one server.
 typedef struct MeridianClient MeridianClient;
 
@@ -719,6 +737,10 @@ MeridianStatus meridian_ban(struct MeridianClient *client,
 
 // Changes the most that this viewer wants to be sent. 0 means the server's default.
 MeridianStatus meridian_set_budget(struct MeridianClient *client, uint32_t bytes_per_s);
+
+// Asks for at least so many frames a second, up to 50, while anything in sight changes. 0 means the usual 10.
+MeridianStatus meridian_set_frame_rate(struct MeridianClient *client,
+                                       uint32_t frames_per_s);
 
 // Changes whether all but the 50 nearest and the featured objects are updated only twice a second.
 MeridianStatus meridian_set_less_detail(struct MeridianClient *client, bool less_detail);

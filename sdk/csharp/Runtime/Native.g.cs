@@ -140,6 +140,12 @@ namespace Meridian
         internal static extern Status meridian_set_budget(void* client, uint bytes_per_s);
 
         /// <summary>
+        ///  Asks for at least so many frames a second, up to 50, while anything in sight changes. 0 means the usual 10.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "meridian_set_frame_rate", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status meridian_set_frame_rate(void* client, uint frames_per_s);
+
+        /// <summary>
         ///  Changes whether all but the 50 nearest and the featured objects are updated only twice a second.
         /// </summary>
         [DllImport(__DllName, EntryPoint = "meridian_set_less_detail", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]

@@ -272,7 +272,9 @@ export class Client {
    */
   async find(filter: Filter): Promise<WorldObject[]> {
     const checked = checkedFilter(filter);
-    return newestOf(((await this.#query("the find", (n) => requests.find(n, checked))) as Scan).owned);
+    return newestOf(
+      ((await this.#query("the find", (n) => requests.find(n, checked))) as Scan).owned,
+    );
   }
 
   /**
@@ -285,7 +287,11 @@ export class Client {
   }
 
   /** For a service: reserves an area for these accounts, in place of any that the same area and layer had. */
-  async setParcel(area: Area, accounts: readonly string[], on: { layer?: number } = {}): Promise<void> {
+  async setParcel(
+    area: Area,
+    accounts: readonly string[],
+    on: { layer?: number } = {},
+  ): Promise<void> {
     const names = check.list("accounts", accounts).map((it) => account("an account", it));
     if (names.length > MAX_PARCEL_ACCOUNTS) throw new RefusedError("BAD_RULE", "accounts");
     await this.#writeParcel(area, on, names);

@@ -25,7 +25,10 @@ const REFUSALS = {
     16,
     "a group has at most 384 objects, 8 levels and 500 m of offsets below its root",
   ],
-  BAD_LAYER: [18, "layers run from 0, which can't be granted or revoked, to 2^32 - 2; a revoked one can't be pinned"],
+  BAD_LAYER: [
+    18,
+    "layers run from 0, which can't be granted or revoked, to 2^32 - 2; a revoked one can't be pinned",
+  ],
   TOO_MANY_LAYERS: [
     19,
     "a viewer sees at most 64 layers and has at most 256 revoked; withdraw some",

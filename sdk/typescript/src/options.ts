@@ -61,7 +61,12 @@ export function checkedOptions(given: Options): Options {
   optional(options.patienceMs, (it) => notNegative("patienceMs", it));
   optional(options.openSocket, (it) => check.callable("openSocket", it));
   const framesPerS = optional(options.framesPerS, frameRate);
-  return { ...options, servers, framesPerS, budgetBytesPerS: optional(options.budgetBytesPerS, budget) };
+  return {
+    ...options,
+    servers,
+    framesPerS,
+    budgetBytesPerS: optional(options.budgetBytesPerS, budget),
+  };
 }
 
 /** A budget as the wire carries it. The largest there is as good as `Infinity`. */

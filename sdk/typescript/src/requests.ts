@@ -237,7 +237,12 @@ export function find(request: number, { owner, ids, layer, area: where }: Filter
 }
 
 /** With no `accounts` at all, it frees the parcel. */
-export function parcel(request: number, where: Area, accounts?: readonly string[], layer?: number): Encoded {
+export function parcel(
+  request: number,
+  where: Area,
+  accounts?: readonly string[],
+  layer?: number,
+): Encoded {
   const terms = accounts?.flatMap((it) => message(2, utf8.encode(it))) ?? number(3, 1);
   return setRule(request, message(1, [...area(1, where), ...terms, ...optional(4, layer)]));
 }
@@ -271,7 +276,12 @@ export function isDeal([low, high]: Encoded): boolean {
   return low === DEAL_TAG[0] && high === DEAL_TAG[1];
 }
 
-export function setBudget(bytesPerS: number, spendAll: boolean, lessDetail: boolean, framesPerS = 0): Encoded {
+export function setBudget(
+  bytesPerS: number,
+  spendAll: boolean,
+  lessDetail: boolean,
+  framesPerS = 0,
+): Encoded {
   const wishes = [...number(2, Number(spendAll)), ...number(3, Number(lessDetail))];
   return message(6, [...number(1, bytesPerS), ...wishes, ...number(4, framesPerS)]);
 }

@@ -165,7 +165,12 @@ export class Session {
 
   setBudget(bytesPerS: number): void {
     this.#budgetBytesPerS = bytesPerS;
-    const request = requests.setBudget(bytesPerS, this.#spendsBudget, this.#lessDetail, this.#framesPerS);
+    const request = requests.setBudget(
+      bytesPerS,
+      this.#spendsBudget,
+      this.#lessDetail,
+      this.#framesPerS,
+    );
     this.#current?.connection.send(request);
   }
 
@@ -283,7 +288,12 @@ export class Session {
     const [pieces, heardAt] = [new Pieces(), this.#clock.now()];
     this.#current = { connection, pulse, sender, pieces, token, heardAt, isStale: false };
     this.talk.switchTo(connection);
-    if (this.#budgetBytesPerS > 0 || this.#spendsBudget || this.#lessDetail || this.#framesPerS > 0) {
+    if (
+      this.#budgetBytesPerS > 0 ||
+      this.#spendsBudget ||
+      this.#lessDetail ||
+      this.#framesPerS > 0
+    ) {
       this.setBudget(this.#budgetBytesPerS);
     }
     this.#takeFlags({ throttled: false, pushedBack: false });

@@ -53,7 +53,12 @@ test("each recipe is in the guide, and runs", { timeout: 120_000 }, async (t) =>
   const { servers } = await startCluster(t, 3);
   assertShown("rules/cast");
   assertShown("economy/purse");
-  for (const [name, expected] of Object.entries({ ...RECIPES, ...RULES, ...ECONOMY, ...INSTANCES })) {
+  for (const [name, expected] of Object.entries({
+    ...RECIPES,
+    ...RULES,
+    ...ECONOMY,
+    ...INSTANCES,
+  })) {
     assertShown(name);
     const args = [`examples/${name}.mjs`, servers[0]!];
     const { stdout } = await promisify(execFile)("node", args, { cwd: SDK, signal: t.signal });
