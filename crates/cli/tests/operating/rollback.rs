@@ -76,7 +76,7 @@ fn griefed() -> (Stage, Client) {
 
 /// The ids that a dry run says it would delete, put back and create.
 fn planned(stage: &mut Stage, flags: &str) -> [Vec<u64>; 3] {
-    let said = stage.run(&format!("{REPLACE} --dry-run {flags}")).unwrap();
+    let said = stage.run(format!("{REPLACE} --dry-run {flags}").trim_end()).unwrap();
     ["delete ", "put back ", "create "].map(|verb| {
         said.lines()
             .filter_map(|it| it.strip_prefix(verb)?.split_once(':')?.0.parse().ok())
