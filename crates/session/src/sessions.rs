@@ -212,6 +212,15 @@ impl<O: Outlet> Sessions<O> {
         lines.for_each(|(_, line)| line.notice.servers.clone_from(&urls));
     }
 
+    /// Between steps: sends on whatever has waited only for a region's answer.
+    pub fn follow_up(&mut self, cx: &mut Context) {
+        for &id in &self.scanning {
+            if let Some((session, line)) = self.table.get_mut(id).and_then(Connection::session_mut) {
+                session.follow_up(&mut line.notice, cx, &mut self.shared);
+            }
+        }
+    }
+
     /// Attends to strangers and unplaced viewers, and reviews one in every `of` sessions: a
     /// different share for each `turn`. So many steps were `missed` before this one.
     pub fn make_rounds(&mut self, cx: &mut Context, (turn, of): (usize, usize), missed: usize) {
