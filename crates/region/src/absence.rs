@@ -127,7 +127,8 @@ fn stand_in_for(record: &Record) -> Record {
         Body { data: Data::default().with_extras(extras), ..*body }
     });
     let (links, gait) = (record.links.clone(), record.gait.clone());
-    let mut stand_in = Record { body, links, gait, saved: record.saved.pin_alone(), ..Record::default() };
+    let mut stand_in =
+        Record { body, links, gait, saved: record.saved.pin_alone(), ..Record::default() };
     // No pledge is given or settled while its record is away.
     if let Some(Pledge { deal, given, part }) = record.saved.pledge() {
         let part = DealPart { id: part.id, expected: Expected::default(), patch: Patch::default() };

@@ -215,7 +215,8 @@ impl<O: Outlet> Sessions<O> {
     /// Between steps: sends on whatever has waited only for a region's answer.
     pub fn follow_up(&mut self, cx: &mut Context) {
         for &id in &self.scanning {
-            if let Some((session, line)) = self.table.get_mut(id).and_then(Connection::session_mut) {
+            if let Some((session, line)) = self.table.get_mut(id).and_then(Connection::session_mut)
+            {
                 session.follow_up(&mut line.notice, cx, &mut self.shared);
             }
         }
