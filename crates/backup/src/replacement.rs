@@ -11,7 +11,7 @@ use crate::{
     demolition::{Demolished, Demolition, Doomed, Method},
     import::load,
     item::in_regions,
-    scope::{Exempt, Items, owner},
+    scope::{Cast, Items, owner},
 };
 
 /// What a [`Replacement`] did.
@@ -76,36 +76,16 @@ impl Replacement {
         Baseline(world): Baseline,
     ) -> Result<Self, ImportError> {
         let part = export.within(area).await?;
-        let mut wanted = part.select(|_| true).await?.load()?.items;
         let groups = world.groups_in(area, |_| None).await?;
         let inside = with_descendants(groups.roots.clone(), &groups.parents);
         let over = with_descendants(groups.hanging_over.iter().copied().collect(), &groups.parents);
-        let is_concerned = |Item { object, .. }: &Item| {
-            wanted.contains_key(&object.id)
-                || inside.contains(&object.id)
-                || over.contains(&object.id)
-        };
-        // What has been sold may have come from anywhere.
-        let then = export.select(is_concerned).await?.load()?.items;
-        let now = world.select(is_concerned).await?.load()?.items;
-        let Exempt { mut sold, spared, then: excluded, now: untouched } = scope.exempt(&then, &now);
-        sold.retain(|id| now.contains_key(id) || wanted.contains_key(id));
-        wanted.retain(|id, _| ![&sold, &spared, &excluded].iter().any(|it| it.contains(id)));
-        let is_exempt =
-            |id: &ObjectId| [&sold, &spared, &untouched].iter().any(|it| it.contains(id));
+        let is_there = |id: &ObjectId| inside.contains(id) || over.contains(id);
+        let cast = scope.cast([export, &part, &world], is_there).await?;
+        let Cast { wanted, now, exempt, .. } = &cast;
         let found: Items =
             wanted.keys().filter_map(|id| Some((*id, now.get(id)?.clone()))).collect();
-        let supports = parents_of(&wanted).filter_map(|(_, id)| {
-            let is_the_same =
-                |it: &&Item| then.get(&id).is_some_and(|then| then.imported_life() == it.life);
-            Some((
-                id,
-                now.get(&id).filter(|_| !wanted.contains_key(&id)).filter(is_the_same)?.clone(),
-            ))
-        });
-        let supports: Items = supports.collect();
 
-        let mut taken = left_alone(&wanted, &found, &inside);
+        let mut taken = left_alone(wanted, &found, &inside);
         let is_doubtful = |(id, now): &(&ObjectId, &Item)| {
             let then = &wanted[*id];
             taken.contains(*id)
@@ -114,7 +94,7 @@ impl Replacement {
                 && !then.lives_on_as(now)
         };
         let doubtful = found.iter().filter(is_doubtful).map(|(&id, _)| id).collect();
-        taken.extend(found.keys().copied().filter(is_exempt));
+        taken.extend(found.keys().copied().filter(|id| exempt.contains(id)));
         taken.extend(world.rules.avatars().filter(|id| wanted.contains_key(id)));
         let is_fetched =
             |id: &ObjectId| found.contains_key(id) && !inside.contains(id) && !taken.contains(id);
@@ -122,7 +102,7 @@ impl Replacement {
         let falls = |id: &&ObjectId| !wanted.contains_key(id) && is_fetched(&groups.parents[id]);
         let fallen = groups.hanging_over.iter().filter(falls).copied().collect();
         let mut foreign = &inside | &with_descendants(fallen, &groups.parents);
-        foreign.retain(|id| !wanted.contains_key(id) && !is_exempt(id));
+        foreign.retain(|id| !wanted.contains_key(id) && !exempt.contains(id));
         let bearers = groups.bearers();
         let ridden = &with_descendants(&foreign & &bearers, &groups.parents) & &foreign;
 
@@ -135,8 +115,9 @@ impl Replacement {
         let differing = found.keys().filter(differs).chain(foreign.difference(&ridden));
         // A deletion would detach them, so an object's children go with it.
         let doomed = with_descendants(differing.copied().collect(), &parents);
-        let is_kept =
-            |id| found.contains_key(&id) && !doomed.contains(&id) || supports.contains_key(&id);
+        let is_kept = |id| {
+            found.contains_key(&id) && !doomed.contains(&id) || cast.supports.contains_key(&id)
+        };
         let kept = world.select(|it| is_kept(it.object.id)).await?;
 
         let doom = |id| {
@@ -149,39 +130,16 @@ impl Replacement {
             let owner = now.get(&id).and_then(owner).cloned();
             (id, Doomed { parent: parents.get(&id).copied(), owner, method })
         };
-        let mut rules = Rules::default();
-        part.rules
-            .iter()
-            .filter(|it| scope.restores(it))
-            .for_each(|it| _ = rules.insert(it.clone()));
-        let (put_back, deleted) =
-            (now.values().filter(|it| doomed.contains(&it.object.id)).cloned())
-                .partition(|it| wanted.contains_key(&it.object.id));
-        let is_missing =
-            |it: &&Item| !found.contains_key(&it.object.id) && !taken.contains(&it.object.id);
-        let preview = Preview {
-            deleted,
-            put_back,
-            created: wanted.values().filter(is_missing).cloned().collect(),
-            parcels: rules
-                .iter()
-                .filter(|it| world.rules.rival_of(it).is_none())
-                .cloned()
-                .collect(),
-            left_alone: Replaced {
-                sold: BTreeSet::from_iter(sold).into_iter().collect(),
-                ..Replaced::default()
-            },
-        };
+        let preview = Preview::of(&cast, &doomed, &taken, &world.rules);
         Ok(Self {
-            part: Export { rules, ..part },
+            part: Export { rules: cast.parcels.clone(), ..part },
             kept: Export { rules: world.rules, ruled_until: world.ruled_until, ..kept },
             demolition: Demolition::new(area, doomed.into_iter().map(doom).collect()),
-            wanted: wanted.into_keys().collect(),
+            wanted: wanted.keys().copied().collect(),
             taken: taken.into_iter().collect(),
             doubtful,
             ridden: ridden.into_iter().collect(),
-            supports,
+            supports: cast.supports,
             preview,
         })
     }
@@ -241,6 +199,30 @@ impl Replacement {
             ridden,
             ..preview.left_alone
         })
+    }
+}
+
+impl Preview {
+    /// `held` are the world's rules.
+    fn of(
+        cast: &Cast,
+        doomed: &HashSet<ObjectId>,
+        taken: &HashSet<ObjectId>,
+        held: &Rules,
+    ) -> Self {
+        let Cast { wanted, now, sold, parcels, .. } = cast;
+        let (put_back, deleted) =
+            (now.values().filter(|it| doomed.contains(&it.object.id)).cloned())
+                .partition(|it| wanted.contains_key(&it.object.id));
+        let is_missing =
+            |it: &&Item| !now.contains_key(&it.object.id) && !taken.contains(&it.object.id);
+        Self {
+            deleted,
+            put_back,
+            created: wanted.values().filter(is_missing).cloned().collect(),
+            parcels: parcels.iter().filter(|it| held.rival_of(it).is_none()).cloned().collect(),
+            left_alone: Replaced { sold: sold.clone(), ..Replaced::default() },
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use meridian_world::{Account, Filter, HashMap, HashSet, Layer, ObjectId, Ruling, SavedRule};
 
-use crate::{Item, area::with_descendants};
+use crate::{Export, Item, Rules, TempFileError, area::with_descendants};
 
 pub(crate) type Items = BTreeMap<ObjectId, Item>;
 
@@ -21,9 +21,25 @@ pub struct Scope {
     pub undoes_sales: bool,
 }
 
+/// What a scope makes of one area's objects and parcels.
+pub(crate) struct Cast {
+    /// The backup's objects that the area is to have.
+    pub wanted: Items,
+    /// The world's that are in the area, or have the ids of the backup's.
+    pub now: Items,
+    /// Those of them that stay as they are.
+    pub exempt: HashSet<ObjectId>,
+    /// Those of these on which wanted objects are to hang.
+    pub supports: Items,
+    /// The ids that are left alone for a sale's sake, in order.
+    pub sold: Vec<ObjectId>,
+    /// The backup's that the area is to have.
+    pub parcels: Rules,
+}
+
 /// The ids that a replacement leaves alone, whatever has become of them.
 #[derive(Default)]
-pub(crate) struct Exempt {
+struct Exempt {
     /// Those that have changed owner, with their parts.
     pub sold: HashSet<ObjectId>,
     /// Those that were asked for, with theirs.
@@ -35,8 +51,38 @@ pub(crate) struct Exempt {
 }
 
 impl Scope {
+    /// Takes a whole backup, its `part` in the area, and the world, which has the ids there for which `is_there` holds.
+    pub(crate) async fn cast(
+        &self,
+        [whole, part, world]: [&Export; 3],
+        is_there: impl Fn(&ObjectId) -> bool,
+    ) -> Result<Cast, TempFileError> {
+        let mut wanted = part.select(|_| true).await?.load()?.items;
+        let is_concerned =
+            |Item { object, .. }: &Item| wanted.contains_key(&object.id) || is_there(&object.id);
+        // What has been sold may have come from anywhere.
+        let then = whole.select(is_concerned).await?.load()?.items;
+        let now = world.select(is_concerned).await?.load()?.items;
+        let Exempt { sold, spared, then: excluded, now: untouched } = self.exempt(&then, &now);
+        wanted.retain(|id, _| ![&sold, &spared, &excluded].iter().any(|it| it.contains(id)));
+        let support = |id| {
+            let (then, now) =
+                then.get(&id).zip(now.get(&id)).filter(|_| !wanted.contains_key(&id))?;
+            (then.imported_life() == now.life).then(|| (id, now.clone()))
+        };
+        let supports = wanted.values().filter_map(|it| support(it.object.data.parent()?)).collect();
+        let exempt = sold.iter().chain(&spared).chain(&untouched).copied().collect();
+        let (mut sold, mut parcels) = (Vec::from_iter(sold), Rules::default());
+        sold.sort_unstable();
+        part.rules
+            .iter()
+            .filter(|it| self.restores(it))
+            .for_each(|it| _ = parcels.insert(it.clone()));
+        Ok(Cast { wanted, now, exempt, supports, sold, parcels })
+    }
+
     /// Goes by all that a backup has of some ids, and all that the world has.
-    pub(crate) fn exempt(&self, then: &Items, now: &Items) -> Exempt {
+    fn exempt(&self, then: &Items, now: &Items) -> Exempt {
         let mut exempt = Exempt::default();
         for &id in then.keys().chain(now.keys()) {
             let (then, now) = (then.get(&id), now.get(&id));
@@ -65,7 +111,7 @@ impl Scope {
     }
 
     /// Whether a missing parcel is set again.
-    pub(crate) fn restores(&self, rule: &SavedRule) -> bool {
+    fn restores(&self, rule: &SavedRule) -> bool {
         let Filter { owner, ids, layer, .. } = &self.only;
         let is_on = |layer: Layer| matches!(rule, SavedRule::Ruling(Ruling::Parcel(it)) if it.only_layer == Some(layer));
         owner.is_none() && ids.is_none() && layer.is_none_or(is_on)

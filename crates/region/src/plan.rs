@@ -94,11 +94,7 @@ impl Plan {
             (Edit::Update(patch), Some(body)) => {
                 let mut data =
                     (edit.sets_data() || attempt.displaces(record)).then(|| body.data.clone());
-                if let (Some(data), Some(_), Some(earlier)) =
-                    (&mut data, edit.pin(), record.saved.pin())
-                {
-                    data.edit_extras(|extras| extras.settings.layers.set(earlier, false));
-                }
+                data.iter_mut().for_each(|data| withdraw_earlier_pin(edit, record, data));
                 data.iter_mut().try_for_each(|data| patch.apply_to_data(data))?;
                 if body.login.is_some_and(|it| !it.is_player) {
                     let inheritance = Inheritance::of(record, None)
@@ -127,6 +123,12 @@ impl Plan {
         };
         state.complete(attempt, record, forest, land)?;
         Ok(Self::Put(state))
+    }
+}
+
+fn withdraw_earlier_pin(edit: &Edit, record: &Record, data: &mut Data) {
+    if let Some(earlier) = edit.pin().and(record.saved.pin()) {
+        data.edit_extras(|extras| extras.settings.layers.set(earlier, false));
     }
 }
 

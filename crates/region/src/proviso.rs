@@ -87,17 +87,18 @@ pub(crate) fn check(
             if absence::with_stand_ins(forest, &[id], is_ridden) {
                 return Err(Refusal::WrongKind);
             }
-            let Proviso::UnriddenUnsold { parts, owners, .. } = proviso else { return Ok(()) };
-            let owner_then = |id| owners.iter().find(|it| it.0 == id).map(|it| &it.1);
-            absence::with_stand_ins(forest, &[id], |forest| {
-                let mut doomed =
-                    forest.downward(id).filter(|it| it.id == id || parts.contains(&it.id));
-                doomed.all(|it| it.record.rules().owner.as_ref() == owner_then(it.id))
-            })
+            absence::with_stand_ins(forest, &[id], |forest| is_unsold(id, proviso, forest))
         }
         _ => true,
     };
     holds.then_some(()).ok_or(Refusal::WrongVersion)
+}
+
+fn is_unsold(id: ObjectId, proviso: &Proviso, forest: &Forest) -> bool {
+    let Proviso::UnriddenUnsold { parts, owners, .. } = proviso else { return true };
+    let owner_then = |id| owners.iter().find(|it| it.0 == id).map(|it| &it.1);
+    let mut doomed = forest.downward(id).filter(|it| it.id == id || parts.contains(&it.id));
+    doomed.all(|it| it.record.rules().owner.as_ref() == owner_then(it.id))
 }
 
 fn is_like(id: ObjectId, record: &Record, likeness: &Likeness) -> bool {

@@ -141,9 +141,7 @@ impl Guess {
             (version, change.scheduled),
             settings,
         );
-        let is_a_players_login = change.verb == Verb::Login && change.player.is_some();
-        let pin = self.rights.pin.filter(|_| is_a_players_login && !change.asked().is_camera());
-        self.rights.layer = pin.unwrap_or(self.rights.layer);
+        let pin = self.obey_pin(change);
         if change.verb != Verb::Update {
             self.properties = Properties::default();
         }
@@ -203,6 +201,14 @@ impl Guess {
             self.progress.push((change.writer, change.sequence));
             self.progress.sort_unstable();
         }
+    }
+
+    /// Puts a pinned player's login on its layer, and returns that.
+    fn obey_pin(&mut self, change: &Submission) -> Option<u32> {
+        let is_a_players_login = change.verb == Verb::Login && change.player.is_some();
+        self.rights.layer =
+            self.rights.pin.filter(|_| is_a_players_login && !change.asked().is_camera())?;
+        self.rights.pin
     }
 
     pub fn expired(&self, earliest: Time) -> Self {

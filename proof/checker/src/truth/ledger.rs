@@ -114,6 +114,7 @@ pub(super) struct Submission {
     /// Whether its writer's set lacked what it claims or boards, while it was under way.
     pub was_unseen: bool,
     /// For a creation by a player that is ever pinned: the layers that it may have been pinned to meanwhile.
+    #[expect(clippy::box_collection, reason = "nearly every change has none")]
     pub pins: Option<Box<BTreeSet<u32>>>,
 }
 

@@ -285,6 +285,14 @@ impl Request<'_> {
         self.terms.run.founded_at.is_some() && !self.changes.iter().any(may_give_one)
     }
 
+    fn has_bad_layer(&self, version: u64, updated: Option<&State>) -> bool {
+        let (asked, parent) = (self.change.asked(), self.change.more().hanging.named());
+        asked.layer().is_some() && updated.is_some_and(|it| it.layer == CAMERA)
+            || asked.pin().is_some_and(|it| {
+                parent.is_some() || self.track.may_find_revoked(version, it, true)
+            })
+    }
+
     /// Whether the object's own `state` at `version` gives `refusal`.
     fn is_earned_at(&self, refusal: Refusal, version: u64, state: Option<&State>) -> bool {
         let (change, asked, track) = (self.change, self.change.asked(), self.track);
@@ -327,15 +335,7 @@ impl Request<'_> {
                 let most = self.terms.run.caps.property_bytes.filter(|_| change.player.is_some());
                 most.is_some_and(|most| bytes_after() > most as usize)
             }
-            Refusal::BadLayer
-                if asked.pin().is_some() && change.more().hanging.named().is_some() =>
-            {
-                true
-            }
-            Refusal::BadLayer => {
-                asked.layer().is_some() && updated.is_some_and(|it| it.layer == CAMERA)
-                    || asked.pin().is_some_and(|it| track.may_find_revoked(version, it, true))
-            }
+            Refusal::BadLayer => self.has_bad_layer(version, updated),
             Refusal::TooManyLayers => {
                 let sees = &track.settings.get(state.map_or(0, |it| it.settings)).layers;
                 let (none, revoked) = (Default::default(), track.revoked.get(&version));
