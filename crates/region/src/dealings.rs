@@ -3,11 +3,12 @@
 use meridian_world::{Pledge, Verdict, timing};
 use serde::{Deserialize, Serialize};
 
-use crate::{COLLECTION_INTERVAL, RETRY_LIMIT};
+use crate::{COLLECTION_INTERVAL, RETRY_LIMIT, outcomes::Outcomes};
 
 /// The first may come at once.
-const COLLECTIONS_KEPT: u32 =
-    (timing::VERDICT_KEPT_FOR.as_secs() / COLLECTION_INTERVAL.as_secs()) as u32 + 1;
+const COLLECTIONS_KEPT: u64 =
+    timing::VERDICT_KEPT_FOR.as_secs() / COLLECTION_INTERVAL.as_secs() + 1;
+const _: () = assert!(COLLECTIONS_KEPT <= u8::MAX as u64);
 // Whoever sends a deal again once its verdict has gone is past the retry limit.
 const _: () = assert!(2 * RETRY_LIMIT.as_secs() < timing::VERDICT_KEPT_FOR.as_secs());
 
@@ -15,49 +16,57 @@ const _: () = assert!(2 * RETRY_LIMIT.as_secs() < timing::VERDICT_KEPT_FOR.as_se
 pub(crate) struct Dealings {
     /// An object is in one deal at a time.
     pub pledge: Option<Box<Pledge>>,
-    /// Those of the deals whose keeper it is, each with the collections that it has outlasted.
-    verdicts: Vec<(Verdict, u32)>,
+    /// The verdicts of the deals whose keeper it is, while they owe anything. Each has the collections that it has outlasted.
+    open: Vec<(Verdict, u32)>,
+    closed: Outcomes,
 }
 
 impl Dealings {
-    pub const NONE: Self = Self { pledge: None, verdicts: Vec::new() };
+    pub const NONE: Self = Self { pledge: None, open: Vec::new(), closed: Outcomes::NONE };
 
-    pub fn verdicts(&self) -> impl Iterator<Item = &Verdict> {
-        self.verdicts.iter().map(|(verdict, _)| verdict)
+    pub fn has_verdicts(&self) -> bool {
+        !self.open.is_empty() || !self.closed.is_empty()
+    }
+
+    pub fn verdicts(&self) -> impl Iterator<Item = Verdict> {
+        self.open.iter().map(|(verdict, _)| verdict.clone()).chain(self.closed.iter())
     }
 
     /// The verdicts whose servers have had a whole collection's time to close them, and have not.
     pub fn neglected(&self) -> impl Iterator<Item = &Verdict> {
-        self.verdicts.iter().filter(|it| it.1 > 1 && !it.0.owed.is_empty()).map(|it| &it.0)
+        self.open.iter().filter(|it| it.1 > 1).map(|it| &it.0)
     }
 
     /// The first proposal for a deal is its verdict.
     pub fn decide(&mut self, proposal: Verdict) -> Verdict {
-        if let Some(first) = self.verdicts().find(|it| it.deal == proposal.deal) {
-            return first.clone();
+        let open = self.open.iter().find(|it| it.0.deal == proposal.deal).map(|it| it.0.clone());
+        if let Some(first) = open.or_else(|| self.closed.get(&proposal.deal)) {
+            return first;
+        } else if proposal.owed.is_empty() {
+            self.closed.push(&proposal);
+        } else {
+            self.open.push((proposal.clone(), 0));
         }
-        self.verdicts.reserve_exact(1);
-        self.verdicts.push((proposal.clone(), 0));
         proposal
     }
 
     pub fn close(&mut self, verdict: &Verdict) {
-        if let Some((kept, _)) = self.verdicts.iter_mut().find(|it| it.0 == *verdict) {
-            kept.owed = Vec::new();
+        if let Some(at) = self.open.iter().position(|it| it.0 == *verdict) {
+            self.closed.push(&self.open.remove(at).0);
+            self.open.shrink_to_fit();
         }
     }
 
     /// Counts a collection. A verdict stays for as long as a pledge may need it.
     pub fn age(&mut self) {
-        self.verdicts.retain_mut(|(verdict, age)| {
-            *age = age.saturating_add(1);
-            *age < COLLECTIONS_KEPT || !verdict.owed.is_empty()
-        });
+        self.open.iter_mut().for_each(|(_, age)| *age = age.saturating_add(1));
+        self.closed.age(COLLECTIONS_KEPT as u8);
     }
 
     /// Whether those that have come from another server are safe to work with.
     pub fn fits(&self) -> bool {
         self.pledge.iter().all(|it| it.deal.validate().and(it.part.validate()).is_ok())
-            && self.verdicts().all(|it| it.validate().is_ok())
+            && self.open.iter().all(|it| it.0.validate().is_ok())
+            && self.closed.fits()
     }
 }

@@ -70,6 +70,7 @@ mod line;
 mod locks;
 mod merged;
 mod outbox;
+mod outcomes;
 mod packing;
 mod paged_list;
 mod pages;

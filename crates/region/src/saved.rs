@@ -113,7 +113,8 @@ impl Saved {
 
     #[inline]
     pub fn dealings(&self) -> &Dealings {
-        self.0.as_ref().map_or(const { &Dealings::NONE }, |it| &it.dealings)
+        static NONE: Dealings = Dealings::NONE;
+        self.0.as_ref().map_or(&NONE, |it| &it.dealings)
     }
 
     #[inline]
@@ -183,7 +184,7 @@ impl Saved {
         if let Some(parts) = &mut self.0 {
             parts.repeals.forget_before(horizon);
         }
-        if self.dealings().verdicts().next().is_some() {
+        if self.dealings().has_verdicts() {
             self.edit_dealings(Dealings::age);
         }
     }

@@ -26,7 +26,7 @@ const ADDED: [&str; 6] = [
     ", has_lost_nothing: false",
     ", recovery: [Stamp(0), Stamp(0)]",
     ", private: None",
-    ", dealings: Dealings { pledge: None, verdicts: [] }",
+    ", dealings: Dealings { pledge: None, open: [], closed: Outcomes { packed: b[], collections: 0 } }",
 ];
 
 /// Each is a snapshot, an entry, and the snapshot after that.
