@@ -38,6 +38,9 @@ Not every rival was built, so the last column says what each choice rests on.
 | [One birth](one-birth.md) | Every record begins in one place, above its id's earlier lives. Two that meet are both kept. | argued; the choice is simulated |
 | [Groups in a census](census-of-groups.md) | Doubtful records stay in their groups, and only verdicts travel. | the old design fails a random test that the new one passes; one rival argued |
 | [Private properties](private-properties.md) | They are no part of the state that viewers are sent, and take no version. Also conditions and locks. | argued; planted leaks are caught |
+| [Finding objects, and instances](instances.md) | A find is opened everywhere and then walked. A pin is in the avatar's record, which each creation reads. | measured; the rivals were argued |
+| [A fair rollback](fair-rollback.md) | What has changed owner is spared, and a filter goes by the file and the world. | argued |
+| [A faster tick](faster-tick.md) | A viewer's wish is one more bound on the tick that distance already shortened. | argued |
 | [Deals](deals.md) | A trade is pledged in each record, and decided in one. The servers run it, and no SDK does. | measured; the rivals were argued |
 | [Stored formats](stored-formats.md) | Old log entries are replayed by a frozen copy of the old rules. | argued |
 | [An export of one instant](one-instant.md) | Owners pause for one round trip, and mark their regions. | three rivals argued; the choice is tested |

@@ -26,7 +26,8 @@ pub(crate) fn check(attempt: Attempt, state: &mut State, forest: &Forest) -> Res
         .as_ref()
         .map(|data| state.parent.map_or(data.extras().layer, |it| forest.seen_layer(it)));
     if let Some(pin) = pin {
-        let boards_elsewhere = edit.parent().is_some() && layer_after.is_some_and(|it| it != pin);
+        let boards = edit.parent().is_some_and(|it| is_login || Some(it) != record.parent());
+        let boards_elsewhere = boards && layer_after.is_some_and(|it| it != pin);
         if boards_elsewhere || !is_login && edit.layer().is_some_and(|it| it != pin) {
             return Err(Refusal::Reserved);
         }

@@ -87,8 +87,9 @@ fn one_accounts_objects_among_millions() {
             let finds = async {
                 for _ in 0..5 {
                     let began = Instant::now();
-                    let found = service.find(&filter).await.unwrap().len();
-                    println!("{found} objects in {:.0?}", began.elapsed());
+                    // On a thread of its own, so that sorting the objects delays no news.
+                    let found = tokio::spawn(service.find(&filter)).await.unwrap().unwrap().len();
+                    println!("{found} objects in {} ms", began.elapsed().as_millis());
                 }
             };
             println!("the ball was up to {:.0?} old", worst_age(&mover, &viewer, finds).await);

@@ -121,7 +121,11 @@ impl Case<'_> {
         };
         let pins = track.pins_at(at.ask(self.id, |version, _| version));
         let named = self.change.asked().layer().filter(|_| self.change.verb == Verb::Update);
-        let boarded = self.named().and_then(|to| at.seen_layer(to));
+        // A service may have seated it on another layer.
+        let parent = self
+            .named()
+            .filter(|&to| self.change.verb == Verb::Login || at.parent(self.id) != Some(to));
+        let boarded = parent.and_then(|to| at.seen_layer(to));
         let leaves =
             |&pin: &u32| pin != PUBLIC && named.into_iter().chain(boarded).any(|it| it != pin);
         if self.was_refused { pins.iter().any(leaves) } else { pins.iter().all(leaves) }
