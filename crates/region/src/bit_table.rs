@@ -101,9 +101,10 @@ impl<'a, const N: usize> Rows<'a, N> {
     /// The same rows, in which all columns but the `wanted` ones have their least value. That is quicker to read.
     pub fn only(mut self, wanted: &[usize]) -> Self {
         let Layout { columns, count, .. } = &mut self.layout;
-        let all = &columns.clone()[..std::mem::take(count)];
-        for column in all.iter().filter(|it| wanted.contains(&it.at)) {
-            (columns[*count], *count) = (*column, *count + 1);
+        for next in 0..std::mem::take(count) {
+            if wanted.contains(&columns[next].at) {
+                (columns[*count], *count) = (columns[next], *count + 1);
+            }
         }
         self
     }
