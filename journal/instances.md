@@ -25,7 +25,14 @@ The state is the owner's alone, so a failover begins the whole find again. That 
 
 What a player makes has no `owner`, and no region knows an account's ids. So a filter has `ids`, which makes `{ owner, ids }` just what that player may change.
 
-FIND_FIGURES
+Measured with `finding_speed` in `crates/cli/tests/operating`: 4 million objects on 8 servers, on one idle machine of 32 cores, in the development profile. A viewer watches a ball meanwhile, whose worst age with no find is 180 to 186 ms.
+
+| regions | objects found | time | the ball's worst age |
+| --- | --- | --- | --- |
+| 1,024 | 200 | 1.02 to 1.06 s | 158 to 178 ms |
+| 1,024 | 111,115 | 1.6 to 1.8 s, and 2 to 3 s in one run | 276 to 390 ms |
+| 64 | 200 | 0.88 to 0.93 s | 189 ms |
+| 64 | 111,115 | 1.7 to 1.8 s | 190 ms |
 
 ## Where a pin lives
 
@@ -49,7 +56,7 @@ A creation is judged at its id's home, which knows nothing of the avatar.
 | **Every creation of a player waits for a read of its avatar** | Chosen. It uses the wait that changes to private layers had |
 
 **So a world without pins pays for them**, with one hurried commit for each message that has a player's creations.
-CREATION_FIGURES
+A viewing player's creation took 89 ms at the median with and without it, since the answer waits for a frame anyway. What it costs a server was not measured.
 
 ## Parcels on one layer
 
@@ -63,6 +70,6 @@ A change of layer can bring a thing onto a parcel without moving it, so that is 
 The simulator holds each find to the regions' commits, unless a recovery has been forced. It can't judge a child by layer or area, which a test on real processes does.
 The test of secrecy gains a pinned player in one of its two runs, who logs in, creates, boards and tries to be seen.
 
-SEED_FIGURES
+Of 500 seeds of `--rules --instances`, one found a fault of the product: a pinned rider was refused when it named the parent that a service had given it. Three found that the checker read a pin and a login in the trace's order.
 
 A test on real processes found that salvage dropped pins.
