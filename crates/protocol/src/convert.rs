@@ -3,6 +3,7 @@
 mod cut;
 mod deal;
 mod filter;
+mod journal;
 mod proviso;
 mod rights;
 mod rules;
@@ -283,7 +284,8 @@ refusal_codes! {
     BadProperty, PropertiesTooLong, BadArea,
     BadOutfit, BadRule, NotOwner, Reserved, TooFast, Moved, OnParcel,
     WrongValue, BadCondition,
-    BadDeal, InDeal, DuplicateDeal, BadFilter
+    BadDeal, InDeal, DuplicateDeal,
+    NoJournal, BadCursor, BadJournalSize, BadFilter
 }
 
 impl wire::Notice {

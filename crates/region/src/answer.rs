@@ -60,6 +60,8 @@ pub enum Answer {
     Quote(u32),
     /// What has come of one step of a deal.
     Dealt(Box<crate::DealAnswer>),
+    /// The next entries of its journal. A request to keep one gets none.
+    Journal(Box<Result<Vec<meridian_world::JournalEntry>, Refusal>>),
     /// A step of a find has been committed. The host puts its own answer in place of this.
     FindAsked(Box<crate::FindStep>),
     /// That answer.
@@ -143,7 +145,7 @@ impl Answer {
         match self {
             Self::Decided(Decision::Spread(copy)) => copy.ruling.validate(land).is_ok(),
             Self::Dealt(it) => it.fits(),
-            Self::Decided(_) | Self::Quote(_) => true,
+            Self::Decided(_) | Self::Quote(_) | Self::Journal(_) => true,
             Self::Find(it) => match **it {
                 FindAnswer::Opened { region, .. } | FindAnswer::Page { region, .. } => {
                     land.has(region)

@@ -17,6 +17,7 @@ mod farewell;
 mod finds;
 mod greeter;
 mod held_changes;
+mod journal;
 mod lease;
 mod line;
 mod logins;

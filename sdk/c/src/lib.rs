@@ -17,6 +17,7 @@ mod glide;
 mod hints;
 mod inbox;
 mod instances;
+mod journal;
 mod lag;
 mod members;
 mod network;

@@ -48,6 +48,9 @@ pub enum Status {
     BadDeal = 50,
     InDeal = 51,
     DuplicateDeal = 52,
+    NoJournal = 60,
+    BadCursor = 61,
+    BadJournalSize = 62,
     /// For a reason that is newer than this library.
     Closed = 100,
     ClosedMalformed = 101,
@@ -117,7 +120,8 @@ impl From<Refusal> for Status {
             WrongVersion, Superseded, Unavailable, Forbidden, OverLimit, Forgotten, UnknownParent,
             WrongParent, Cycle, GroupTooLarge, BadLayer, TooManyLayers, BadThreshold, WrongKind,
             NotInControl, BadProperty, PropertiesTooLong, BadArea, BadOutfit, BadRule, NotOwner,
-            Reserved, TooFast, Moved, OnParcel, WrongValue, BadCondition, BadFilter, BadDeal, InDeal, DuplicateDeal)
+            Reserved, TooFast, Moved, OnParcel, WrongValue, BadCondition, BadFilter, BadDeal, InDeal, DuplicateDeal,
+            NoJournal, BadCursor, BadJournalSize)
     }
 }
 

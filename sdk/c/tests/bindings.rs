@@ -33,6 +33,7 @@ fn the_declarations_for_csharp_are_current() {
         "events",
         "glide",
         "instances",
+        "journal",
         "options",
         "rules",
         "status",
@@ -63,7 +64,9 @@ fn the_declarations_for_csharp_are_current() {
             "Bytes" | "Change" | "Event" | "Object" | "Options" | "Property" | "Scan" | "World" => {
                 format!("Native{name}")
             }
-            "Filter" | "Garment" | "Movement" | "Reserved" | "Rules" => format!("Native{name}"),
+            "Filter" | "Garment" | "JournalEntry" | "Movement" | "Reserved" | "Rules" => {
+                format!("Native{name}")
+            }
             // Unity has a type of that name.
             "Pose" => "ExactPose".to_owned(),
             _ => name,
@@ -81,7 +84,7 @@ fn the_declarations_for_csharp_are_current() {
             &format!("public partial struct {name}\n"),
         );
     }
-    for name in ["Status", "AccessVerb", "ControlVerb"] {
+    for name in ["Status", "AccessVerb", "ControlVerb", "EntryKind", "Editor"] {
         text = text.replace(&format!("internal enum {name} "), &format!("public enum {name} "));
     }
     assert_current("../csharp/Runtime/Native.g.cs", &text);

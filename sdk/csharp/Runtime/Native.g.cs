@@ -244,23 +244,17 @@ namespace Meridian
         internal static extern Status meridian_test_panic(void* client, [MarshalAs(UnmanagedType.U1)] bool on_its_thread);
 
         /// <summary>
-        ///  For a service or an operator: asks for the objects that pass a filter. They come in order of id, as the
-        ///  `owned` of the answer's `scan`.
+        ///  For a service: has every region keep a journal of about so many bytes. 0 turns them off, and empties them.
         /// </summary>
-        [DllImport(__DllName, EntryPoint = "meridian_find", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
-        internal static extern Status meridian_find(void* client, NativeFilter* filter, ulong* request);
+        [DllImport(__DllName, EntryPoint = "meridian_keep_journal", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status meridian_keep_journal(void* client, ulong bytes_per_region, ulong* request);
 
         /// <summary>
-        ///  The same as `meridian_set_parcel`, for only what is seen on one layer.
+        ///  For a service or an operator: reads the next entries of a region's journal after `cursor`, or its first if that is null
+        ///  or empty. They are in the answer's `scan-&gt;journal`. There are none only if the reader has caught up.
         /// </summary>
-        [DllImport(__DllName, EntryPoint = "meridian_set_parcel_on", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
-        internal static extern Status meridian_set_parcel_on(void* client, uint layer, Area* area, byte** accounts, System.UIntPtr account_count, ulong* request);
-
-        /// <summary>
-        ///  Ends such a parcel.
-        /// </summary>
-        [DllImport(__DllName, EntryPoint = "meridian_free_parcel_on", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
-        internal static extern Status meridian_free_parcel_on(void* client, uint layer, Area* area, ulong* request);
+        [DllImport(__DllName, EntryPoint = "meridian_read_journal", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status meridian_read_journal(void* client, uint region, byte* cursor, ulong* request);
 
         /// <summary>
         ///  Calls the game's backend with up to 4,096 bytes. The answer has one service's reply as its `payload`.
@@ -432,7 +426,7 @@ namespace Meridian
     }
 
     /// <summary>
-    ///  All that one region stores.
+    ///  All that one region stores, or else some of its journal.
     /// </summary>
     [StructLayout(LayoutKind.Sequential)]
     internal unsafe partial struct NativeScan
@@ -451,6 +445,11 @@ namespace Meridian
         public System.UIntPtr away_count;
         public Revocation* revocations;
         public System.UIntPtr revocation_count;
+        /// <summary>
+        ///  Only for `meridian_read_journal`.
+        /// </summary>
+        public NativeJournalEntry* journal;
+        public System.UIntPtr journal_count;
     }
 
     /// <summary>
@@ -477,32 +476,35 @@ namespace Meridian
     }
 
     /// <summary>
-    ///  An object passes if it meets all that is named. At least one thing must be.
+    ///  One entry of a region's journal.
     /// </summary>
     [StructLayout(LayoutKind.Sequential)]
-    internal unsafe partial struct NativeFilter
+    internal unsafe partial struct NativeJournalEntry
     {
         /// <summary>
-        ///  Bits of `MeridianFilterField`, for what is named besides any owner.
+        ///  Store it together with whatever the entry has led to. It has no more than 64 bytes.
         /// </summary>
-        public uint fields;
+        public byte* cursor;
+        public EntryKind kind;
+        public Editor by;
         /// <summary>
-        ///  It is seen on this layer, which is its root's.
+        ///  The player's account, or the deal's id. Otherwise it is empty.
         /// </summary>
-        public uint layer;
+        public byte* name;
+        public ulong id;
         /// <summary>
-        ///  Unless this is null: it has this owner, or else has none and is among the ids.
+        ///  One object's entries, from all regions, are in order by `version` and then by `revision`.
         /// </summary>
-        public byte* owner;
+        public ulong version;
+        public ulong revision;
         /// <summary>
-        ///  What a player has made has no owner, and an id from its token.
+        ///  Null if it was created.
         /// </summary>
-        public ulong first_id;
-        public ulong last_id;
+        public NativeObject* before;
         /// <summary>
-        ///  Its place in the world is in this area.
+        ///  Null if it was deleted.
         /// </summary>
-        public Area area;
+        public NativeObject* after;
     }
 
     /// <summary>
@@ -942,13 +944,48 @@ namespace Meridian
     }
 
     /// <summary>
-    ///  The bits of a `MeridianFilter`'s `fields`.
+    ///  What an entry of a journal tells.
     /// </summary>
-    internal enum FilterField : uint
+    public enum EntryKind : uint
     {
-        Ids = 1,
-        Layer = 2,
-        Area = 4,
+        /// <summary>
+        ///  Edits are missing here, or earlier ones may have been undone. The entry has only a cursor.
+        /// </summary>
+        Gap = 0,
+        /// <summary>
+        ///  For an avatar, that is a login.
+        /// </summary>
+        Created = 1,
+        /// <summary>
+        ///  More has changed than its place and rotation.
+        /// </summary>
+        Updated = 2,
+        /// <summary>
+        ///  It has begun to move or turn. Its next moves may have no entries, and an avatar's never have.
+        /// </summary>
+        Moved = 3,
+        /// <summary>
+        ///  For an avatar, that is a logout.
+        /// </summary>
+        Deleted = 4,
+        /// <summary>
+        ///  What is saved for an avatar that is logged out has changed.
+        /// </summary>
+        Saved = 5,
+    }
+
+    /// <summary>
+    ///  Who made an edit.
+    /// </summary>
+    public enum Editor : uint
+    {
+        /// <summary>
+        ///  A region by itself, as when an avatar expires.
+        /// </summary>
+        World = 0,
+        Service = 1,
+        Player = 2,
+        Deal = 3,
     }
 
     /// <summary>
@@ -1026,6 +1063,9 @@ namespace Meridian
         BadDeal = 50,
         InDeal = 51,
         DuplicateDeal = 52,
+        NoJournal = 60,
+        BadCursor = 61,
+        BadJournalSize = 62,
         /// <summary>
         ///  For a reason that is newer than this library.
         /// </summary>

@@ -236,6 +236,17 @@ export function find(request: number, { owner, ids, layer, area: where }: Filter
   return message(5, [...number(1, request), ...message(4, filter)]);
 }
 
+/** With `keepBytes` it sets the journal's size, and reads nothing. */
+export function journal(
+  request: number,
+  region: number,
+  after: string,
+  keepBytes?: number,
+): Encoded {
+  const asked = keepBytes === undefined ? bytes(3, utf8.encode(after)) : optional(4, keepBytes);
+  return message(85, [...number(1, request), ...number(2, region), ...asked]);
+}
+
 /** With no `accounts` at all, it frees the parcel. */
 export function parcel(
   request: number,

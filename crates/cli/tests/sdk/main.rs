@@ -8,6 +8,7 @@ mod events;
 mod failures;
 mod imported_rules;
 mod instances;
+mod journal;
 mod layers;
 mod objects;
 mod observer;

@@ -8,6 +8,7 @@ mod displacement;
 mod driver;
 mod economy;
 mod instances;
+mod journal;
 mod moves;
 mod news;
 mod pipe;

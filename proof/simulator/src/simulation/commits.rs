@@ -187,6 +187,10 @@ impl Stock {
         versions.filter_map(move |version| self.versions.get(&(id, version))).map(Option::as_ref)
     }
 
+    pub fn states(&self) -> impl Iterator<Item = (&(ObjectId, Version), &Option<Object>)> {
+        self.versions.iter()
+    }
+
     pub fn region_of(&self, id: ObjectId) -> Option<RegionId> {
         self.newest.get(&id).map(|&(_, region)| region)
     }

@@ -11,6 +11,7 @@ mod cpu;
 mod ending;
 mod excursions;
 mod finds;
+mod journals;
 mod mischief;
 mod network;
 mod operator;
@@ -42,6 +43,7 @@ use self::{
     allowances::Usage,
     clients::Clients,
     commits::Commits,
+    journals::Journals,
     mischief::Mischief,
     network::Network,
     operator::Operator,
@@ -70,6 +72,7 @@ pub(crate) struct Simulation<'a> {
     operator: Operator,
     usage: Usage,
     trading: Option<Trading>,
+    journals: Journals,
     recorder: Recorder,
     complaints: Vec<String>,
     coverage: Coverage,
@@ -95,6 +98,7 @@ impl<'a> Simulation<'a> {
             operator: Operator::default(),
             usage: Usage::default(),
             trading: scenario.market.map(Trading::new),
+            journals: Journals::default(),
             recorder,
             complaints: Vec::new(),
             coverage: Coverage::new(),
@@ -127,6 +131,7 @@ impl<'a> Simulation<'a> {
         }
         self.play_until(self.scenario.quiet);
         self.settle();
+        self.audit_journals();
         self.read_back();
         self.audit_market();
 
