@@ -55,7 +55,7 @@ A creation is judged at its id's home, which knows nothing of the avatar.
 | The first pin is announced to all regions, as the first parcel is, and only then do homes send creations back for a read | A world without pins would pay nothing. It needs a new state in the gateway, and a flag that outlives a forced recovery |
 | **Every creation of a player waits for a read of its avatar** | Chosen. It uses the wait that changes to private layers had |
 
-**So a world without pins pays for them**, with one hurried commit for each message that has a player's creations.
+**So a world without pins pays for them**, with one hurried commit for each message that has a player's creations. And a player can create nothing while its avatar's region is cut off.
 A viewing player's creation took 89 ms at the median with and without it, since the answer waits for a frame anyway. What it costs a server was not measured.
 
 ## Parcels on one layer

@@ -1351,3 +1351,12 @@ Nobody else has read these yet.
 | The checker and the audit remember a viewer's last three frames, and not its last three different places ([W233](bugs/w233-an-event-from-three-frames-ago.md)) | | An event that needs a move from longer ago |
 
 `2000022003401 --links internet` has left the known failures, and must pass.
+
+## A creation waits for the avatar's region
+
+Nobody else has read these yet. Both come of [pins](instances.md#how-a-creation-learns-of-it).
+
+| change | why |
+| --- | --- |
+| In `what_only_the_last_server_could_hear_of…` the service creates the object, and not the player | Her avatar's region is cut off there, so her creation now waits. The test is of what her set keeps |
+| `a_player_cannot_make_its_avatar_heavy_with_receipts` allows 22 bytes a receipt, and not 21 | Looser. A receipt takes 21, so the old bound had no room for a full set and the rest of the town. With the new timing a round ends nearly full, at 44,001 bytes |

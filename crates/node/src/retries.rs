@@ -184,7 +184,7 @@ fn a_player_cannot_make_its_avatar_heavy_with_receipts() {
         town.guests.pop();
         let regions = town.hosts.iter().flat_map(|host| host.owned_regions());
         let stored_bytes: usize = regions.map(|region| region.snapshot().len()).sum();
-        assert!(stored_bytes < 21 * MAX_PLAYER_RECEIPTS, "{stored_bytes}");
+        assert!(stored_bytes < 22 * MAX_PLAYER_RECEIPTS, "{stored_bytes}");
     }
 }
 

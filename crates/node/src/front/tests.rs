@@ -159,17 +159,15 @@ fn what_only_the_last_server_could_hear_of_is_kept_until_the_next_one_hears_too(
     let (x_m, y_m) = if owners[1] == owners[0] { (90, 105) } else { (105, 90) };
     let patch = Patch { place: Some(pose(x_m, y_m, 1).place), ..Patch::default() };
     let step_over = Change { id: ADA, edit: Edit::Update(patch), expected: None };
-    town.guests[PLAYER].session.submit(step_over.clone()).unwrap();
-    run(&mut town, 1000);
-    // So her lease covers the creation.
     town.guests[PLAYER].session.submit(step_over).unwrap();
-    town.run(10);
+    run(&mut town, 1000);
 
     town.step_apart(50);
     let land = town.guests[PLAYER].session.world().unwrap().land;
     let id = (102..110).map(ObjectId).find(|&id| land.home_of(id) == RegionId(0)).unwrap();
     let edit = Edit::Create(pose(90, 90, 1500), Data::default());
-    town.guests[PLAYER].session.submit(Change { id, edit, expected: None }).unwrap();
+    // Her own creation would wait for her avatar's region, which knows of any pin.
+    town.guests[SERVICE].session.submit(Change { id, edit, expected: None }).unwrap();
     town.step_apart(20);
     let last_server = town.guests[PLAYER].session.url().unwrap().to_owned();
     town.hang_up(PLAYER);

@@ -124,7 +124,9 @@ impl Simulation<'_> {
             self.commits.stock.states().map(|(&key, it)| (key, it.as_ref().map(as_read))).collect();
         let mut saved = BTreeMap::<_, Vec<_>>::new();
         for rule in self.clients.scans().flat_map(|it| &it.rules) {
-            if let SavedRule::Avatar(id, _) | SavedRule::Private(id, _) = rule {
+            if let SavedRule::Avatar(id, _) | SavedRule::Private(id, _) | SavedRule::Pin(id, _) =
+                rule
+            {
                 saved.entry(*id).or_default().push(rule.clone());
             }
         }
