@@ -158,11 +158,8 @@ impl Scenario {
         let mut dice = Dice::new(seed);
         let server_count = dice.pick(&[1, 2, 3, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7]);
         let server_count = if long_stop.is_some() { 5 } else { server_count };
-        let machine_count = if server_count > 3 && dice.chance(30) && long_stop.is_none() {
-            3
-        } else {
-            server_count
-        };
+        let shares_machines = server_count > 3 && dice.chance(30) && long_stop.is_none();
+        let machine_count = if shares_machines { 3 } else { server_count };
         let machines: Vec<usize> = (0..server_count).map(|server| server % machine_count).collect();
         let weather = match dice.roll(0..=9) {
             _ if long_stop.is_some() => Weather::Storm,
