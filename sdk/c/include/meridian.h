@@ -885,6 +885,26 @@ MeridianStatus meridian_object_rules(const struct MeridianObject *object,
 // Makes the library hit a bug, in this call or on its own thread, to test that a game survives it.
 MeridianStatus meridian_test_panic(struct MeridianClient *client, bool on_its_thread);
 
+// For a service or an operator: asks for the objects that pass a filter. They come in order of id, as the
+// `owned` of the answer's `scan`.
+MeridianStatus meridian_find(struct MeridianClient *client,
+                             const struct MeridianFilter *filter,
+                             uint64_t *request);
+
+// The same as `meridian_set_parcel`, for only what is seen on one layer.
+MeridianStatus meridian_set_parcel_on(struct MeridianClient *client,
+                                      uint32_t layer,
+                                      const struct MeridianArea *area,
+                                      const char *const *accounts,
+                                      size_t account_count,
+                                      uint64_t *request);
+
+// Ends such a parcel.
+MeridianStatus meridian_free_parcel_on(struct MeridianClient *client,
+                                       uint32_t layer,
+                                       const struct MeridianArea *area,
+                                       uint64_t *request);
+
 // For a service: has every region keep a journal of about so many bytes. 0 turns them off, and empties them.
 MeridianStatus meridian_keep_journal(struct MeridianClient *client,
                                      uint64_t bytes_per_region,

@@ -244,6 +244,25 @@ namespace Meridian
         internal static extern Status meridian_test_panic(void* client, [MarshalAs(UnmanagedType.U1)] bool on_its_thread);
 
         /// <summary>
+        ///  For a service or an operator: asks for the objects that pass a filter. They come in order of id, as the
+        ///  `owned` of the answer's `scan`.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "meridian_find", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status meridian_find(void* client, NativeFilter* filter, ulong* request);
+
+        /// <summary>
+        ///  The same as `meridian_set_parcel`, for only what is seen on one layer.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "meridian_set_parcel_on", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status meridian_set_parcel_on(void* client, uint layer, Area* area, byte** accounts, System.UIntPtr account_count, ulong* request);
+
+        /// <summary>
+        ///  Ends such a parcel.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "meridian_free_parcel_on", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status meridian_free_parcel_on(void* client, uint layer, Area* area, ulong* request);
+
+        /// <summary>
         ///  For a service: has every region keep a journal of about so many bytes. 0 turns them off, and empties them.
         /// </summary>
         [DllImport(__DllName, EntryPoint = "meridian_keep_journal", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
@@ -473,6 +492,35 @@ namespace Meridian
         public float qz;
         public float qw;
         public float size_mm;
+    }
+
+    /// <summary>
+    ///  An object passes if it meets all that is named. At least one thing must be.
+    /// </summary>
+    [StructLayout(LayoutKind.Sequential)]
+    internal unsafe partial struct NativeFilter
+    {
+        /// <summary>
+        ///  Bits of `MeridianFilterField`, for what is named besides any owner.
+        /// </summary>
+        public uint fields;
+        /// <summary>
+        ///  It is seen on this layer, which is its root's.
+        /// </summary>
+        public uint layer;
+        /// <summary>
+        ///  Unless this is null: it has this owner, or else has none and is among the ids.
+        /// </summary>
+        public byte* owner;
+        /// <summary>
+        ///  What a player has made has no owner, and an id from its token.
+        /// </summary>
+        public ulong first_id;
+        public ulong last_id;
+        /// <summary>
+        ///  Its place in the world is in this area.
+        /// </summary>
+        public Area area;
     }
 
     /// <summary>
@@ -941,6 +989,16 @@ namespace Meridian
         ///  made before this poll are refused with `MERIDIAN_STATUS_MOVED`. It is its poll's first event.
         /// </summary>
         Moved = 20,
+    }
+
+    /// <summary>
+    ///  The bits of a `MeridianFilter`'s `fields`.
+    /// </summary>
+    internal enum FilterField : uint
+    {
+        Ids = 1,
+        Layer = 2,
+        Area = 4,
     }
 
     /// <summary>
