@@ -20,11 +20,13 @@ const DROPPED: [&str; 9] = [
     "cargo",
 ];
 /// Those that only the current format has, as a conversion leaves them.
-const ADDED: [&str; 4] = [
+const ADDED: [&str; 6] = [
+    ", only_layer: None",
+    ", pin: None",
     ", has_lost_nothing: false",
     ", recovery: [Stamp(0), Stamp(0)]",
     ", private: None",
-    ", dealings: Dealings { pledge: None, verdicts: [] }",
+    ", dealings: Dealings { pledge: None, open: [], closed: Outcomes { packed: b[], collections: 0 } }",
 ];
 
 /// Each is a snapshot, an entry, and the snapshot after that.

@@ -70,6 +70,8 @@ pub struct Scenario {
     pub(crate) has_outfits: bool,
     /// Whether any client uses private properties.
     pub(crate) has_economy: bool,
+    /// Whether its test of secrecy has a pinned player.
+    pub(crate) has_instances: bool,
     pub(crate) feed: meridian_feed::Config,
     pub(crate) most_latency_us: u32,
     /// What each way of each link between servers carries. No seed draws this, so bytes take no time.
@@ -156,11 +158,8 @@ impl Scenario {
         let mut dice = Dice::new(seed);
         let server_count = dice.pick(&[1, 2, 3, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7]);
         let server_count = if long_stop.is_some() { 5 } else { server_count };
-        let machine_count = if server_count > 3 && dice.chance(30) && long_stop.is_none() {
-            3
-        } else {
-            server_count
-        };
+        let shares_machines = server_count > 3 && dice.chance(30) && long_stop.is_none();
+        let machine_count = if shares_machines { 3 } else { server_count };
         let machines: Vec<usize> = (0..server_count).map(|server| server % machine_count).collect();
         let weather = match dice.roll(0..=9) {
             _ if long_stop.is_some() => Weather::Storm,
@@ -207,6 +206,7 @@ impl Scenario {
             time_of_a_view: None,
             has_outfits: false,
             has_economy: false,
+            has_instances: false,
             feed: meridian_feed::Config::default(),
             most_latency_us: dice.scale(100..=2000),
             link_bytes_per_s: None,

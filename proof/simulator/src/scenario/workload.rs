@@ -60,6 +60,7 @@ pub(crate) enum Cue {
     ReadJournal(u64),
     SetBudget(u32),
     SetLessDetail(bool),
+    SetFrameRate(u32),
     /// Goes without logging out.
     Vanish,
 }
