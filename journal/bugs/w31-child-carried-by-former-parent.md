@@ -1,6 +1,6 @@
 # W31. A child is carried by its former parent
 
-**State:** no child is carried, but one seed under "Still open" fails in another way. The four sections before that say how. The rest is the first, partial fix, whose files and tests have partly gone.
+**State:** fixed. The four sections before "Events that were dropped" say how. The rest is the first, partial fix, whose files and tests have partly gone.
 
 **Found by** a model tester of attachments, on real processes. The journal had admitted it.
 
@@ -111,7 +111,7 @@ The 160 ms for every parent failed `a_parent_that_goes_out_of_sight_leaves_with_
 
 **What is left.** A child can still blink if its read is answered over 160 ms after its parent's, or at all after it if the client lacks that parent's last change. No seed is known to show that.
 
-## Still open
+## Events that were dropped
 
 Of 5,500 fresh `--tumble` seeds, none carries a child. These three pass at c9aa2778, and have failed since the fixes under "The child leaves" and "Extra frames". Each is `late`: with no fault, a subscriber has one event counted as dropped.
 Its state would carry a former child on, and `must_stay_as_it_is` keeps that child's news out of the frame.
@@ -121,14 +121,19 @@ Its state would carry a former child on, and `must_stay_as_it_is` keeps that chi
 - **1061302.** The child seems to be kept as the reason for an earlier event from outside the area. The seed passed when we tried sending such events first, in a frame of their own. That did not help the other two, and was not tested further or kept.
 
 The last two are fixed. If a child must stay as it is, the prelude now first sends those of its own and its ancestors' events whose states the client has, in a frame of their own, and looks again (`make_way_for`).
-Of the 1,500 seeds from `2600000 --tumble`, 2600060 and 2601407 then missed a deadline, as they did before. Only the two seeds test this: a story of one pooled lid passed without the fix, and was not kept. **951623 still fails.**
+Of the 1,500 seeds from `2600000 --tumble`, 2600060 and 2601407 then missed a deadline, as they did before. Only the two seeds test this: a story of one pooled lid passed without the fix, and was not kept.
 
 **951623, traced.** The subscriber holds the chain 4, 6, 3, 1, 2, from the root down. The root is outside the area, and emits at versions 18 and 19. With landings, the prelude shows 1 on version 18, which saves the first event.
 By the second, 2 has come off, and the prelude has no landing of it to show. So 2 needs its newest state, a root outside the area, which may be sent only with what now hangs below it. That includes 3.
 But 3 must stay on 6, as the reason for which the emitter is in the set. So the event is dropped.
 
 An order would do: 2 carries nothing in the client's set, so it could leave with the event, and enter again with 3 in the main frame. `take_out_if_landed_outside` does that for a landing, and `news_of` has no such case.
-We have not built it. It must first know that 2 was out of the area at some time, with nothing inside hanging from it, or the leave is a blink. The mirror's newest states don't say that.
+It must first know that 2 was out of the area at some time, with nothing inside hanging from it, or the leave is a blink. The mirror's newest states don't say that.
+
+**951623, fixed.** The mirror had known it, and forgot: 2 went out of its reach as it came off, and was back 4 ms later. An object is out of reach only with all that it carries. The log of partings now keeps that state.
+If a former child's news can't go in any other way, and no unsent event needs the child as it was, it leaves ahead of the event, and the main frame brings it back.
+Showing each such state as a landing was the other option. It was dropped on paper, since a landing can't be ordered among the events of its own entry, and the child's last words could be lost.
+The test is `a_former_child_that_has_been_out_of_reach_leaves_ahead_of_its_parents_event_and_comes_back`, in `view/tests/view/events.rs`. An event is still counted as dropped if no order of frames can show it.
 
 840675 and 1060854 miss deadlines, as they did before the last section's changes. 1060854 does at c9aa2778 too.
 

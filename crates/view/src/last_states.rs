@@ -181,7 +181,7 @@ impl<'a> Prelude<'a> {
                 let waits = round < DEFERRALS
                     && (line.iter().any(|it| deferred.contains(&it.id))
                         || self.from.reaches(&logged.event.pose)
-                            && self.news_of_former_children((logged, line)).is_incomplete);
+                            && !self.news_of_former_children((logged, line)).held_back.is_empty());
                 if waits {
                     deferred.extend(line.iter().map(|it| it.id));
                 } else {
@@ -234,13 +234,17 @@ impl<'a> Prelude<'a> {
         let is_recent =
             |it: &Object| self.version_held(it.id) == Some(it.version) || self.is_news(it, logged);
         let is_outside = is_silent && !self.from.reaches(&event.pose) && line.iter().all(is_recent);
-        if !is_outside || self.members.has_children(id) || self.is_pinned(id) {
-            return;
+        if is_outside && !self.members.has_children(id) && !self.is_pinned(id) {
+            self.take_out(id, event.origin.version);
         }
+    }
+
+    /// Has a member leave in a new frame, since it was outside the area at this `version`.
+    fn take_out(&mut self, id: ObjectId, version: Version) {
         self.parts.push(Part::default());
         self.send_camera();
         let parent = self.remove_with_events(id).and_then(|it| it.parent);
-        self.left.insert(id, event.origin.version);
+        self.left.insert(id, version);
         if let Some(parent) = parent {
             self.let_go(parent);
         }

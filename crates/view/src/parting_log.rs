@@ -8,6 +8,7 @@ use std::{
     ops::RangeInclusive,
 };
 
+use meridian_feed::Observation;
 use meridian_region::{Emitted, Line, Origin};
 use meridian_world::{EventOrder, HashMap, MAX_GROUP_DEPTH, Object, ObjectId, Version};
 
@@ -35,6 +36,8 @@ struct Parting {
     versions: Option<RangeInclusive<Version>>,
     /// This says nothing of when it came off, since it had set out or been unlisted before.
     is_late: bool,
+    /// The state in which it went out of the mirror's reach, with all that it carried, if that is how it parted.
+    departure: Option<Observation>,
 }
 
 impl PartingLog {
@@ -55,6 +58,13 @@ impl PartingLog {
             let Parting { versions, is_late, .. } = &self.partings[(number - self.first) as usize];
             versions.as_ref()?.contains(&version).then_some(if *is_late { 0 } else { number + 1 })
         })
+    }
+
+    /// The first state after this `version` in which a `child` came off and went out of reach.
+    pub fn departure_after(&self, child: ObjectId, version: Version) -> Option<Observation> {
+        let numbers = self.by_child.get(&child)?.iter();
+        let partings = numbers.map(|number| &self.partings[(number - self.first) as usize]);
+        partings.filter_map(|it| it.departure).find(|it| it.version > version)
     }
 
     /// Those that have come since step `then`.
@@ -78,13 +88,13 @@ impl PartingLog {
 
 impl View {
     /// A child is about to come off, as far as the mirror knows.
-    pub(crate) fn log_parting(&mut self, key: Key) {
+    pub(crate) fn log_parting(&mut self, key: Key, departure: Option<Observation>) {
         let Object { id, version, ref data, .. } = self.objects.entry(key).object;
         let Some(parent) = data.parent() else { return };
         let is_late = self.get(parent).is_some() && !self.groups.lists(parent, id)
             || self.groups.awaited_since(key).is_some();
         let versions = Some(self.objects.attached(key)..=version);
-        let parting = Parting { came: self.now + 1, child: id, versions, is_late };
+        let parting = Parting { came: self.now + 1, child: id, versions, is_late, departure };
         self.partings.push(parting);
     }
 

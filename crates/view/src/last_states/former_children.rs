@@ -5,7 +5,7 @@
 //! needs one is shown first. Where no order will do, as when two groups swap children, the prelude is made again, and
 //! also shows [each state in which a child landed](crate::parting_log), in its turn.
 
-use meridian_world::{HashMap, HashSet, Object, ObjectId};
+use meridian_world::{HashMap, HashSet, Object, ObjectId, Version};
 
 use super::{ANY_VERSION, Part, Prelude};
 use crate::{event_log::Logged, extra_frame::Member};
@@ -22,9 +22,9 @@ pub(super) struct Reservations(HashMap<ObjectId, usize>);
 pub(super) struct News {
     /// The objects that become as the main frame would leave them.
     pub ids: Vec<ObjectId>,
-    /// Whether some former child's news can't go yet.
-    pub is_incomplete: bool,
-    /// The members that must stay as they are, and so keep it from going.
+    /// The former children whose news can't go yet.
+    pub held_back: Vec<ObjectId>,
+    /// The members that must stay as they are, and so keep that from going.
     obstacles: Vec<ObjectId>,
 }
 
@@ -55,16 +55,38 @@ impl<'a> Prelude<'a> {
 
     /// Returns whether the news of each former child can go with this line. A child may have to stay as it is only for
     /// the sake of events whose states the client has. Those are sent first, in a frame of their own.
+    /// Failing that, a child that has been out of reach leaves, and the main frame brings it back.
     pub(super) fn make_way_for(&mut self, showing: Showing<'a>) -> bool {
         loop {
-            let News { is_incomplete, obstacles, .. } = self.news_of_former_children(showing);
+            let News { held_back, obstacles, .. } = self.news_of_former_children(showing);
             let emitters = obstacles.into_iter().flat_map(|id| self.members.upward(id));
             let due = emitters.flat_map(|id| self.events_with_held_states(id)).collect();
             if !self.send_alone(due) {
-                return !is_incomplete;
+                let cause = |&id: &ObjectId| Some((id, self.cause_to_leave(id)?));
+                let Some((id, version)) = held_back.iter().find_map(cause) else {
+                    return held_back.is_empty();
+                };
+                self.take_out(id, version);
             }
             self.parts.push(Part::default());
         }
+    }
+
+    /// The version at which a member went out of reach, if it can leave now and no event needs it as it was before.
+    fn cause_to_leave(&self, id: ObjectId) -> Option<Version> {
+        let gone = self.view.partings.departure_after(id, self.version_held(id)?)?;
+        let needs_it = |logged: &Logged| {
+            let line = logged.event.origin.line.whole().unwrap_or_default();
+            !self.has_state_of(logged)
+                && line.iter().any(|it| it.id == id && it.version < gone.version)
+        };
+        let must_stay = gone.pose.is_none_or(|it| self.from.reaches(&it))
+            || self.members.has_children(id)
+            || self.is_pinned(id)
+            || self.has_last_words(id)
+            || self.is_reason_for_an_event(id)
+            || self.unsent.carrying(id).any(needs_it);
+        (!must_stay).then_some(gone.version)
     }
 
     /// The news of each child that has come off, and that this `line` would carry on.
@@ -78,7 +100,7 @@ impl<'a> Prelude<'a> {
             match self.news_of(child, line) {
                 Ok(ids) => news.ids.extend(ids),
                 Err(obstacle) => {
-                    news.is_incomplete = true;
+                    news.held_back.push(child);
                     news.obstacles.extend(obstacle);
                 }
             }

@@ -688,6 +688,34 @@ fn but_a_parent_stays_if_it_has_yet_to_be_shown_inside_the_area() {
     assert_eq!(of_bell, [Some(2), None, Some(0)]);
 }
 
+/// The label's newest state is outside the area, and carries the crate, which must stay on the bus until the event.
+#[test]
+fn a_former_child_that_has_been_out_of_reach_leaves_ahead_of_its_parents_event_and_comes_back() {
+    let ((mut stage, mut client), [bus, cargo, label]) = (scene(), [3, 4, 5]);
+    subscribe(&mut stage, [0, 200]);
+    stage.put(bus, east(300));
+    [cargo, label].into_iter().for_each(|id| hang(&mut stage, id, bus, -200_000));
+    story_of_a_step(&mut stage, &mut client);
+    assert_eq!(client.ids(), [AVATAR, BELL, bus, cargo, label]);
+
+    let (key, mut gone) = stage.live.remove(&label).unwrap();
+    (gone.version, gone.pose.place) = (gone.version.next(), east(500));
+    stage.versions.insert(label, gone.version);
+    gone.data = gone.data.with_parent(None);
+    stage.view.remove(key, Observation::of(Some(&gone)), stage.source.stamp);
+    stage.put(bus, east(301));
+    let group = Some(Bounds { place: east(301), size_mm: 1_800, radius_mm: 200_000 });
+    stage.view.hear(ObjectId(bus), Emitted { group, ..event(&stage, bus, 10, 1) }, false);
+    stage.insert(gone);
+    stage.put(label, east(250));
+    hang(&mut stage, cargo, label, -150_000);
+
+    let story = story_of_a_step(&mut stage, &mut client);
+    assert!(story.starts_with(&[(label, None), (bus, Some(2))]), "{story:?}");
+    assert!(story.contains(&(bus, Some(0))), "{story:?}");
+    assert_eq!(client.ids(), [AVATAR, BELL, cargo, label]);
+}
+
 pub fn hang(stage: &mut Stage, id: u64, parent: u64, x_mm: i32) {
     stage.edit(id, |it| {
         it.pose.place = Offset::new(x_mm, 0, 0).into();
