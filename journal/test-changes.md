@@ -1351,3 +1351,25 @@ Nobody else has read these yet.
 | The checker and the audit remember a viewer's last three frames, and not its last three different places ([W233](bugs/w233-an-event-from-three-frames-ago.md)) | | An event that needs a move from longer ago |
 
 `2000022003401 --links internet` has left the known failures, and must pass.
+
+## The eight changes that asked less, read again
+
+A model that had written none of them read [the eight](#changes-that-ask-less), and the checkers' changes in ed7a1f64, cdec1742, 03adcf06 and a2808a92.
+
+| change | now |
+| --- | --- |
+| The view benchmark's witness skipped a set that was still entering | **Mended.** Such a set may lack objects, but what it holds must be visible and current, and it must be whole within 1 s |
+| The hot spot's viewers came over 100 s | As strict for today's rule. `a_hot_spot_that_fills_in_ten_seconds…` has the quick load with fronts that get busier, and bounds its moves |
+| Servers that are behind were enlisted | Mended in a92d4438, with `servers_that_are_behind_are_not_asked` |
+| No story had a wrong rating | **Mended.** Three concerts on 12 servers keep every deadline with seats that are a third too high. The batch of neighbours stays scaled, which is the true model |
+| A simulated host goes first at once | **Still kinder** than a real server, by one piece of another thread's work in each turn |
+| `UNKNOWN_ID` for a halt after a recovery | Narrowed as asked: a later login counts, and so does any before the first recovery has begun. It is **still believed** for an id that was restored with its login, where it would be false |
+| `WRONG_VERSION` for a change that expects 0 | **Gone.** It had excused [a bug](bugs/w231-a-payment-gives-an-id-a-version.md), so the checker is as strict as at first |
+| A vehicle goes back in the version of a detachment | Narrowed as asked, to a change that names no parent. The guide promises that case |
+
+| change to a checker | verdict |
+| --- | --- |
+| Another avatar's private properties are never a player's own (ed7a1f64) | Stricter |
+| The restored state is told by its fingerprint (cdec1742), and a loss by its `lost` line (03adcf06) | Both replace a guess by what the history says |
+| A refused change during a recovery may have written its private values (cdec1742) | **Wider than the first reading found.** Other fields have that excuse only for an id that a recovery has touched, and private values have it for every id. A private change leaves no `commit` line, so the history can't yet say more |
+| a2808a92 | It only follows new fields |
