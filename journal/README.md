@@ -39,6 +39,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Groups in a census](census-of-groups.md) | Doubtful records stay in their groups, and only verdicts travel. | the old design fails a random test that the new one passes; one rival argued |
 | [Private properties](private-properties.md) | They are no part of the state that viewers are sent, and take no version. Also conditions and locks. | argued; planted leaks are caught |
 | [Deals](deals.md) | A trade is pledged in each record, and decided in one. The servers run it, and no SDK does. | measured; the rivals were argued |
+| [A journal of edits](edits.md) | A region lists what each step has done to its records, in its own state. A cursor is a stamp and a number. | measured; the rivals were argued |
 | [Stored formats](stored-formats.md) | Old log entries are replayed by a frozen copy of the old rules. | argued |
 | [An export of one instant](one-instant.md) | Owners pause for one round trip, and mark their regions. | three rivals argued; the choice is tested |
 | [Restoring an area](restoring-an-area.md) | A region deletes a group only if that still stands in the area. | argued; the choice is measured |
@@ -78,7 +79,8 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Smooth motion](smooth-motion.md) | A glide keeps the pace of its object's versions. | modelled |
 | [Pacing](pacing.md) | A client reports the frames that its game has taken. | measured, one run each |
 | [Merging at the writer](merging-at-the-writer.md) | Without credit, an SDK keeps only each object's newest move. | measured in small, invalid runs |
-| [Rounds](rounds.md) | A slow server does one bounded round at a time, with its host first and handshakes last. | simulated, and measured in single runs |
+| [Rounds](rounds.md) | A slow server does one bounded round at a time, with handshakes last. | simulated, and measured in single runs |
+| [Stolen CPU](stolen-cpu.md) | A host measures what it is denied, and a server that lags for that gives its work away. The host no longer goes first. | simulated, with four rivals |
 | [The first seconds of a squeeze](sudden-squeezes.md) | Views write no frames for a front that has not come back, and clients are warned at once. | simulated |
 | [Hiccups and late steps](late-steps.md) | Two faults were fixed, but distant players have lost 10 ms of slack. | measured |
 | [A rush of logins](rush-of-logins.md) | Handshakes take spare time, and don't count as load. | measured |
@@ -87,6 +89,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The engine's cost](the-engines-cost.md) | Nine small changes take a tenth off a crowd's frame. The rest is spread thin. | measured, on a busy machine |
 | [A second look at the engine](the-engines-second-look.md) | Where a frame goes, stage by stage. Another 5 to 7% comes off, and no cut halves it. | measured, on a busy machine |
 | [The start of motion](the-start-of-motion.md) | The promise has a crowd sent every change until it has made 15,000. The rest of the leap is smaller. | measured, on a busy machine |
+| [The owner's thread](the-owners-thread.md) | Light records' moves are not appraised, and a move looks only at the mirrors near its cell. | measured |
 | [The concert at the edge](the-concert-at-the-edge.md) | Where a crowd's time goes, and how many fans one machine holds. | measured, mostly in single runs |
 | [No cliff](no-cliff.md) | Pools borrow threads only from spare cores, and late steps stay short. | argued; the choice is measured |
 | [Handing frames over](hand-over.md) | Frames go to the front as they are written. | simulated |
@@ -170,6 +173,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [A quarter of the world on separate machines](packets-on-separate-machines.md) | Pings tell when a network is full, and bots can run beside their servers. One run in seven was valid. | measured |
 | [A bench for the whole world](benching-the-whole-world.md) | The checker and the conductor each fit one small machine. | argued; the choice is measured |
 | [The whole world on separate machines](full-size.md) | Both tries missed. They found a crash, starved links, and a team that grew without bound. A real loss of power lost nothing. | measured |
+| [Why the full-size city moved its views](the-city-at-rest.md) | The coordinator moved regions onto small machines, which took that for a rush. A rush now goes by avatars, and the coordinator by seats. | inferred from one run, and simulated |
 | [Where the time goes at full size](where-the-time-goes.md) | The city is late through a tail of slow machines, whose work moves too late. The concert is late throughout. Nothing was lost. | measured |
 | [A rig for machines that carry few packets](the-rig.md) | Bots' packets cross in batches with a fixed delay, crowds have machines of their own, and the bench seats the machines itself. | measured |
 | [Cheaper bots](cheaper-bots.md) | They take about 80% of the CPU that they did, against a goal of 65%. Most of the rest is the kernel's. | measured |

@@ -1362,7 +1362,7 @@ A model that had written none of them read [the eight](#changes-that-ask-less), 
 | The hot spot's viewers came over 100 s | As strict for today's rule. `a_hot_spot_that_fills_in_ten_seconds…` has the quick load with fronts that get busier, and bounds its moves |
 | Servers that are behind were enlisted | Mended in a92d4438, with `servers_that_are_behind_are_not_asked` |
 | No story had a wrong rating | **Mended.** Three concerts on 12 servers keep every deadline with seats that are a third too high. The batch of neighbours stays scaled, which is the true model |
-| A simulated host goes first at once | **Still kinder** than a real server, by one piece of another thread's work in each turn |
+| A simulated host goes first at once | Gone. Since 74f356b2 neither a server nor the simulator puts its host first |
 | `UNKNOWN_ID` for a halt after a recovery | Narrowed as asked: a later login counts, and so does any before the first recovery has begun. It is **still believed** for an id that was restored with its login, where it would be false |
 | `WRONG_VERSION` for a change that expects 0 | **Gone.** It had excused [a bug](bugs/w231-a-payment-gives-an-id-a-version.md), so the checker is as strict as at first |
 | A vehicle goes back in the version of a detachment | Narrowed as asked, to a change that names no parent. The guide promises that case |

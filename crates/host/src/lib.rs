@@ -8,6 +8,7 @@
 
 mod commit_watch;
 mod courier;
+mod cpu_watch;
 mod cuts;
 mod disk_watch;
 mod drafts;
@@ -29,6 +30,7 @@ mod succession;
 mod verdict;
 mod wall_clocks;
 
+pub use cpu_watch::CpuTime;
 pub use expiry::{RollCall, RollCallAnswer};
 pub use host::{Config, Host, HostCounters, search::Search};
 pub use message::{ForFront, ForHost, Instruction, Message, News, Peers, ToFront, ToHost};

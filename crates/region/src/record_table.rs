@@ -12,9 +12,11 @@ use crate::{
     IdTable,
     cut::Mark,
     effort::Effort,
+    light_records::LightRecords,
     paged_list::PagedList,
     record::Record,
     snapshot::{PART_RECORDS, PartialSnapshot, Tail},
+    touched::{Likeness, Touched},
 };
 
 pub(crate) type Records = PagedList<(ObjectId, Record)>;
@@ -29,7 +31,11 @@ pub(crate) struct RecordTable {
     snapshot: Option<Box<PartialSnapshot>>,
     /// The same goes for these.
     marks: Vec<Mark>,
+    /// Present while the region keeps a journal.
+    touched: Option<Box<Touched>>,
     effort: Effort,
+    /// A record leaves this whenever it may be changed or moved.
+    light: LightRecords,
 }
 
 /// An index into the records, plus one. That lets the table mark its empty slots in no more room.
@@ -76,18 +82,22 @@ impl RecordTable {
         let position = self.positions.remove(id)?;
         self.keep(position.index()..position.index() + 1);
         self.keep(self.records.len() - 1..self.records.len());
+        self.light.remove(position.index());
         let (_, record) = self.records.swap_remove(position.index());
+        self.touched.iter_mut().for_each(|it| it.note_removal(id, &record));
         if let Some(&(moved, _)) = self.records.get(position.index()) {
             self.positions.insert(moved, position);
         }
         Some(record)
     }
 
-    /// This also gives back memory that is no longer needed.
+    /// This also gives back memory that is no longer needed. No journal hears of it, so it must change no object.
     pub fn retain(&mut self, mut is_kept: impl FnMut(ObjectId, &mut Record) -> bool) {
         self.effort.add_visits(self.records.len());
         for at in (0..self.records.len()).rev() {
-            if !is_kept(self.records[at].0, self.change(at)) {
+            self.keep(at..at + 1);
+            self.light.remove(at);
+            if !is_kept(self.records[at].0, &mut self.records[at].1) {
                 self.remove(self.records[at].0);
             }
         }
@@ -115,6 +125,20 @@ impl RecordTable {
         self.effort
             .add_encodings(self.records.len().min(PART_RECORDS), snapshot.size_bytes() - before);
         self.snapshot.take_if(|_| is_whole).map(|it| it.into_bytes())
+    }
+
+    /// Sets whether it notes which records are [`Touched`].
+    pub fn watch(&mut self, is_on: bool) {
+        self.touched = is_on.then(|| self.touched.take().unwrap_or_default());
+    }
+
+    pub fn note_stand_ins(&mut self, ids: &[ObjectId]) {
+        self.touched.iter_mut().for_each(|it| it.note_stand_ins(ids));
+    }
+
+    pub fn pop_touched(&mut self) -> Option<(ObjectId, [Likeness; 2])> {
+        let Self { touched, positions, records, .. } = self;
+        touched.as_mut()?.pop(|id| Some(&records[positions.get(id)?.index()].1))
     }
 
     pub fn marks_mut(&mut self) -> &mut Vec<Mark> {
@@ -153,6 +177,19 @@ impl RecordTable {
         record.body.iter().for_each(|body| prefetch(body.data.extras()));
     }
 
+    /// Whether `id` was [noted](Self::note_light) as light, and hasn't been changed since. It reads no record.
+    #[inline]
+    pub fn is_known_light(&self, id: ObjectId) -> bool {
+        self.positions.get(id).is_some_and(|it| self.light.has(it.index()))
+    }
+
+    #[inline]
+    pub fn note_light(&self, id: ObjectId) {
+        if let Some(at) = self.find(id) {
+            self.light.insert(at);
+        }
+    }
+
     /// A hint that `id` is about to be looked up many times.
     #[inline]
     pub fn focus_on(&mut self, id: ObjectId) {
@@ -162,7 +199,12 @@ impl RecordTable {
     #[inline]
     fn change(&mut self, at: usize) -> &mut Record {
         self.keep(at..at + 1);
-        &mut self.records[at].1
+        self.light.remove(at);
+        let (id, record) = &mut self.records[at];
+        if let Some(touched) = &mut self.touched {
+            touched.note(*id, record);
+        }
+        record
     }
 
     #[inline]
@@ -188,6 +230,7 @@ impl RecordTable {
 
     fn push(&mut self, id: ObjectId, record: Record) -> usize {
         self.positions.insert(id, Position::new(self.records.len()));
+        self.light.remove(self.records.len());
         self.records.push((id, record));
         self.records.len() - 1
     }

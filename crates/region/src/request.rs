@@ -93,9 +93,18 @@ pub enum Operation {
     StepRuling(Box<RulingStep>),
     /// Take one step of a deal.
     Deal(Box<crate::DealStep>),
+    /// Read the region's journal, or set its size.
+    Journal(meridian_world::JournalRequest),
 }
 
 impl Operation {
+    /// Its object, if it is a plain move.
+    #[inline]
+    pub(crate) fn plainly_moved(&self) -> Option<ObjectId> {
+        let Self::Change(it) = self else { return None };
+        it.plain_move().map(|_| it.change.id)
+    }
+
     /// The parcel or ban that it would put in force.
     #[inline]
     pub fn ruling(&self) -> Option<&Ruling> {
@@ -116,7 +125,7 @@ impl Operation {
             Self::Touch(id) | Self::Read(id) | Self::ReadWithRevocations(id) => Some(*id),
             Self::Locate(id) | Self::Summon { id, .. } => Some(*id),
             Self::Deal(step) => Some(step.subject()),
-            Self::Scan | Self::ContinueScan(_) | Self::Cut(_) => None,
+            Self::Scan | Self::ContinueScan(_) | Self::Cut(_) | Self::Journal(_) => None,
             Self::Rule(..) | Self::StepRuling(_) | Self::ReadBans(_) => None,
         }
     }
@@ -211,17 +220,28 @@ impl Submission {
         self.change.plain_move().filter(|_| self.proviso.is_none())
     }
 
+    #[inline(always)]
     fn is_avatars_move(&self) -> bool {
         self.as_avatar && self.plain_move().is_some()
+    }
+
+    /// All that [`Self::fits`] asks of one that has a [short form](crate::short_move).
+    #[inline(always)]
+    pub(crate) fn fits_as_a_plain_move(&self, land: &Land) -> bool {
+        self.change.validate_pose(land).is_ok() && self.says_enough()
+    }
+
+    #[inline(always)]
+    fn says_enough(&self) -> bool {
+        !matches!(self.asker, Asker::Avatar(_)) || self.is_avatars_move()
     }
 
     pub(crate) fn fits(&self, land: &Land) -> bool {
         let is_astray =
             matches!(self.lead, Lead::In(region) | Lead::InOrBeyond(region) if !land.has(region));
-        let says_enough = !matches!(self.asker, Asker::Avatar(_)) || self.is_avatars_move();
         let is_suited =
             self.proviso.iter().all(|it| it.suits(&self.change.edit) && it.validate().is_ok());
-        self.change.validate(land).is_ok() && !is_astray && says_enough && is_suited
+        self.change.validate(land).is_ok() && !is_astray && self.says_enough() && is_suited
     }
 }
 

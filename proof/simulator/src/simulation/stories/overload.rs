@@ -15,7 +15,11 @@ fn throttled_cities(servers: &[usize], percent: u32) -> Vec<Scenario> {
     cities_of_size(SERVERS, servers, percent).take(3).collect()
 }
 
-fn cities_of_size(size: usize, servers: &[usize], percent: u32) -> impl Iterator<Item = Scenario> {
+pub(super) fn cities_of_size(
+    size: usize,
+    servers: &[usize],
+    percent: u32,
+) -> impl Iterator<Item = Scenario> {
     let fits = move |it: &Scenario| {
         let lasts = |span: &std::ops::Range<Moment>| span.end - span.start >= LENGTH;
         it.machines.len() == size && it.faults.first().is_some_and(|(span, _)| lasts(span))
@@ -60,7 +64,6 @@ fn nor_while_they_have_a_thirtieth() {
     assert!(pause_ms <= 5000.0, "near objects paused for {pause_ms} ms");
 }
 
-/// Some still don't, which the next test shows.
 #[test]
 fn at_a_fiftieth_most_cities_get_away_from_them_before_they_recover() {
     let cities = cities_of_size(6, &[0, 1], 2).take(8);
@@ -70,10 +73,9 @@ fn at_a_fiftieth_most_cities_get_away_from_them_before_they_recover() {
 }
 
 #[test]
-#[should_panic(expected = "known issue D3")]
 fn near_objects_keep_moving_while_two_servers_of_a_region_are_very_slow() {
     let pause_ms = longest_pause_ms(throttled_cities(&[0, 1], 2));
-    assert!(pause_ms <= 5000.0, "known issue D3: near objects paused for {pause_ms} ms");
+    assert!(pause_ms <= 5000.0, "near objects paused for {pause_ms} ms");
 }
 
 #[test]
