@@ -1373,3 +1373,12 @@ A model that had written none of them read [the eight](#changes-that-ask-less), 
 | The restored state is told by its fingerprint (cdec1742), and a loss by its `lost` line (03adcf06) | Both replace a guess by what the history says |
 | A refused change during a recovery may have written its private values (cdec1742) | **Wider than the first reading found.** Other fields have that excuse only for an id that a recovery has touched, and private values have it for every id. A private change leaves no `commit` line, so the history can't yet say more |
 | a2808a92 | It only follows new fields |
+
+## Two false alarms that are left
+
+Both were traced in recorded histories, and both also fail at 27aba636. The checker has not been mended, so the seeds are in no list yet.
+
+| seed | what the servers did | what the checker lacks |
+| --- | --- | --- |
+| `7601079 --rules --economy` | A buyer's change of layer left a vehicle's driver behind, so the vehicle went back to just where it was found, as promised | `check_parking` takes that version for a drive by the buyer. It should pass over a version whose step is `PutBack` |
+| `350000273 --hostile --economy` | A saved place took version 1 and a login version 2, at that place. The first answer came after a forced recovery, with a version that had leapt | That answer is blurred, and the login is then numbered as the id's first version |
