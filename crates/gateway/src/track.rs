@@ -184,8 +184,11 @@ impl Pending {
 
     /// Whether it is a read or a scan.
     pub(crate) fn is_read(&self) -> bool {
-        use Operation::{Cut, Journal, Read, ReadWithRevocations, Scan};
-        matches!(self.operation, Read(_) | ReadWithRevocations(_) | Scan | Cut(_) | Journal(_))
+        use Operation::{Cut, Find, Journal, Read, ReadWithRevocations, Scan};
+        matches!(
+            self.operation,
+            Read(_) | ReadWithRevocations(_) | Scan | Cut(_) | Find(_) | Journal(_)
+        )
     }
 
     pub(crate) fn is_creation(&self) -> bool {

@@ -95,6 +95,8 @@ pub enum Operation {
     Deal(Box<crate::DealStep>),
     /// Read the region's journal, or set its size.
     Journal(meridian_world::JournalRequest),
+    /// Take one step of a find.
+    Find(Box<crate::FindStep>),
 }
 
 impl Operation {
@@ -125,7 +127,11 @@ impl Operation {
             Self::Touch(id) | Self::Read(id) | Self::ReadWithRevocations(id) => Some(*id),
             Self::Locate(id) | Self::Summon { id, .. } => Some(*id),
             Self::Deal(step) => Some(step.subject()),
-            Self::Scan | Self::ContinueScan(_) | Self::Cut(_) | Self::Journal(_) => None,
+            Self::Scan
+            | Self::ContinueScan(_)
+            | Self::Cut(_)
+            | Self::Find(_)
+            | Self::Journal(_) => None,
             Self::Rule(..) | Self::StepRuling(_) | Self::ReadBans(_) => None,
         }
     }

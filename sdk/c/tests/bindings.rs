@@ -28,7 +28,16 @@ fn the_declarations_for_csharp_are_current() {
     let folder = tempfile::tempdir().unwrap();
     let file = folder.path().join("Native.g.cs");
     let modules = [
-        "api", "change", "events", "glide", "journal", "options", "rules", "status", "talk",
+        "api",
+        "change",
+        "events",
+        "glide",
+        "instances",
+        "journal",
+        "options",
+        "rules",
+        "status",
+        "talk",
         "values",
     ];
     let builder = csbindgen::Builder::default()
@@ -40,6 +49,7 @@ fn the_declarations_for_csharp_are_current() {
             "ObjectFlag",
             "ReservedField",
             "MovementFlag",
+            "FilterField",
         ])
         .csharp_dll_name("meridian_c")
         .csharp_dll_name_if("UNITY_IOS && !UNITY_EDITOR", "__Internal")
@@ -54,7 +64,7 @@ fn the_declarations_for_csharp_are_current() {
             "Bytes" | "Change" | "Event" | "Object" | "Options" | "Property" | "Scan" | "World" => {
                 format!("Native{name}")
             }
-            "Garment" | "JournalEntry" | "Movement" | "Reserved" | "Rules" => {
+            "Filter" | "Garment" | "JournalEntry" | "Movement" | "Reserved" | "Rules" => {
                 format!("Native{name}")
             }
             // Unity has a type of that name.

@@ -17,6 +17,7 @@ export {
   UnreachableError,
 } from "./errors.js";
 export type { ClientEvents } from "./events.js";
+export type { Filter } from "./finds.js";
 export { Interpolator, type InterpolatorOptions } from "./interpolator.js";
 export type { JournalEdit, JournalEntry, JournalGap } from "./journal-entries.js";
 export type { Options } from "./options.js";

@@ -1,20 +1,22 @@
 //! One turn of a [list](crate::updates::lists) for a whole row: pieces of symbols, each with the seats that get it.
 
-use meridian_index::{Seat, Seats, Sieve};
-use meridian_protocol::frame::{Piece, Turns};
+use meridian_index::{Instructions, Seat, Seats, Sieve, accelerated};
+use meridian_protocol::frame::{Piece, Trays, Turns};
 
 /// A [`Pen`] may speak of so many objects.
 pub(crate) const BATCH: usize = 32;
 /// Each may need a change, an insertion and a removal.
 const ROOM: usize = (BATCH * (2 * Piece::MOST + 1)).next_power_of_two();
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Script {
     list: u8,
     /// The first so many of both are in use.
     pieces: Vec<Piece>,
     seats: Vec<Seats>,
     written: Written,
+    /// Both again, once it is sealed, as frames read them.
+    trays: Trays,
     sieve: Sieve,
     /// The seats that must empty their lists first.
     restarters: Seats,
@@ -36,6 +38,14 @@ pub(crate) struct Pen<'a> {
     written: Written,
 }
 
+impl Default for Script {
+    fn default() -> Self {
+        let (list, pieces, seats, written, sieve, restarters) = Default::default();
+        let trays = Trays::new(Instructions::Avx512.are_allowed());
+        Self { list, pieces, seats, written, trays, sieve, restarters }
+    }
+}
+
 impl Script {
     pub fn begin(&mut self, list: u8) {
         (self.list, self.written) = (list, Written::default());
@@ -43,7 +53,7 @@ impl Script {
 
     /// Has `write` speak of a batch of objects.
     #[inline(always)]
-    pub fn add(&mut self, write: impl FnOnce(&mut Pen)) {
+    pub fn add<T>(&mut self, write: impl FnOnce(&mut Pen) -> T) -> T {
         let start = self.written.pieces;
         if self.pieces.len() < start + ROOM + Piece::MOST {
             self.pieces.resize(start + 2 * ROOM, Piece::NONE);
@@ -54,8 +64,9 @@ impl Script {
             seats: self.seats[start..].first_chunk_mut().expect("there is room"),
             written: Written { pieces: 0, ..self.written },
         };
-        write(&mut pen);
+        let result = write(&mut pen);
         self.written = Written { pieces: start + pen.written.pieces, ..pen.written };
+        result
     }
 
     /// No more pieces will be added. Returns the seats that get it, of which all but the `followers` start again.
@@ -64,6 +75,10 @@ impl Script {
         let padded = pieces.next_multiple_of(Sieve::CHUNK);
         self.seats[std::mem::replace(pieces, padded)..padded].fill(0);
         self.sieve.fill(&self.seats[..padded], audience);
+        accelerated(
+            #[inline(always)]
+            || self.trays.fill(self.pieces[..padded].as_chunks().0),
+        );
         self.restarters = audience & !followers;
         audience
     }
@@ -77,11 +92,11 @@ impl Script {
     }
 
     /// Appends one seat's turn, if it has one.
-    #[inline]
+    #[inline(always)]
     pub fn write(&self, seat: Seat, turns: &mut Turns, room: &mut Vec<Piece>) {
         if self.is_for(seat) {
             turns.begin(self.list, self.restarters >> seat & 1 == 1);
-            turns.extend(self.sieve.select(seat, &self.pieces[..self.written.pieces], room));
+            turns.pick(self.sieve.of(seat), &self.trays, room);
             turns.end();
         }
     }
@@ -96,10 +111,19 @@ pub(crate) enum Pieces<'a, const FEW: usize> {
 }
 
 impl Pen<'_> {
+    /// Has `write` use a copy of it. So the pen itself can stay in registers, though `write` is not inlined.
+    #[inline(always)]
+    pub fn lend<T>(&mut self, write: impl FnOnce(&mut Pen) -> T) -> T {
+        let mut copy = Pen { pieces: self.pieces, seats: self.seats, written: self.written };
+        let result = write(&mut copy);
+        self.written = copy.written;
+        result
+    }
+
     /// Takes these seats' next entry on to its symbol, which may be one for no change.
     #[inline(always)]
     pub fn carry_on(&mut self, seats: Seats, symbol: Pieces<2>, is_change: bool) {
-        self.written.audience |= seats * Seats::from(is_change);
+        self.written.audience |= std::hint::select_unpredictable(is_change, seats, 0);
         self.push(seats, symbol);
     }
 
