@@ -216,3 +216,20 @@ Ten went and five came. What has changed more is how many of them decide anythin
 the steps' spacing, news, handshakes, and how many beats a step serves. Counted as one, they would leave 26.
 
 The merged choice of a leader goes by how busy hosts are, where followers once timed their own batches. **It has not been measured on a crowd's failover**, which the paces were made for, and the simulator's batches were too small to have one.
+
+## With the measure of stolen CPU
+
+**There are 32, and the goal of 20 is still missed.** [The host no longer goes first](stolen-cpu.md), and a slow front's steps are no longer spaced out. A suspect host's dropping of entries joins the row of its proposing none.
+
+f8e63046 has the switches. Each cell has the mean pause of twelve simulated cities in seconds, or of six for the crash.
+
+| switched off | all at 12% | two at 2% | all at 20%, and a crash |
+| --- | --- | --- | --- |
+| nothing | 4.2 | 3.4 | 6.9 |
+| **Steps that are further apart** | 4.3 | 3.4 | 6.8 |
+| Putting handshakes off | **5.3** | 3.3 | 7.5 |
+| Gathering packets for a stalled host | 4.3 | **3.8** | 7.1 |
+| News that waits for a frame | 4.5 | 3.4 | **7.7** |
+| One beat after a slow step of the views | 4.4 | 3.4 | 6.9 |
+
+Only the first went. Without it, one of the 300 seeds from `14100000 --overload` failed: 14100111, with all servers at 12%, paused for 7.8 s. In one pair of the check's `squeezed`, the longest pauses were 11.1 and 20.8 s with it, and 7.9 and 21.4 without.

@@ -29,9 +29,10 @@ The simulator now has `Fault::Steal`, which slows each thread by itself, and its
 
 **A server that lags is slow** if all this holds for half a second:
 
-- Its load is 100 or more. It must be 150, unless some peer that is at ease uses more CPU than it gets.
+- Its load is 100 or more. It must be 150 if no peer that is at ease uses more CPU than it gets, or once one server in eleven rests.
 - It uses under three quarters of the cores that it started with, so it isn't waiting for itself.
-- Over two thirds of its peers are *at ease*: on time, on machines that are a third quicker.
+- Over two thirds of its peers are *at ease*: under a load of 66, on machines that are a third quicker. For a member of a crowd's team, only that team counts.
+  Once its own load is 250, any peer under 100 will do.
 
 It then gives all its work away, as before. Its seats don't shrink: its regions' commits would still wait for it, and that would be one more loop. A crowd's helper is no exception, and leaves its team as a dead one does.
 
@@ -63,6 +64,9 @@ The last row is better, and was not kept: it is a loop, and it stops a server's 
 - **Asking that the server use less CPU than it once did.** That was to tell a robbed machine from a full one. But only the busiest thread falls behind, and the others use as much as ever. Five of six servers at 35% were never found.
 - **A bare majority of peers at ease.** When all four servers lacked a tenth of their CPU, the least busy still kept up, and the busiest gave them work that they had no room for. States were 740 ms old at p99.9, against a limit of 500.
   Two thirds made that 590. The higher load for the busiest server mended the story, though in 3 of 15 such cities one server still rests, at a cost of up to 1 s.
+- **Counting any peer that was on time as at ease** (74f356b2). In a concert on 28 servers of separate machines, five were found slow that had lost nothing to their hypervisors. Their five cores were full of their own threads and their bots, at loads of 100 to 200.
+  Each gave all its 1,300 views to a team whose loads were 60 to 80. Now those who would get the work must have room. By that run's mean loads, half of the team had, so the five would stay unless they reached 250. **That has not been run on such machines.**
+  In the full-size city's samples, 42 of 256 servers reached a load of 100 and 12 reached 150, which is why the bar rises once many rest.
 
 ## On real processes
 
@@ -75,3 +79,26 @@ These are single runs of development builds, each on eight cores beside the othe
 | 0.7 | 86,744; none | 44; all |
 | 0.5 | 155,117; none | 404; all |
 | 0.25 | 34,851; all | 0; all |
+
+On an idle machine of 32 cores, nobody was found slow in three concerts of 18,000 fans on eight servers, of which two were late, nor in twelve cities of 16 servers with hiccups.
+
+The check of promises ran once for each cell, on four quiet cores. Each has the longest pause of a near object in seconds, and how many were over 5 s. The right is 8bb9df33, which has other changes too.
+
+| fault | 27aba636 | after |
+| --- | --- | --- |
+| `squeezetwo60`: two servers of five among 60 busy loops | 5.6; 104 | **under 5**. Frames paused for 3.6 |
+| `squeezeone12` | | under 5. A set paused for 2.8, and frames for 1.4 |
+| `crawl+kill10`: a crawling disk, and a kill | under 5 | under 5 |
+| `pinch20`: all five on one core with 6 busy loops | 11.2; 375 | 11.1; 13 |
+| `stutter15`: all five, stopped again and again | 13.8; 365 | 12.0; 172 |
+| `squeeze20`: all five on one core with 60 | 20.6; 1,035 | 20.8; 1,307 |
+
+On a machine with a load average of 70, `squeezetwo60` paused for 35 s, since the other three servers were overloaded too.
+
+## Left
+
+- **All servers short of CPU** is hardly better. The worst pauses that we traced were of attachments, and of a viewer that was changing regions. An attachment's visit must end within 2 s by stamps, which an overload doesn't stretch.
+- **A crash in a deep squeeze.** Each of three survivors has 86 ms of CPU a second. The dead server's connections, views and mirror cost about 1 s, which is 4 s of all their time, if it were spread evenly.
+- **A server that lags a little gives away all or nothing.** One that stays misses deadlines.
+- With two or three of nine simulated servers robbed at once, the last was found after 1.7 to 4.7 s.
+- A robbed server comes back after 30 s whether or not its machine is well, and a relapse costs its viewers another 2 s.

@@ -571,7 +571,8 @@ impl Host {
         let load = self.lateness.load(self.timeouts.real_now());
         let misses_a_newcomer = self.misses_a_newcomer();
         let gauges = (&self.lateness, &mut self.disk_watch);
-        self.verdict.review((self.now, load), gauges, &self.mesh, misses_a_newcomer);
+        let is_in_a_team = !self.presence.parts.is_empty();
+        self.verdict.review((self.now, load), gauges, &self.mesh, misses_a_newcomer, is_in_a_team);
         let health = self.health();
         let millis = |span: Duration| span.as_millis().try_into().unwrap_or(u16::MAX);
         let own = Presence {

@@ -13,7 +13,7 @@
 
 use std::time::Duration;
 
-use meridian_mesh::{Health, Load, Mesh, Outlier, Presence, Waiting};
+use meridian_mesh::{Condition, Health, Load, Mesh, Outlier, Presence, Waiting};
 use meridian_world::{Cause, Moment, timing};
 
 use crate::{Message, disk_watch::DiskWatch, lateness::Lateness};
@@ -60,6 +60,7 @@ impl Verdict {
         (lateness, disk): (&Lateness, &mut DiskWatch),
         mesh: &Mesh<Message>,
         misses_a_newcomer: bool,
+        is_in_a_team: bool,
     ) {
         disk.review(mesh.close().map(|said| Duration::from_millis(said.write_ms.into())));
         let is_resting_far = |it: &&Presence| {
@@ -90,7 +91,9 @@ impl Verdict {
             }
             None => (load, waiting),
         };
-        self.outlier.review(now, (own.0, lateness.cpu(), own.1), mesh.heard());
+        let condition =
+            Condition { load: own.0, supply: lateness.cpu(), waiting: own.1, is_in_a_team };
+        self.outlier.review(now, condition, mesh.heard());
         self.waits_for_cpu = matches!(waiting, Some(Waiting::Cpu(_)));
         let cause = defect
             .map(Waiting::cause)

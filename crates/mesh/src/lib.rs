@@ -4,6 +4,7 @@
 
 mod announcements;
 mod backlog;
+mod comparison;
 mod counts;
 mod detector;
 mod duplicates;
@@ -19,11 +20,12 @@ mod seating;
 mod server_set;
 mod supply;
 
+pub use comparison::{Condition, Waiting};
 pub use counts::{PacketCounts, PacketKind};
 pub use duplicates::{Arrival, DuplicateFilter};
 pub use load::{BusyMeter, Load, LoadMeter, OverrunMeter, Room};
 pub use mesh::{LinkEvent, Mail, Mesh};
-pub use outlier::{Outlier, Waiting};
+pub use outlier::Outlier;
 pub use pacemaker::Pacemaker;
 pub use packet::{Envelope, Packet, Payload};
 pub use presence::{Health, Presence, WallClock};

@@ -8,17 +8,15 @@
 
 use std::time::Duration;
 
-use meridian_world::{Cause, Moment, timing};
+use meridian_world::{Moment, timing};
 
-use crate::{Load, Presence, Supply};
+use crate::{Condition, Load, Presence, comparison::Comparison};
 
 /// It must stand out at so many heartbeats in a row. If its peers have all become slow too, that
 /// gives them time to say so, however slow the heartbeats are.
 const HEARTBEATS_TO_CONFIRM: u32 = 3;
 /// A server that only lags must stand out for this long without a break. A pause is forgotten sooner.
 const LAG_TO_CONFIRM: Duration = timing::LOAD_MEMORY;
-/// A peer that gets over so many times as much CPU is better off, however much it has to do.
-const FAR_MORE_CPU: u16 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
@@ -29,95 +27,6 @@ enum State {
     Resting {
         until: Moment,
     },
-}
-
-/// What a machine is kept waiting for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Waiting {
-    /// It gets only so much CPU.
-    Cpu(Supply),
-    /// Its disk is slow, and nothing else is.
-    Disk,
-    /// Its round trips are long, though its host is attentive.
-    Network,
-}
-
-impl Waiting {
-    /// The same, for an operator.
-    pub fn cause(self) -> Cause {
-        match self {
-            Self::Cpu(_) => Cause::Cpu,
-            Self::Disk => Cause::Disk,
-            Self::Network => Cause::Network,
-        }
-    }
-}
-
-/// How many of a server's peers are in each condition.
-#[derive(Default)]
-struct Comparison {
-    working: usize,
-    resting: usize,
-    /// Those that are behind, or would be with more to do, since they too are kept from their CPUs.
-    behind: usize,
-    overloaded: usize,
-    /// Those that keep up, and have more of what this server waits for. One that keeps up because
-    /// it has little to do may be just as short.
-    faster: usize,
-    /// Those that have time to spare, on machines that withhold far less of their CPU.
-    at_ease: usize,
-    /// Whether one of those uses more CPU than this server gets.
-    is_ease_proven: bool,
-}
-
-impl Comparison {
-    fn new<'a>(
-        (own, supply): (Load, Supply),
-        waiting: Option<Waiting>,
-        peers: impl Iterator<Item = &'a Presence>,
-    ) -> Self {
-        let mut counts = Self::default();
-        for peer in peers {
-            let Some(load) = peer.working_load() else {
-                counts.resting += 1;
-                continue;
-            };
-            let cpu = if let Some(Waiting::Cpu(own)) = waiting { Some(own) } else { None };
-            let has_more = cpu.is_none_or(|own| peer.cpu.millicores > own.millicores);
-            counts.working += 1;
-            let is_at_ease = load < Load::FULL && peer.cpu.is_quicker_than(supply);
-            counts.at_ease += usize::from(is_at_ease);
-            counts.is_ease_proven |= is_at_ease && peer.cpu.millicores > supply.millicores;
-            // It may be behind only because it has just taken on a slow server's work. But if this
-            // server keeps up, it uses little CPU because it needs little.
-            let has_far_more = |own: Supply| peer.cpu.millicores / FAR_MORE_CPU > own.millicores;
-            if own >= Load::BEHIND && cpu.is_some_and(has_far_more) {
-                counts.faster += 1;
-                continue;
-            }
-            let is_as_short = cpu.is_some_and(|own| !(has_more || peer.cpu.is_quicker_than(own)));
-            let is_behind = load >= Load::BEHIND || peer.is_starved || is_as_short;
-            counts.behind += usize::from(is_behind);
-            counts.overloaded += usize::from(load >= Load::OVERLOADED);
-            counts.faster += usize::from(!is_behind && has_more);
-        }
-        counts
-    }
-
-    /// Whether more are faster than are in trouble, or else none at all is in trouble.
-    fn are_better_off(&self) -> bool {
-        let in_trouble = self.behind + self.resting;
-        self.faster > in_trouble || (in_trouble == 0 && self.working > 0)
-    }
-
-    /// A bare majority is not enough: when all lose a little, those with the least work still keep up.
-    fn are_mostly_at_ease(&self) -> bool {
-        3 * self.at_ease > 2 * (self.working + self.resting)
-    }
-
-    fn are_mostly_overloaded(&self) -> bool {
-        2 * self.overloaded > self.working
-    }
 }
 
 /// One server's judgement of itself.
@@ -175,17 +84,18 @@ impl Outlier {
         self.is_returning = self.is_slow();
     }
 
-    /// Compares this machine's `own` load with those of its `peers`, once a heartbeat.
+    /// Compares this machine's `condition` with those of its `peers`, once a heartbeat.
     ///
-    /// It stands out only if it is `waiting` for something or has a poor `supply` of CPU, rather than working. A crowd
+    /// It stands out only if it is waiting for something or has a poor supply of CPU, rather than working. A crowd
     /// or a rush of logins would overload the next server just as well.
     pub fn review<'a>(
         &mut self,
         now: Moment,
-        (own, supply, waiting): (Load, Supply, Option<Waiting>),
+        condition: Condition,
         peers: impl Iterator<Item = &'a Presence>,
     ) {
-        let peers = Comparison::new((own, supply), waiting, peers);
+        let Condition { load: own, supply, waiting, .. } = condition;
+        let peers = Comparison::new(condition, peers);
         let settles_at = self.settles_at.get_or_insert(now + timing::RECOVERY);
         if peers.are_mostly_overloaded() {
             *settles_at = (now + timing::SETTLING_AFTER_OVERLOAD).max(*settles_at);
@@ -197,9 +107,7 @@ impl Outlier {
         let is_starved = (own >= Load::OVERLOADED || is_still_late) && waiting.is_some();
         let is_settled = now >= *settles_at;
         let stands_out = is_starved && is_settled && peers.are_better_off();
-        // Peers that all use less than it gets may have nothing to spare, so the busiest server bears more.
-        let bearable = if peers.is_ease_proven { Load::FULL } else { Load::BEHIND };
-        let lags = own >= bearable && !supply.is_used_up && peers.are_mostly_at_ease();
+        let lags = own >= peers.bearable_load() && !supply.is_used_up && peers.are_mostly_at_ease();
         self.lags_since = (lags && is_settled).then(|| self.lags_since.unwrap_or(now));
         let has_lagged = self.lags_since.is_some_and(|since| now - since >= LAG_TO_CONFIRM);
         self.is_returning &= self.is_slow();
@@ -233,8 +141,10 @@ impl Outlier {
 
 #[cfg(test)]
 mod tests {
+    use meridian_world::RegionId;
+
     use super::*;
-    use crate::Health;
+    use crate::{CrowdPart, Health, Seats, Supply, Waiting};
 
     const STARVED: Option<Waiting> = Some(Waiting::Cpu(cpu(100, 80)));
     /// A supply that plays no part.
@@ -242,6 +152,10 @@ mod tests {
 
     const fn cpu(millicores: u16, withheld_percent: u16) -> Supply {
         Supply { millicores, withheld: Load(withheld_percent), is_used_up: false }
+    }
+
+    fn condition(load: u16, supply: Supply, waiting: Option<Waiting>) -> Condition {
+        Condition { load: Load(load), supply, waiting, is_in_a_team: false }
     }
 
     /// A peer at this load, which uses 400 thousandths of a core.
@@ -264,7 +178,8 @@ mod tests {
         own: (u16, Option<Waiting>),
         peers: &[Presence],
     ) -> bool {
-        (0..10).for_each(|_| outlier.review(Moment(0), (Load(own.0), AMPLE, own.1), peers.iter()));
+        (0..10)
+            .for_each(|_| outlier.review(Moment(0), condition(own.0, AMPLE, own.1), peers.iter()));
         outlier.is_slow()
     }
 
@@ -278,8 +193,11 @@ mod tests {
         let (mut outlier, mut returns) = (settled(), Vec::new());
         for second in 0..500 {
             let was_slow = outlier.is_slow();
-            let own =
-                if was_slow { (Load(idle_load), AMPLE, None) } else { (Load(900), AMPLE, STARVED) };
+            let own = if was_slow {
+                condition(idle_load, AMPLE, None)
+            } else {
+                condition(900, AMPLE, STARVED)
+            };
             outlier.review(Moment(second * 1_000_000), own, [busy(30)].iter());
             returns.extend((was_slow && !outlier.is_slow()).then_some(second));
         }
@@ -328,7 +246,7 @@ mod tests {
             peers.map(|(load, withheld)| Presence { cpu: cpu(1000, withheld), ..busy(load) });
         let mut outlier = settled();
         (0..50).find(|beat| {
-            outlier.review(Moment(beat * 100_000), (Load(load), supply, None), peers.iter());
+            outlier.review(Moment(beat * 100_000), condition(load, supply, None), peers.iter());
             outlier.is_slow()
         })
     }
@@ -336,7 +254,7 @@ mod tests {
     #[test]
     fn a_server_that_lags_is_slow_if_its_machine_withholds_far_more_than_most() {
         let robbed = cpu(900, 60);
-        assert_eq!(lags_after((110, robbed), [(40, 30), (60, 0), (90, 10)]), Some(5));
+        assert_eq!(lags_after((110, robbed), [(40, 30), (60, 0), (50, 10)]), Some(5));
         assert_eq!(lags_after((90, robbed), [(40, 0); 3]), None, "it is on time");
         assert_eq!(lags_after((200, cpu(1800, 15)), [(40, 0); 3]), None, "it has much to do");
         assert_eq!(
@@ -356,13 +274,48 @@ mod tests {
     }
 
     #[test]
+    fn it_keeps_its_work_until_it_is_overloaded_if_those_who_would_get_that_have_no_room() {
+        let after = |load| lags_after((load, cpu(900, 60)), [(75, 0); 3]);
+        assert_eq!([200, 300].map(after), [None, Some(5)]);
+
+        let idle = Presence { cpu: AMPLE, ..busy(40) };
+        let (region, seats) = (RegionId(0), Seats(0));
+        let part = CrowdPart { region, views: 1, queueing: 0, avatars: None, seats, marks: None };
+        let member = Presence { parts: vec![part], load: Load(75), ..idle.clone() };
+        let peers = [vec![idle; 20], vec![member; 3]].concat();
+        let is_slow = |(load, is_in_a_team)| {
+            let own = Condition { is_in_a_team, ..condition(load, cpu(900, 60), None) };
+            let mut outlier = settled();
+            (0..10).for_each(|beat| outlier.review(Moment(beat * 100_000), own, peers.iter()));
+            outlier.is_slow()
+        };
+        assert_eq!([(200, false), (200, true), (300, true)].map(is_slow), [true, false, true]);
+    }
+
+    #[test]
+    fn a_server_bears_a_little_lag_while_many_others_rest() {
+        let is_slow_beside = |resting: usize, load| {
+            let mut peers = vec![Presence { cpu: AMPLE, ..busy(40) }; 40];
+            peers[..resting].iter_mut().for_each(|it| it.health = Health::Slow);
+            let (mut outlier, own) = (settled(), condition(load, cpu(900, 60), None));
+            (0..10).for_each(|beat| outlier.review(Moment(beat * 100_000), own, peers.iter()));
+            outlier.is_slow()
+        };
+        let cases = [(3, 110), (4, 110), (4, 160), (14, 160)];
+        assert_eq!(
+            cases.map(|(resting, load)| is_slow_beside(resting, load)),
+            [true, false, true, false]
+        );
+    }
+
+    #[test]
     fn one_quicker_turn_does_not_clear_a_server_whose_heartbeats_are_late() {
         let is_slow_if_apart = |gap_ms: u64| {
             let mut outlier = settled();
             for (beat, load) in (0..).zip([900, 20, 900]) {
                 outlier.review(
                     Moment(beat * gap_ms * 1000),
-                    (Load(load), AMPLE, STARVED),
+                    condition(load, AMPLE, STARVED),
                     [busy(30)].iter(),
                 );
             }
@@ -376,7 +329,11 @@ mod tests {
         let found_slow_at = |mut outlier: Outlier, peers_overloaded_until: u64| {
             (0..200).find(|&tenth| {
                 let peer = busy(if tenth < peers_overloaded_until { 900 } else { 30 });
-                outlier.review(Moment(tenth * 100_000), (Load(900), AMPLE, STARVED), [peer].iter());
+                outlier.review(
+                    Moment(tenth * 100_000),
+                    condition(900, AMPLE, STARVED),
+                    [peer].iter(),
+                );
                 outlier.is_slow()
             })
         };
