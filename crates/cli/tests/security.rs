@@ -101,7 +101,7 @@ fn the_directory_serves_only_those_who_hold_the_secret() {
     check_refused(&folder, &format!("{status} --secret-file other/secret"), "certificate");
     let from_windows = fs::read_to_string(&cluster.keys().secret).unwrap().replace('\n', "\r\n");
     fs::write(folder.path().join("copy"), from_windows).unwrap();
-    check_refused(&folder, &format!("{status} --secret-file copy"), "line end");
+    meridian(&folder, &format!("{status} --secret-file copy")).unwrap();
     check_refused(&folder, &status.replace("tls://", ""), "directory");
 }
 

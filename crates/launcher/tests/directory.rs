@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use meridian_directory::{Error, Health, IfMissing, Membership, Profile};
+use meridian_directory::{Directory, Error, Health, IfMissing, Membership, Profile};
 use meridian_launcher::{DirectoryPlan, LocalDirectory};
 use meridian_placement::Map;
 use meridian_world::{ServerId, World};
@@ -38,11 +38,15 @@ fn on_both(story: fn(&mut Stage, Vec<Membership>)) {
 
 impl Stage {
     fn join(&self, name: &str, data: &str) -> Result<Membership, Error> {
+        self.join_at(self.directory.client(), name, data)
+    }
+
+    fn join_at(&self, directory: Directory, name: &str, data: &str) -> Result<Membership, Error> {
         let data = self.folder.path().join(data);
         fs::create_dir_all(&data).unwrap();
         let [name, peer_address, client_url, admin_url, domain] = [name; 5].map(str::to_owned);
         let profile = Profile { name, peer_address, client_url, admin_url, domain, kernel: None };
-        Membership::join(self.directory.client(), &data, profile, rand::random())
+        Membership::join(directory, &data, profile, rand::random())
     }
 
     /// Waits until every member follows a leader. `None` for the embedded directory.
@@ -288,4 +292,25 @@ fn a_directory_that_cannot_save_says_so_until_it_can() {
     fs::rename(&away, &disk).unwrap();
     assert_eq!(first_map(&newcomer).0, ServerId(1));
     eventually(|| founder.is_directory_reachable());
+}
+
+#[test]
+fn a_note_outlasts_a_change_of_the_member_that_etcds_one_address_leads_to() {
+    on_both(|stage, mut servers| {
+        let address = stage.directory.address();
+        let Some(members) = address.strip_prefix("etcd://") else { return };
+        let [first, second] = [0, 1].map(|nth| {
+            let one = format!("etcd://{}", members.split(',').nth(nth).unwrap());
+            Directory::at(&one, None, None).unwrap()
+        });
+        drop(servers.remove(0));
+        let leaver = stage.join_at(first, "a", "a").unwrap();
+        first_map(&leaver);
+        eventually(|| leaver.is_directory_reachable());
+        leaver.leave_note(|| 7);
+        drop(leaver);
+        let taker = stage.join_at(second, "a", "a").unwrap();
+        eventually(|| taker.is_directory_reachable());
+        assert_eq!([(); 2].map(|()| taker.note_taker::<u32>()()), [Some(7), None]);
+    });
 }

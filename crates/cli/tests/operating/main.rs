@@ -4,6 +4,7 @@ mod area_groups;
 mod backup;
 mod booking;
 mod containers;
+mod credentials;
 mod damage;
 mod drill;
 mod durability;

@@ -295,3 +295,20 @@ fn a_newcomer_is_not_held_back_once_no_other_server_takes_clients() {
     cluster.run(5);
     assert!(cluster.ledger.newcomers.is_empty());
 }
+
+#[test]
+fn a_newcomer_takes_no_copy_from_a_live_server_while_a_stopped_one_still_counts() {
+    for is_orderly in [true, false] {
+        let mut cluster = Cluster::new(3);
+        cluster.reports[0].0.is_leaving = is_orderly;
+        cluster.run(1);
+        cluster.stopped.push(0);
+        cluster.run(5);
+        cluster.start(3);
+        for _ in 0..40 {
+            cluster.run(1);
+            assert_eq!([1, 2].map(|it| cluster.share(it).1), [16, 16]);
+        }
+        assert_eq!(cluster.share(3).1, 16);
+    }
+}
