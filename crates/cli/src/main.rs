@@ -125,6 +125,7 @@ enum Command {
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
+    signals::stop_as_any_process_does()?;
     signals::survive_file_size_limit()?;
     match command {
         Command::Up(args) => up::run(args),

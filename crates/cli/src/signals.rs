@@ -1,25 +1,46 @@
 //! Ctrl-C, SIGTERM and the like.
 
 use std::{
-    io,
+    io, process,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
 };
 
 use signal_hook::{consts, flag};
 
-/// Notes the first signal, so that the program can end tidily. A second ends it at once.
-pub struct StopRequest(Arc<AtomicBool>);
+/// Whether the next signal to stop ends the process. Each such signal sets it.
+static ENDS_AT_ONCE: OnceLock<Arc<AtomicBool>> = OnceLock::new();
+
+/// Has a container's first process end at Ctrl-C or SIGTERM, as any other does. Linux drops the signals for which it has no handler.
+pub fn stop_as_any_process_does() -> io::Result<()> {
+    if process::id() == 1 { handle_stops().map(drop) } else { Ok(()) }
+}
+
+fn handle_stops() -> io::Result<&'static AtomicBool> {
+    let ends_at_once = Arc::new(AtomicBool::new(true));
+    if ENDS_AT_ONCE.set(ends_at_once.clone()).is_ok() {
+        for signal in [consts::SIGINT, consts::SIGTERM] {
+            match process::id() {
+                1 => {
+                    flag::register_conditional_shutdown(signal, 128 + signal, ends_at_once.clone())
+                }
+                _ => flag::register_conditional_default(signal, ends_at_once.clone()),
+            }?;
+            flag::register(signal, ends_at_once.clone())?;
+        }
+    }
+    Ok(ENDS_AT_ONCE.wait())
+}
+
+/// Notes the first signal, so that the program can end tidily. A second ends it at once. A process has only one.
+pub struct StopRequest(&'static AtomicBool);
 
 impl StopRequest {
     pub fn listen() -> io::Result<Self> {
-        let is_made = Arc::new(AtomicBool::new(false));
-        for signal in [consts::SIGINT, consts::SIGTERM] {
-            flag::register_conditional_default(signal, is_made.clone())?;
-            flag::register(signal, is_made.clone())?;
-        }
+        let is_made = handle_stops()?;
+        is_made.store(false, Ordering::SeqCst);
         Ok(Self(is_made))
     }
 
