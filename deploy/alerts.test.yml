@@ -106,3 +106,15 @@ tests:
         eval_time: 1m
         exp_samples:
           - { labels: '{alertname="DuplicateRecords"}', value: 1 }
+
+  - name: one certificate is short-lived, and another has not been renewed
+    interval: 15s
+    input_series:
+      - { series: 'meridian_certificate_days_left{job="meridian",instance="a"}', values: 3x40 }
+      - { series: 'meridian_certificate_overdue{job="meridian",instance="a"}', values: 0x40 }
+      - { series: 'meridian_certificate_days_left{job="meridian",instance="b"}', values: 9x40 }
+      - { series: 'meridian_certificate_overdue{job="meridian",instance="b"}', values: 1x40 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{ labels: '{alertname="CertificateOverdue",instance="b"}', value: 1 }]

@@ -125,3 +125,10 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: Over a quarter of all viewers get distant objects slowly
+
+      - alert: CertificateOverdue
+        expr: meridian_certificate_days_left and meridian_certificate_overdue == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} has {{ $value }} days left"

@@ -1351,3 +1351,7 @@ Nobody else has read these yet.
 | The checker and the audit remember a viewer's last three frames, and not its last three different places ([W233](bugs/w233-an-event-from-three-frames-ago.md)) | | An event that needs a move from longer ago |
 
 `2000022003401 --links internet` has left the known failures, and must pass.
+
+## A secret with CRLF
+
+`the_directory_serves_only_those_who_hold_the_secret` wanted a copy of the secret with CRLF to be refused, which was H206. It now wants that copy to be let in. Another secret, and none, are refused as before.

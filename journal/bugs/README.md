@@ -238,6 +238,8 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [H90](h90-etcd-members-after-a-space.md) | Members of etcd that follow a space are never used. | fixed |
 | [H200](h200-stray-folder-halts-true-servers.md) | One stray folder halts the true servers for good. | fixed |
 | [H204](h204-first-process-ignores-sigterm.md) | As a container's first process, a command ignores SIGTERM. | fixed |
+| [H205](h205-expired-certificate-is-all-well.md) | An expired certificate locks everybody out, and nothing says so. | fixed |
+| [H206](h206-ordinary-credentials-are-misread.md) | Ordinary credentials are misread or refused. | fixed |
 | [H207](h207-newcomer-takes-the-last-live-copies.md) | A newcomer's crash stops regions whose two old servers never failed. | open |
 | **Deadlines, and other promises** | | |
 | [D1](d1-attachments-wait-a-step-at-each-hop.md) | Attachments missed the 250 ms on an idle cluster. | partly fixed |

@@ -6,15 +6,14 @@
 use ed25519_dalek::VerifyingKey;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey};
 use meridian_files::text_of;
+use meridian_pem::{MARK as PEM_MARK, Pem};
 use p256::elliptic_curve::sec1::ToSec1Point;
 use p256::pkcs8::{DecodePublicKey, SubjectPublicKeyInfoRef};
-use pem::Pem;
 
 use crate::TokenKey;
 
 /// A file that begins with this says that all of it, this included, is a shared secret.
 pub const SECRET_MARK: &str = "meridian-secret-";
-const PEM_MARK: &str = "-----BEGIN";
 const MIN_SECRET_BYTES: usize = 32;
 /// The lengths of modulus that ring verifies with.
 const RSA_BYTES: std::ops::RangeInclusive<usize> = 256..=1024;
@@ -50,9 +49,9 @@ impl TokenKey {
         } else if !text.contains(PEM_MARK) {
             return Err(KeyError::UnknownKind);
         }
-        let blocks = pem::parse_many(text).map_err(|_| KeyError::NotPublic)?;
-        // The parser passes over a block that is cut short, and over whatever is between blocks.
-        if blocks.len() != text.matches(PEM_MARK).count() || has_made_secret(text) {
+        let blocks = meridian_pem::blocks(text.as_bytes()).map_err(|_| KeyError::NotPublic)?;
+        // The parser passes over whatever is between blocks.
+        if has_made_secret(text) {
             return Err(KeyError::NotPublic);
         }
         blocks.iter().map(|block| public_key(block).ok_or(KeyError::NotPublic)).collect()

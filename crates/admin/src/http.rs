@@ -136,6 +136,8 @@ async fn ready(State(context): State<Context>) -> Response {
     context.show(|Snapshot { taken_at, id, map, vitals, .. }| {
         if taken_at.elapsed() > FRESH_FOR {
             STUCK
+        } else if vitals.health.certificate.is_some_and(|it| it.has_expired()) {
+            (StatusCode::SERVICE_UNAVAILABLE, "its certificate has expired\n")
         } else if vitals.takes_clients {
             (StatusCode::OK, "ready\n")
         } else if vitals.health.is_ready && map.members[id].standing != Standing::Serving {

@@ -56,6 +56,9 @@ impl Page<'_> {
     fn cluster(&mut self, Snapshot { taken_at, map, vitals, is_directory_reachable, .. }: &Snapshot) -> fmt::Result {
         self.gauge("peer_round_trip_milliseconds", "The median round trip to the servers that it works with", vitals.host.round_trip.as_millis() as usize)?;
         self.gauge("clock_error_seconds", "How far its wall clock is from most others', or 0 if that is under 2 s", vitals.host.clock_error_s.unsigned_abs() as usize)?;
+        let days_left = vitals.health.certificate.map_or(f64::INFINITY, |it| it.left_s as f64 / 86_400.0);
+        self.0.encode_descriptor("certificate_days_left", "Until the end of --tls-cert, or infinite without one", None, MetricType::Gauge)?.encode_gauge(&days_left)?;
+        self.gauge("certificate_overdue", "1 while that is near its end or past it, and its file holds no later one", vitals.health.certificate.is_some_and(|it| it.is_overdue).into())?;
         let unreachable = map.members.len().saturating_sub(1 + vitals.host.reachable_servers);
         let age_s = taken_at.elapsed().as_secs() as usize;
         self.gauge("metrics_age_seconds", "Time since its threads last answered", age_s)?;

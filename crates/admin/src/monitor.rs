@@ -148,6 +148,7 @@ impl Monitor {
             unreached: found.unreached,
             clients: front.sessions.connections,
             clock_error_s: host.clock_error_s,
+            certificate: None,
             slow_for: host.slow_for,
             round_trip_ms: host.round_trip.as_millis() as u64,
             viewers: views.views.views,

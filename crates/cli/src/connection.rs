@@ -38,7 +38,8 @@ impl Connection {
             config.servers = self.directory.open()?.client_urls(config.patience)?;
         }
         let read = |path: &PathBuf| {
-            security::read(path).map(|pem| String::from_utf8_lossy(&pem).into_owned())
+            security::read_pem(path, meridian_pem::certificates)
+                .map(|pem| String::from_utf8_lossy(&pem).into_owned())
         };
         config.trusted_pem = self.trust.as_ref().map(read).transpose()?;
         config.token.clone_from(&self.token);

@@ -149,6 +149,7 @@ mod tests {
     #[test]
     fn etcd_on_another_machine_needs_tls_or_insecure() {
         let pem = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&pem, rcgen::generate_simple_self_signed([]).unwrap().cert.pem()).unwrap();
         let authority = format!("--etcd-authority={}", pem.path().display());
         for (members, flag, is_allowed) in [
             ("192.0.2.1:2379", None, false),

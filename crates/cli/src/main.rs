@@ -10,6 +10,7 @@ mod bench;
 mod book;
 mod bots;
 mod caps;
+mod certificate;
 mod check;
 mod config;
 mod connection;

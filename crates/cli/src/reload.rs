@@ -4,21 +4,21 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use meridian_admin::Door;
-use meridian_server::{Server, ServerTls};
+use meridian_server::Server;
 
-use crate::{security::Security, signals::ReloadRequest};
+use crate::{certificate::Certificate, security::Security, signals::ReloadRequest};
 
 /// Where the certificate and the keys come from, and where they are used.
 pub struct Reloader {
     pub request: ReloadRequest,
     pub security: Security,
-    pub client_tls: Option<ServerTls>,
+    pub certificate: Option<Certificate>,
     pub door: Arc<Door>,
 }
 
 impl Reloader {
     /// Reloads, if that has been asked for since the last call.
-    pub fn poll(&self, server: &Server) {
+    pub fn poll(&mut self, server: &Server) {
         if self.request.take() {
             match self.reload(server) {
                 Ok(()) => tracing::info!("reloaded the certificate and the keys"),
@@ -30,15 +30,12 @@ impl Reloader {
     }
 
     /// Nothing changes unless every file is good.
-    fn reload(&self, server: &Server) -> Result<()> {
+    fn reload(&mut self, server: &Server) -> Result<()> {
         self.security.check_files_can_change()?;
         let (token_keys, operator_keys) =
             (self.security.token_keys()?, self.security.operator_keys()?);
-        if let Some(clock) = server.agreed_clock() {
-            self.security.check_certificate_dates(clock())?;
-        }
-        if let Some((in_use, new)) = self.client_tls.as_ref().zip(self.security.tls_from_files()?) {
-            in_use.replace_with(&new);
+        if let Some(in_use) = &mut self.certificate {
+            in_use.replace_with(&in_use.read_again(server.agreed_clock().map(|clock| clock()))?);
         }
         self.door.set_keys(operator_keys);
         server.probe().with_front(|front| front.set_token_keys(token_keys));

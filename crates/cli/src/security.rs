@@ -11,9 +11,11 @@ use meridian_access::{Caps, Role, TokenKey};
 use meridian_admin::Operators;
 use meridian_launcher::{client_authority, key_file, read_token_keys};
 use meridian_server::{Origins, ServerTls, is_local_host};
-use meridian_world::TimeOfDay;
 
-use crate::caps::CapFlags;
+use crate::{
+    caps::CapFlags,
+    certificate::{Certificate, Files},
+};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Security")]
@@ -132,25 +134,18 @@ impl Security {
         keys_in(files)
     }
 
-    /// How the server proves to clients that it has these `names`, if it does.
-    pub fn client_tls(&self, secret: &[u8; 32], names: Vec<String>) -> Result<Option<ServerTls>> {
-        match self.tls {
-            true => Ok(Some(client_authority(secret)?.server_named(names)?)),
-            false => self.tls_from_files(),
+    /// How the server proves to clients that it has these `names`, if it does, and the operator's own certificate, if it has one.
+    pub fn client_tls(
+        &self,
+        secret: &[u8; 32],
+        names: Vec<String>,
+    ) -> Result<(Option<ServerTls>, Option<Certificate>)> {
+        if self.tls {
+            return Ok((Some(client_authority(secret)?.server_named(names)?), None));
         }
-    }
-
-    /// The operator's own certificate, if there is one.
-    pub fn tls_from_files(&self) -> Result<Option<ServerTls>> {
-        let (Some(chain), Some(key)) = (&self.tls_cert, &self.tls_key) else { return Ok(None) };
-        let tls = ServerTls::from_pem(&read(chain)?, &read(key)?);
-        tls.map(Some).context("can't use --tls-cert and --tls-key")
-    }
-
-    /// Fails if clients would refuse that certificate for its dates.
-    pub fn check_certificate_dates(&self, now: TimeOfDay) -> Result<()> {
-        let Some(chain) = &self.tls_cert else { return Ok(()) };
-        ServerTls::check_dates(&read(chain)?, now.since_1970()).context("can't use --tls-cert")
+        let files = self.tls_cert.clone().zip(self.tls_key.clone());
+        let own = files.map(|(chain, key)| Certificate::load(Files { chain, key })).transpose()?;
+        Ok((own.as_ref().map(Certificate::tls), own))
     }
 
     pub fn caps(&self) -> Caps {
@@ -167,8 +162,15 @@ fn keys_in(files: &[PathBuf]) -> Result<Vec<TokenKey>> {
     Ok(files.iter().map(|file| read_token_keys(file)).collect::<Result<Vec<_>>>()?.concat())
 }
 
-pub fn read(file: &Path) -> Result<Vec<u8>> {
-    meridian_files::read_as_utf8(file).with_context(|| format!("can't read {}", file.display()))
+/// Reads a file that must hold what `parse` looks for.
+pub fn read_pem<T>(
+    file: &Path,
+    parse: fn(&[u8]) -> Result<T, meridian_pem::Error>,
+) -> Result<Vec<u8>> {
+    let bytes = meridian_files::read_as_utf8(file)
+        .with_context(|| format!("can't read {}", file.display()))?;
+    parse(&bytes).with_context(|| format!("can't use {}", file.display()))?;
+    Ok(bytes)
 }
 
 #[cfg(test)]
@@ -196,7 +198,7 @@ mod tests {
             format!("--tls-{name}={}", folder.path().join(name).display())
         });
         let security = Serve::parse_from(["serve", &flags[0], &flags[1]]).security;
-        assert!(security.client_tls(&[0; 32], Vec::new()).unwrap().is_some());
+        assert!(security.client_tls(&[0; 32], Vec::new()).unwrap().0.is_some());
     }
 
     #[test]

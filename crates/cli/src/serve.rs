@@ -130,7 +130,7 @@ pub fn run(args: Args) -> Result<()> {
     args.security.check_exposure(&clients, &args.host, &args.names()?)?;
     let origins = args.security.origins(&args.names()?);
     let token_keys = args.security.token_keys()?;
-    let client_tls = args.security.client_tls(&secret, args.names()?)?;
+    let (client_tls, certificate) = args.security.client_tls(&secret, args.names()?)?;
     let scheme = if client_tls.is_some() { "wss" } else { "ws" };
     let profile = args.profile(&peers, (scheme, &clients), &admin)?;
     let directory = args.directory.open()?;
@@ -158,7 +158,7 @@ pub fn run(args: Args) -> Result<()> {
     config.settings.feed.fan_out = args.feed_fan_out.into();
     config.settings.view.spends_budgets = args.spend_budgets;
     config.settings.view.less_detail = args.less_detail;
-    config.client_tls.clone_from(&client_tls);
+    config.client_tls = client_tls;
     config.origins = origins;
     config.settings.token_keys = token_keys;
     config.settings.caps = args.security.caps();
@@ -169,7 +169,7 @@ pub fn run(args: Args) -> Result<()> {
     let server = Server::start(config, map.clone())?;
     inspector.attach(id, map.world.clone(), server.probe().clone());
     door.open(&map.world.name);
-    let reloader = Reloader { request, security: args.security, client_tls, door };
+    let reloader = Reloader { request, security: args.security, certificate, door };
     let monitor = Monitor::new(id);
     Running { id, map, server, membership, admin, inspector, monitor, reloader }.serve()
 }
@@ -286,8 +286,10 @@ impl Running {
         }
         self.reloader.poll(&self.server);
         let vitals = self.monitor.examine(&self.server, &self.map, self.membership.is_new());
-        let Some(vitals) = vitals else { return Ok(None) };
+        let Some(mut vitals) = vitals else { return Ok(None) };
         if let Some(clock) = self.server.agreed_clock() {
+            vitals.health.certificate =
+                self.reloader.certificate.as_mut().map(|it| it.poll(clock()));
             self.reloader.door.set_clock(clock);
         }
         let health = vitals.health.clone();

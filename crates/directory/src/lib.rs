@@ -46,7 +46,7 @@ pub use ledger::{Ledger, Listing, Phase};
 pub use membership::Membership;
 pub use order::Order;
 pub use recovery::{Affected, Ids, KeptCopy, ORDERS_LAPSE_AFTER, Permit, Recovery, Risk, Stopped};
-pub use report::{CrowdShare, Health, Owned, Profile, Report};
+pub use report::{CertificateLife, CrowdShare, Health, Owned, Profile, Report};
 pub use restore::IfMissing;
 pub use status::{CrowdStatus, RegionStatus, Remainder, ServerStatus, Status};
 pub use store::{EmbeddedService, EtcdTls, MAX_ANSWER_BYTES};

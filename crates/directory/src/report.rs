@@ -1,6 +1,6 @@
 //! What a server says about itself.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, fmt};
 
 use meridian_placement::Servers;
 use meridian_world::{Cause, RegionId, ServerId};
@@ -128,6 +128,9 @@ pub struct Health {
     /// How far its wall clock is ahead of most others', or 0 if it is right.
     #[serde(default)]
     pub clock_error_s: i64,
+    /// How long the certificate lasts that it shows to clients, if that is the operator's own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub certificate: Option<CertificateLife>,
     /// What it waits for, while it is so much slower than its peers that they have its work.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub slow_for: Option<Cause>,
@@ -173,6 +176,31 @@ impl Health {
         loads.sort_unstable_by(|a, b| b.cmp(a));
         loads.truncate(Self::BUSIEST);
         loads
+    }
+}
+
+/// How near a certificate is to its end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CertificateLife {
+    /// It is negative after the end.
+    pub left_s: i64,
+    /// Whether it should have been renewed by now.
+    pub is_overdue: bool,
+}
+
+impl CertificateLife {
+    /// Whether clients refuse it.
+    pub fn has_expired(self) -> bool {
+        self.left_s < 0
+    }
+}
+
+impl fmt::Display for CertificateLife {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.has_expired() {
+            true => write!(f, "has expired, so no client can connect: renew it"),
+            false => write!(f, "ends in {:.1} days: renew it", self.left_s as f64 / 86_400.0),
+        }
     }
 }
 

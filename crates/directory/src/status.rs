@@ -309,6 +309,7 @@ impl Status {
         }
         problems.extend(waits::problems(self));
         problems.extend(self.servers.iter().filter_map(wrong_clock));
+        problems.extend(self.servers.iter().filter_map(overdue_certificate));
         problems.extend(slowness::problems(&self.servers));
         problems
     }
@@ -426,6 +427,11 @@ impl RegionStatus {
             && self.voters.len() == self.placement.len()
             && self.voters.iter().all(|voter| self.placement.contains(voter))
     }
+}
+
+fn overdue_certificate(server: &ServerStatus) -> Option<String> {
+    let life = server.health.as_ref()?.certificate.filter(|it| it.is_overdue)?;
+    Some(format!("{}'s certificate {life}", server.profile.name))
 }
 
 fn wrong_clock(server: &ServerStatus) -> Option<String> {

@@ -52,8 +52,9 @@ pub fn read_secret(file: &Path) -> Result<[u8; 32]> {
     let problem =
         |what| format!("the secret in {} {what}; `meridian keys` makes one", file.display());
     let bytes = fs::read(file).with_context(|| problem("can't be read"))?;
-    // A copy that has gained or lost a newline is still the same secret.
-    let secret = bytes.strip_suffix(b"\n").filter(|_| bytes.is_ascii()).unwrap_or(&bytes);
+    // A copy that an editor has saved is still the same secret. Random bytes are taken as they are.
+    let text = meridian_files::text_of(&bytes).filter(|text| text.is_ascii());
+    let secret = text.as_deref().map_or(&bytes[..], |it| it.trim_ascii().as_bytes());
     ensure!(secret.len() >= MIN_SECRET_BYTES, problem("is too short"));
     Ok(digest::digest(&digest::SHA256, secret).as_ref().try_into()?)
 }

@@ -2,11 +2,7 @@
 
 use std::{error::Error, sync::Arc};
 
-use rustls::{
-    ClientConfig, NamedGroup, RootCertStore,
-    crypto::ring,
-    pki_types::{CertificateDer, pem::PemObject},
-};
+use rustls::{ClientConfig, NamedGroup, RootCertStore, crypto::ring};
 use tokio_tungstenite::{
     Connector, client_async_tls_with_config,
     tungstenite::{self, Message, client::uri_mode, http::Uri, stream::Mode},
@@ -23,7 +19,19 @@ pub(super) async fn run(shared: Arc<Shared>, id: ConnectionId, url: String, pipe
     let problem = problem.unwrap_or_else(|| "it closed the connection".into());
     let report =
         if is_distrust(&problem) { Session::handle_untrusted } else { Session::handle_closed };
-    shared.act(|state| report(&mut state.session, shared.now(), id, &problem.to_string()));
+    shared.act(|state| report(&mut state.session, shared.now(), id, &explain(&problem)));
+}
+
+/// `openssl req -x509` marks a certificate as an authority's unless it is told otherwise.
+fn explain(problem: &Problem) -> String {
+    match problem.to_string() {
+        text if text.contains("CaUsedAsEndEntity") => {
+            "the server shows an authority's certificate as its own; make \
+            one with `openssl req -x509 -addext basicConstraints=critical,CA:FALSE`"
+                .into()
+        }
+        text => text,
+    }
 }
 
 /// Whether the server's certificate was refused, or there is none to trust.
@@ -59,7 +67,9 @@ async fn carry(shared: &Shared, id: ConnectionId, url: &str, pipe: &Pipe) -> Res
 fn trusting(pem: Option<&str>) -> Result<Connector, rustls::Error> {
     let mut roots = RootCertStore::empty();
     roots.add_parsable_certificates(match pem {
-        Some(pem) => CertificateDer::pem_slice_iter(pem.as_bytes()).flatten().collect(),
+        Some(pem) => meridian_pem::certificates(pem.as_bytes()).map_err(|why| {
+            rustls::Error::General(format!("can't use `Config::trusted_pem`: {why}"))
+        })?,
         None => rustls_native_certs::load_native_certs().certs,
     });
     if roots.is_empty() {

@@ -18,7 +18,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 use ureq::{
     Agent, Body,
-    tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConfig},
+    tls::{Certificate, ClientCert, PrivateKey, RootCerts, TlsConfig},
 };
 
 use super::{Commit, Entry, MAX_ANSWER_BYTES, PATIENCE, Revision, Store, WAIT, Witness};
@@ -256,11 +256,14 @@ fn is_turned_away(error: &ureq::Error) -> bool {
 
 impl EtcdTls {
     fn load(&self) -> Result<TlsConfig, Error> {
-        let (authorities, _) = read_pem(&self.authority)?;
-        let identity = self.identity.as_ref().map(|path| match read_pem(path)? {
-            (chain, Some(key)) => Ok(ClientCert::new_with_certs(&chain, key)),
-            (_, None) => Err(Error::file(path)(std::io::Error::other("it holds no private key"))),
-        });
+        let authorities = read_pem(&self.authority, certificates_in)?;
+        let identity_in = |file: &[u8]| {
+            let key = meridian_pem::key_block(file)?.to_string();
+            let key =
+                PrivateKey::from_pem(key.as_bytes()).map_err(|_| meridian_pem::Error::NoKey)?;
+            Ok(ClientCert::new_with_certs(&certificates_in(file)?, key))
+        };
+        let identity = self.identity.as_ref().map(|path| read_pem(path, identity_in));
         #[expect(deprecated, reason = "no other link has post-quantum key exchange either")]
         let provider = rustls::crypto::ring::default_provider().into();
         let config = TlsConfig::builder()
@@ -270,19 +273,19 @@ impl EtcdTls {
     }
 }
 
-type Pem = (Vec<Certificate<'static>>, Option<PrivateKey<'static>>);
-
-fn read_pem(path: &PathBuf) -> Result<Pem, Error> {
+fn read_pem<T>(
+    path: &PathBuf,
+    parse: fn(&[u8]) -> Result<T, meridian_pem::Error>,
+) -> Result<T, Error> {
     let bytes = meridian_files::read_as_utf8(path).map_err(Error::file(path))?;
-    let (mut certificates, mut key) = Pem::default();
-    for item in ureq::tls::parse_pem(&bytes) {
-        match item.map_err(|bad| Error::file(path)(bad.into_io()))? {
-            PemItem::Certificate(certificate) => certificates.push(certificate),
-            PemItem::PrivateKey(found) => key = Some(found),
-            _ => {}
-        }
-    }
-    Ok((certificates, key))
+    parse(&bytes).map_err(|bad| Error::file(path)(std::io::Error::other(bad)))
+}
+
+fn certificates_in(file: &[u8]) -> Result<Vec<Certificate<'static>>, meridian_pem::Error> {
+    Ok(meridian_pem::certificates(file)?
+        .iter()
+        .map(|it| Certificate::from_der(it).to_owned())
+        .collect())
 }
 
 fn pack(value: String) -> String {

@@ -256,8 +256,7 @@ impl Remote {
                  tls://HOST:PORT and give --secret-file"
             }
             (Some(_), io::ErrorKind::InvalidData) => {
-                "it doesn't hold the secret in --secret-file. Every copy of that file must have the \
-                 same bytes, and an editor may have added a line end or a byte order mark"
+                "it doesn't hold the secret in --secret-file; copy that file from a server"
             }
             _ => crate::error::IS_IT_RUNNING,
         }
