@@ -1,6 +1,9 @@
 //! `meridian directory`: the embedded directory on its own, for servers on several machines.
 
-use std::{net::SocketAddr, path::PathBuf};
+use std::{
+    net::{SocketAddr, ToSocketAddrs},
+    path::PathBuf,
+};
 
 use anyhow::{bail, ensure};
 use clap::{Arg, ArgAction, ArgMatches, Command};
@@ -105,6 +108,14 @@ impl Location {
             );
         }
         Ok(directory)
+    }
+
+    /// False if it is known to be on another machine.
+    pub fn is_on_loopback(&self) -> bool {
+        let embedded =
+            Some(self.directory.trim_start_matches("tls://")).filter(|it| !it.contains("://"));
+        let addresses = self.etcd_members().chain(embedded).flat_map(|it| it.to_socket_addrs());
+        addresses.flatten().all(|it| it.ip().is_loopback())
     }
 
     fn etcd_members(&self) -> impl Iterator<Item = &str> {

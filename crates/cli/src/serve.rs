@@ -1,7 +1,7 @@
 //! `meridian serve`: one server, from joining the cluster to handing its work over.
 
 use std::{
-    net::{IpAddr, SocketAddr, TcpListener},
+    net::{IpAddr, SocketAddr, TcpListener, ToSocketAddrs},
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::Command,
@@ -14,12 +14,12 @@ use boot_time::Instant;
 use meridian_admin::{Admin, Door, Monitor, cluster_routes};
 use meridian_directory::{
     Error, Health, KeptCopy, Membership, ORDERS_LAPSE_AFTER, Permit, Profile,
-    ledger_format_of_folder, lock_folder, world_of_folder,
+    ledger_format_of_folder, lock_folder, name_of_folder, world_of_folder,
 };
 use meridian_inspector::Inspector;
 use meridian_placement::{Halt, Map, Standing};
 use meridian_replication::Disk;
-use meridian_server::{Config, Server, exit_on_failed_fsync};
+use meridian_server::{Config, Server, exit_on_failed_fsync, is_local_host};
 use meridian_world::ServerId;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use ureq::http::Uri;
@@ -53,7 +53,8 @@ pub struct Args {
     /// each machine, which its containers share]
     #[arg(long, env = "MERIDIAN_DOMAIN")]
     domain: Option<String>,
-    /// Unique in the cluster, and the same after a restart [default: HOST:PORT for peers]
+    /// Unique in the cluster, and the same after a restart [default: the one in the data folder, or
+    /// else HOST:PORT for peers]
     #[arg(long, env = "MERIDIAN_NAME")]
     name: Option<String>,
     /// Where to listen for other servers: PORT on HOST, or IP:PORT.
@@ -127,6 +128,7 @@ pub fn run(args: Args) -> Result<()> {
     let peers = args.listen("--peers", &args.peers)?;
     let clients = args.listen("--clients", &args.clients)?;
     let admin = args.listen("--admin", &args.admin)?;
+    args.check_reach(&peers)?;
     args.security.check_exposure(&clients, &args.host, &args.names()?)?;
     let origins = args.security.origins(&args.names()?);
     let token_keys = args.security.token_keys()?;
@@ -422,10 +424,29 @@ impl Args {
 
     fn listen(&self, flag: &str, address: &str) -> Result<TcpListener> {
         let listener = match address.parse::<u16>() {
-            Ok(port) => TcpListener::bind((self.host.as_str(), port)),
+            Ok(port) => (self.host.as_str(), port).to_socket_addrs().and_then(|all| {
+                // A machine may list its own name under loopback as well as its true address.
+                let mut all = Vec::from_iter(all);
+                all.sort_by_key(|it| it.ip().is_loopback());
+                TcpListener::bind(&all[..])
+            }),
             Err(_) => TcpListener::bind(address),
         };
         listener.with_context(|| format!("can't listen at {address} (see {flag} and --host)"))
+    }
+
+    /// Debian gives a machine's own name an address of loopback, though on other machines that name leads to its true one.
+    fn check_reach(&self, peers: &TcpListener) -> Result<()> {
+        let (host, ip) = (&self.host, peers.local_addr()?.ip());
+        if ip.is_loopback() && self.peers.parse::<u16>().is_ok() && !is_local_host(host) {
+            let problem = format!(
+                "--host {host} stands for the loopback address {ip} here, where no other machine can reach this \
+                 server; mend /etc/hosts, or give --host an address"
+            );
+            ensure!(self.directory.is_on_loopback(), problem);
+            tracing::warn!("{problem}");
+        }
+        Ok(())
     }
 
     fn profile(
@@ -445,7 +466,11 @@ impl Args {
             })
         };
         Ok(Profile {
-            name: self.name.clone().unwrap_or(address(peers)?),
+            name: self
+                .name
+                .clone()
+                .or_else(|| name_of_folder(&self.data))
+                .unwrap_or(address(peers)?),
             peer_address: address(peers)?,
             client_url: self
                 .client_url

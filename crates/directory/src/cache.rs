@@ -17,6 +17,12 @@ pub fn world_of_folder(data: &Path) -> Option<World> {
     Some(cache.ledger.world)
 }
 
+/// The name of the server whose folder `data` is, if it still says so.
+pub fn name_of_folder(data: &Path) -> Option<String> {
+    let (mut cache, _) = folder::load::<Cache>(&data.join(FILE)).ok()??;
+    Some(cache.ledger.listings.remove(&cache.id)?.profile.name)
+}
+
 /// The format of the ledger in the server's folder `data`, if it has one that can be read.
 pub fn ledger_format_of_folder(data: &Path) -> Option<u32> {
     let (_, format) = folder::load::<Cache>(&data.join(FILE)).ok()??;

@@ -38,7 +38,7 @@ mod unused_recoveries;
 mod upgrade;
 
 pub use aftermath::max_listed_ids;
-pub use cache::{ledger_format_of_folder, world_of_folder};
+pub use cache::{ledger_format_of_folder, name_of_folder, world_of_folder};
 pub use directory::Directory;
 pub use error::Error;
 pub use folder::lock_folder;

@@ -20,7 +20,7 @@ use std::{
     collections::BTreeMap,
     io::{self, ErrorKind::ConnectionRefused},
     mem,
-    net::TcpListener,
+    net::{SocketAddr, TcpListener},
     sync::{Arc, Mutex, mpsc::sync_channel},
     time::Duration,
 };
@@ -282,10 +282,10 @@ impl Peers {
         for key in unread {
             if let Err(failure) = self.read(now, key, deliver) {
                 self.report(now, key, &failure);
-                let (stage, has_spoken) = (self.links[key].stage, self.links[key].has_spoken);
+                let Link { stage, has_spoken, dialled_at, .. } = self.links[key];
                 self.remove(key);
                 if self.gate.own().lane == Lane::Hosts {
-                    self.look_for_death(now, stage, has_spoken);
+                    self.look_for_death(now, stage, dialled_at.filter(|_| !has_spoken));
                 }
             }
         }
@@ -293,13 +293,16 @@ impl Peers {
 
     /// A process that dies closes its links, and refuses the next. Behind a proxy, that refusal is a
     /// connection which ends before its first byte.
-    fn look_for_death(&mut self, now: Moment, ended: Stage, has_spoken: bool) {
+    fn look_for_death(&mut self, now: Moment, ended: Stage, refused_at: Option<SocketAddr>) {
         let is_unlinked = |id| self.peers.get(&id).is_some_and(|peer| peer.links.is_empty());
         let refuser = match ended {
             Stage::Open(id) if is_unlinked(id) => {
+                self.peers.entry(id).or_default().address.rewind();
                 self.dial(now, id).is_err_and(|it| it.kind() == ConnectionRefused).then_some(id)
             }
-            Stage::Opening { dialled: Some(id), .. } if is_unlinked(id) && !has_spoken => Some(id),
+            Stage::Opening { dialled: Some(id), .. } if is_unlinked(id) => {
+                refused_at.is_some_and(|it| self.peers[&id].address.is_the_peers(it)).then_some(id)
+            }
             _ => None,
         };
         self.events.extend(refuser.map(LinkEvent::Refused));
@@ -466,7 +469,9 @@ impl Peers {
         let tcp = TcpStream::connect(address.ok_or(io::ErrorKind::AddrNotAvailable)?)?;
         let tls = TlsChannel::connect(&self.tls.1, Authority::MEMBER)?;
         let greeting = Greeting { lane, ..self.gate.own().clone() };
-        self.insert(Link::new(tcp, tls, stage, &greeting.encode())?).map(drop)
+        let mut link = Link::new(tcp, tls, stage, &greeting.encode())?;
+        link.dialled_at = address;
+        self.insert(link).map(drop)
     }
 
     fn insert(&mut self, mut link: Link) -> io::Result<usize> {

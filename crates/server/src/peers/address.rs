@@ -1,4 +1,7 @@
 //! Where a peer listens, found without ever waiting for a name server.
+//!
+//! A name may have several addresses, and the peer listens at only one. So they are tried in turn, and a refusal at
+//! another than the one where the peer last answered says nothing of the peer.
 
 use std::{
     net::{SocketAddr, ToSocketAddrs},
@@ -12,6 +15,9 @@ pub struct Address {
     known: Vec<SocketAddr>,
     lookup: Option<JoinHandle<Vec<SocketAddr>>>,
     turn: usize,
+    /// Where the peer last answered, and whether the next dial is to go there.
+    proven: Option<SocketAddr>,
+    tries_proven: bool,
 }
 
 impl Address {
@@ -40,7 +46,31 @@ impl Address {
             let look_up = move || name.to_socket_addrs().into_iter().flatten().collect();
             self.lookup = thread::Builder::new().name("lookup".into()).spawn(look_up).ok();
         }
+        if let Some(proven) = self.proven.filter(|_| std::mem::take(&mut self.tries_proven)) {
+            return Some(proven);
+        }
         self.turn += 1;
         self.known.get(self.turn.checked_rem(self.known.len())?).copied()
+    }
+
+    /// The peer has answered a dial to `address`.
+    pub fn note_answer(&mut self, address: SocketAddr) {
+        (self.proven, self.tries_proven) = (Some(address), true);
+    }
+
+    /// Has the next dial go to where the peer last answered.
+    pub fn rewind(&mut self) {
+        self.tries_proven = true;
+    }
+
+    /// Whether the peer would answer at `address` if it were running.
+    pub fn is_the_peers(&self, address: SocketAddr) -> bool {
+        self.proven.map_or(self.known.len() <= 1, |it| it == address)
+    }
+
+    #[cfg(test)]
+    pub fn pretend(&mut self, known: &[SocketAddr]) {
+        // No port, so no name server is asked.
+        *self = Self { name: "pretended".into(), known: known.into(), ..Self::default() };
     }
 }

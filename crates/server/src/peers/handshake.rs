@@ -30,6 +30,11 @@ impl Peers {
             }
             return Ok(());
         }
+        if let Some((peer, address)) =
+            self.peers.get_mut(&theirs.from).zip(self.links[key].dialled_at)
+        {
+            peer.address.note_answer(address);
+        }
         self.gate.compare_identities(now, &theirs);
         if theirs.last_recovery > self.gate.own().last_recovery {
             *self.later_peer.lock().expect("no holder panics") = Some(theirs.clone());

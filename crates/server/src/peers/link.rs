@@ -20,6 +20,8 @@ const MOST_ROOM_BYTES: usize = 16 << 20;
 pub struct Link {
     pub stream: Stream,
     pub stage: Stage,
+    /// The address that this end dialled, if it did.
+    pub dialled_at: Option<std::net::SocketAddr>,
     /// Whether the other machine has answered at all.
     pub is_connected: bool,
     /// Whether a process there has sent anything.
@@ -61,6 +63,7 @@ impl Link {
         Ok(Self {
             stream,
             stage,
+            dialled_at: None,
             is_connected: false,
             has_spoken: false,
             has_more_of_a_packet: false,

@@ -645,3 +645,31 @@ fn handshakes_begin_a_few_at_a_time_and_frozen_peers_hold_up_the_rest_only_brief
         assert_eq!(end.peers.links.len(), round as usize * MAX_HANDSHAKES);
     }
 }
+
+#[test]
+fn a_refusal_at_another_address_of_a_peers_name_is_no_death_but_one_at_its_own_is() {
+    let (listeners, map) = cluster("127.0.0.1");
+    let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &map));
+    let own = listeners[1].local_addr().unwrap();
+    // Bound, so that no other test listens there.
+    let deaf = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+    deaf.bind(&SocketAddr::new(own.ip(), 0).into()).unwrap();
+    let other = deaf.local_addr().unwrap().as_socket().unwrap();
+    a.peers.peers.get_mut(&a.other).unwrap().address.pretend(&[own, other, other]);
+    let is_dead = |a: &End| a.peers.events.iter().any(|it| matches!(it, LinkEvent::Refused(_)));
+    for _ in 0..6 {
+        exchange(&mut a, &mut b, b"hello");
+        Vec::from_iter(b.peers.links.iter().map(|it| it.0))
+            .into_iter()
+            .for_each(|it| b.peers.remove(it));
+        (a.received, b.received) = Default::default();
+    }
+    exchange(&mut a, &mut b, b"again");
+    assert!(!is_dead(&a));
+    drop((b, listeners));
+    let clock = Clock::start();
+    while !is_dead(&a) {
+        assert!(clock.now() < Moment(0) + Duration::from_secs(60), "its death went unnoticed");
+        a.turn();
+    }
+}
