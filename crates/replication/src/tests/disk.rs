@@ -200,6 +200,23 @@ fn a_quiet_log_that_is_mostly_garbage_is_rewritten_between_writes_and_loses_noth
 }
 
 #[test]
+fn a_busy_log_leaves_room_on_a_small_volume_and_loses_nothing() {
+    const VOLUME_BYTES: u64 = 40 << 20;
+    let (folder, _) = used_folder();
+    let mut server = Server::start(folder.path(), OnDamage::Refuse).unwrap();
+    server.disk.pretend_volume(VOLUME_BYTES);
+    let size_bytes = |file: PathBuf| fs::metadata(file).map_or(0, |it| it.len());
+    for _ in 0..200 {
+        server.commit(REGIONS[0], 1, 512 << 10);
+        let used_bytes: u64 = log_files(folder.path()).into_iter().map(size_bytes).sum();
+        assert!(used_bytes < VOLUME_BYTES * 3 / 4, "{used_bytes}");
+    }
+    let states = server.states;
+    drop(server);
+    assert_eq!(Server::start(folder.path(), OnDamage::Refuse).unwrap().states, states);
+}
+
+#[test]
 fn every_record_of_a_write_is_kept() {
     let (folder, _) = used_folder();
     let mut server = Server::start(folder.path(), OnDamage::Refuse).unwrap();
