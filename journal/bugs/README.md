@@ -237,6 +237,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [H81](h81-refused-logout-never-ends.md) | A C or C# game that logs out in a stopped region waits for ever. | fixed |
 | [H90](h90-etcd-members-after-a-space.md) | Members of etcd that follow a space are never used. | fixed |
 | [H200](h200-stray-folder-halts-true-servers.md) | One stray folder halts the true servers for good. | fixed |
+| [H201](h201-etcd-behind-one-address.md) | With etcd behind one address, a death during an orderly restart stops every region. | fixed |
 | [H202](h202-garbage-fills-a-small-volume.md) | A world of 0.2 MB fills a volume of 100 MB, and its server then fails at every start. | fixed |
 | [H203](h203-a-name-has-several-addresses.md) | With a name as `--host`, healthy servers are taken for dead. | fixed |
 | [H204](h204-first-process-ignores-sigterm.md) | As a container's first process, a command ignores SIGTERM. | fixed |

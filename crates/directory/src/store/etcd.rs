@@ -1,6 +1,7 @@
 //! The store in etcd, through the JSON gateway that every etcd from 3.4 on serves.
 
 mod history;
+mod witnesses;
 
 use std::{
     io::{BufRead, BufReader, ErrorKind, Read},
@@ -8,9 +9,8 @@ use std::{
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
-        mpsc::{Receiver, channel},
+        mpsc::Receiver,
     },
-    thread,
     time::Duration,
 };
 
@@ -36,8 +36,6 @@ const CHECK_SPACE: &str = "it is full or overloaded; if `etcdctl alarm list` sho
     and defragment it, and disarm the alarm";
 /// etcd takes 1.5 MiB at most. A report or an order that lists thousands of regions is longer, but repeats itself.
 const COMPRESS_FROM_BYTES: usize = 1 << 20;
-const RUN_METRICS: [&str; 3] =
-    ["process_start_time_seconds", "etcd_server_id", "etcd_network_snapshot_receive_success"];
 const ZSTD_MAGIC: [u8; 4] = [0x28, 0xB5, 0x2F, 0xFD];
 
 /// The PEM files for an etcd that is reached over TLS.
@@ -197,14 +195,8 @@ impl Store for Etcd {
         Ok(self.watch(&watch, WAIT)?.any(|result| result["events"].is_array()))
     }
 
-    /// All are asked at once, so that a silent one keeps no other's answer waiting.
     fn witnesses(&self, key: &str) -> Option<Receiver<(Witness, String)>> {
-        let (sender, answers) = channel();
-        for url in self.urls.clone() {
-            let (agent, key, sender) = (self.agent.clone(), self.key(key), sender.clone());
-            thread::spawn(move || testify(&agent, &url, &key).map(|it| sender.send(it).is_ok()));
-        }
-        Some(answers)
+        Some(self.ask_each_member(self.key(key)))
     }
 
     fn compact(&self, before: Revision) -> Result<(), Error> {
@@ -215,22 +207,6 @@ impl Store for Etcd {
     fn lack_of_room(&self) -> Option<String> {
         self.find_lack_of_room()
     }
-}
-
-/// Reads a key at one member. Only its metrics say when its process started, and whether a leader has
-/// since replaced its state with a snapshot.
-fn testify(agent: &Agent, url: &str, key: &str) -> Option<(Witness, String)> {
-    let post = agent.post(format!("{url}/v3/kv/range")).config().timeout_global(Some(PATIENCE));
-    let answer: Value =
-        post.build().send_json(json!({"key": key})).ok()?.body_mut().read_json().ok()?;
-    let [member, term] = ["member_id", "raft_term"].map(|name| number(&answer["header"][name]));
-    let metrics = metrics_at(agent, url)?;
-    let values =
-        |name| String::from_iter(metrics.lines().filter_map(|line| line.strip_prefix(name)));
-    let run = RUN_METRICS.map(values);
-    let witness = Witness { member: member?, run: run.concat(), term: term? };
-    (!run[..2].contains(&String::new()))
-        .then(|| (witness, text(&answer["kvs"][0]["value"]).unwrap_or_default()))
 }
 
 fn metrics_at(agent: &Agent, url: &str) -> Option<String> {
