@@ -243,7 +243,7 @@ A review of d486b28 found most of these, and the attempts to break their fixes f
 | [H204](h204-first-process-ignores-sigterm.md) | As a container's first process, a command ignores SIGTERM. | fixed |
 | [H205](h205-expired-certificate-is-all-well.md) | An expired certificate locks everybody out, and nothing says so. | fixed |
 | [H206](h206-ordinary-credentials-are-misread.md) | Ordinary credentials are misread or refused. | fixed |
-| [H207](h207-newcomer-takes-the-last-live-copies.md) | A newcomer's crash stops regions whose two old servers never failed. | open |
+| [H207](h207-newcomer-takes-the-last-live-copies.md) | A newcomer's crash stops regions whose two old servers never failed. | fixed |
 | **Deadlines, and other promises** | | |
 | [D1](d1-attachments-wait-a-step-at-each-hop.md) | Attachments missed the 250 ms on an idle cluster. | partly fixed |
 | [D2](d2-mutual-attachments.md) | Roots that attach to each other passed on the way. | partly fixed |

@@ -1,6 +1,6 @@
 # H207. A newcomer's crash stops regions whose two old servers never failed
 
-**State:** open, with no test. It is the same at c9aa2778.
+**State:** fixed. `directory/src/coordinator/tests.rs` shows the plan that caused it.
 
 **Found by** a model tester, on real processes, while [trying L202's fix](../breaking-the-fixes-of-losses.md).
 
@@ -12,7 +12,7 @@
 
 `meridian recover --if-safe` starts them, and nothing is lost. [The limits](../../docs/concepts/limits.md) allow the wait, since a second server has crashed before the first was declared lost.
 
-**Cause, from reading.** For 30 s the stopped server still counts as a place for copies (`Ledger::sites`). So the plan that gives the newcomer its share leaves the stopped server most of its copies, and takes others from the two live servers.
+**Cause.** For 30 s the stopped server still counts as a place for copies (`Ledger::sites`). So the plan that gives the newcomer its share leaves the stopped server most of its copies, and takes others from the two live servers.
 A region that could have three live copies has two, and one of those is on the least proven machine.
 
-**What should be true.** While a region is a copy short, no plan takes a copy from one of its live servers. That changes the planner, which every fault test goes through, and has not been tried.
+**Fix.** A server on a new folder gets no share while another is away and not yet lost, for a minute at most. The planner is unchanged. The price is that a server which is added just after a crash takes no work for up to 30 s. Its `/ready` failed for that long already.

@@ -276,6 +276,8 @@ impl Coordinator {
             survey.is_as_ready_as_any(report) && reach.missed_by(&report.health).is_empty()
         };
 
+        let put_off =
+            if trusts_silence { survey.newcomers_to_put_off(ledger) } else { BTreeSet::new() };
         for (id, listing) in &mut ledger.listings {
             let name = listing.profile.name.as_str();
             // Only once the recovery is over, since a new plan would void its other orders.
@@ -289,6 +291,7 @@ impl Coordinator {
                 (phase, Some(report)) if report.is_leaving => phase,
                 (Phase::Lost, Some(_)) if self.restarts.is_failing(name) => Phase::Lost,
                 (Phase::Lost, Some(_)) => Phase::Joining,
+                (Phase::Joining, _) if put_off.contains(id) => Phase::Joining,
                 (Phase::Joining, Some(report)) if !awaits_others && is_fit(report) => {
                     Phase::Serving
                 }
