@@ -5,7 +5,7 @@
 
 use std::{
     fs, io,
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc},
     thread::{self, JoinHandle},
     time::Duration,
@@ -109,7 +109,7 @@ impl Upkeep {
     pub fn lock_with_room(&self) -> io::Result<MutexGuard<'_, Usage>> {
         let mut usage = self.lock();
         if usage.bytes_until_look == 0 {
-            let (live, used) = (usage.live_bytes.values().sum(), self.log.used_bytes()?);
+            let (live, used) = (usage.live_bytes.values().sum::<u64>(), self.log.used_bytes()?);
             let volume = rustix::fs::statvfs(&self.log.path)?;
             let free = volume.f_bavail.saturating_mul(volume.f_frsize);
             #[cfg(test)]
