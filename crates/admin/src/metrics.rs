@@ -18,7 +18,7 @@ use crate::{
 
 pub(crate) const MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-/// The page that a scrape gets. A server that has halted, or is in no world yet, says only that.
+/// The page that a scrape gets. A server that has halted, or is in no world yet, says only that, and its release.
 pub(crate) fn render(latest: Condition) -> String {
     let mut registry = Registry::with_prefix("meridian");
     registry.register_collector(Box::new(Metrics(latest)));
@@ -41,6 +41,7 @@ impl Collector for Metrics {
             "1 while it takes no part, and waits for an operator",
             is_halted.into(),
         )?;
+        page.release()?;
         let Condition::Running(latest) = &self.0 else { return Ok(()) };
         page.cluster(latest)?;
         page.times(&latest.vitals)?;
@@ -53,6 +54,12 @@ struct Page<'a>(DescriptorEncoder<'a>);
 
 #[rustfmt::skip]
 impl Page<'_> {
+    fn release(&mut self) -> fmt::Result {
+        let labels = [("version", env!("CARGO_PKG_VERSION")), ("formats", &meridian_directory::FORMAT.to_string())];
+        let mut family = self.0.encode_descriptor("release", "Always 1. Releases with the same formats can run side by side", None, MetricType::Gauge)?;
+        family.encode_family(&labels)?.encode_gauge(&1_i64)
+    }
+
     fn cluster(&mut self, Snapshot { taken_at, map, vitals, is_directory_reachable, .. }: &Snapshot) -> fmt::Result {
         self.gauge("peer_round_trip_milliseconds", "The median round trip to the servers that it works with", vitals.host.round_trip.as_millis() as usize)?;
         self.gauge("clock_error_seconds", "How far its wall clock is from most others', or 0 if that is under 2 s", vitals.host.clock_error_s.unsigned_abs() as usize)?;
@@ -124,6 +131,10 @@ impl Page<'_> {
         self.counter("requests_missed", "Requests sent to a region that lacked the object", gateway.misses)?;
         self.counter("feed_gaps", "Feeds that lost something, and started again", mirror.feed_gaps)?;
         self.counter("feed_snapshots", "Snapshots of a region that its mirror was sent", mirror.feed_snapshots)?;
+        self.counter("calls", "Calls that its clients have made", sessions.calls_made)?;
+        self.counter("calls_taken", "Calls that it has given to its services", sessions.calls_taken)?;
+        self.counter("messages", "Messages that its services have sent to players", sessions.messages_sent)?;
+        self.counters("talk_failures", "Its clients' calls and messages that failed", "reason", sessions.talk_failures())?;
         self.counters("refusals", "Changes, reads and scans refused", "code", sessions.refusals())?;
         self.counters("closes", "Sessions ended or turned away", "reason", sessions.closes())
     }

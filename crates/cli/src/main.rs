@@ -12,6 +12,7 @@ mod bots;
 mod caps;
 mod certificate;
 mod check;
+mod check_upgrade;
 mod config;
 mod connection;
 mod console;
@@ -90,6 +91,8 @@ enum Command {
     RestoreDirectory(restore_directory::Args),
     /// Show the servers, their work, and whatever is wrong.
     Status(status::Args),
+    /// Say what it would take to put a running cluster on this release.
+    CheckUpgrade(check_upgrade::Args),
     /// Move all that some servers have to the others.
     Drain(drain::Args),
     /// Have helpers ready in a region before its crowd comes.
@@ -136,6 +139,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Create(args) => create::run(args),
         Command::RestoreDirectory(args) => restore_directory::run(args),
         Command::Status(args) => status::run(args),
+        Command::CheckUpgrade(args) => check_upgrade::run(args),
         Command::Drain(args) => drain::run(args),
         Command::Book(args) => book::run(args),
         Command::Check(args) => check::run(args),

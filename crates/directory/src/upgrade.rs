@@ -88,6 +88,9 @@ struct Upgrade {
     /// The revision of each key, and when it was last seen to change.
     seen: BTreeMap<String, (Revision, Option<Moment>)>,
     older_silent_at: Option<Moment>,
+    /// The same for each older server whose report said that it was leaving when that was first seen, and hasn't changed.
+    /// A process of this release under its name has locked its folder, and so shows sooner that it has gone.
+    leavers: BTreeMap<String, Moment>,
 }
 
 impl Upgrade {
@@ -103,6 +106,7 @@ impl Upgrade {
             has_voted,
             seen,
             older_silent_at,
+            leavers: BTreeMap::new(),
         })
     }
 
@@ -112,7 +116,7 @@ impl Upgrade {
             outcome => return outcome,
         };
         // While the directory is down nobody can report, so that silence counts for nothing.
-        (self.seen, self.older_silent_at) = Default::default();
+        (self.seen, self.older_silent_at, self.leavers) = Default::default();
         Ok(match self.saved {
             None => Some(Wait::ToJoin(problem)),
             Some((_, true)) if !self.is_forced => Some(Wait::ForDirectory(problem)),
@@ -139,7 +143,9 @@ impl Upgrade {
         let counted = ledger.listings.values().filter(|listing| listing.phase != Phase::Lost);
         let votes = counted.clone().filter(|it| running.contains(&it.profile.name)).count();
         let lacking = (counted.count() / 2 + 1).saturating_sub(votes);
-        if self.older_silent_at > Some(now) {
+        let may_still_run =
+            |(name, silent_at): (&String, &Moment)| *silent_at > now && !running.contains(name);
+        if self.older_silent_at > Some(now) || self.leavers.iter().any(may_still_run) {
             return Ok(Some(Wait::ForOlderServers));
         } else if lacking > 0 && !self.is_forced {
             return Ok(Some(Wait::ForMajority(lacking)));
@@ -161,7 +167,9 @@ impl Upgrade {
                 let before = self.seen.get(&entry.key).copied();
                 let is_news = before.is_none_or(|(revision, _)| revision != entry.revision);
                 let changed_at = before.and_then(|(_, at)| if is_news { Some(now) } else { at });
-                if is_older(&entry) {
+                if is_older(&entry) && before.is_none() && is_leaving(&entry) {
+                    self.leavers.insert(entry.key[prefix.len()..].to_owned(), now + SILENT_AFTER);
+                } else if is_older(&entry) {
                     *silent_at = if is_news { now + SILENT_AFTER } else { *silent_at };
                 } else if changed_at.is_some_and(|at| now - at < SILENT_AFTER + 2 * self.pause) {
                     running.insert(entry.key[prefix.len()..].to_owned());
@@ -182,13 +190,18 @@ impl Upgrade {
 
 impl Directory {
     /// Whether the ledger is in an older release's format, so that writing it would lock that release out.
-    pub(crate) fn is_ledger_older(&self) -> Result<bool, Error> {
+    pub fn is_ledger_older(&self) -> Result<bool, Error> {
         self.is_key_older(LEDGER)
     }
 
     pub(crate) fn is_key_older(&self, key: &str) -> Result<bool, Error> {
         Ok(self.read_key(key)?.as_ref().is_some_and(is_older))
     }
+}
+
+fn is_leaving(report: &Entry) -> bool {
+    document::decode::<serde_json::Value>("", &report.value)
+        .is_ok_and(|it| it["is_leaving"] == true)
 }
 
 fn is_older(entry: &Entry) -> bool {

@@ -42,6 +42,13 @@ pub struct SessionCounters {
     pub paced: usize,
     refusals: ByCode,
     closes: ByCode,
+    /// Calls that clients here have made.
+    pub calls_made: u64,
+    /// Calls that services here have been given.
+    pub calls_taken: u64,
+    /// Messages that services here have sent.
+    pub messages_sent: u64,
+    talk_failures: ByCode,
 }
 
 impl SessionCounters {
@@ -53,6 +60,20 @@ impl SessionCounters {
     /// Connections closed, under each of the protocol's reasons.
     pub fn closes(&self) -> impl Iterator<Item = (&'static str, u64)> {
         by_name(self.closes, Reason::as_str_name)
+    }
+
+    /// Those calls and messages that have failed, under each of the protocol's reasons.
+    pub fn talk_failures(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        by_name(self.talk_failures, wire::Failure::as_str_name)
+    }
+
+    /// Counts what a client is told of calls and messages.
+    pub(crate) fn count_talk(&mut self, told: &wire::talk::Kind) {
+        match told {
+            wire::talk::Kind::Outcome(it) => self.talk_failures.0[it.failure() as usize] += 1,
+            wire::talk::Kind::Called(_) => self.calls_taken += 1,
+            _ => {}
+        }
     }
 
     pub(crate) fn count_refusal(&mut self, refusal: Option<Refusal>) {

@@ -394,6 +394,10 @@ impl<O: Outlet> Sessions<O> {
         counters
     }
 
+    pub(crate) fn counters_mut(&mut self) -> &mut SessionCounters {
+        &mut self.shared.counters
+    }
+
     fn act_on_session(
         &mut self,
         cx: &mut Context,

@@ -37,12 +37,14 @@ pub(crate) fn serve(
     match say.kind.ok_or_else(|| Farewell::malformed("a Say is empty, or of an unknown kind"))? {
         Kind::Call(call) => {
             shared.accounts.charge_call(cx.now, who, call.payload.len())?;
+            shared.counters.calls_made += 1;
             let caller = Caller { account: who.grant().subject.clone(), avatar };
             cx.exchange.handle_call(cx.now, (id, (role != Role::Operator).then_some(caller)), call);
         }
         Kind::Send(wire::Send { request, payload, to }) => {
             let to = to.ok_or_else(|| Farewell::malformed("a Send names no account or avatar"))?;
             let to = (role == Role::Service).then(|| to.into());
+            shared.counters.messages_sent += 1;
             cx.exchange.handle_send(cx.now, (id, request), to, payload);
         }
         Kind::Offer(_) | Kind::Reply(_) if role != Role::Service => {
@@ -80,6 +82,7 @@ impl<O: Outlet> Lines for TalkLines<'_, O> {
 
     fn tell(&mut self, id: ConnectionId, kind: talk::Kind) {
         let now = self.1;
+        self.0.counters_mut().count_talk(&kind);
         if let Some(line) = self.line(id) {
             line.notice.talk = Some(Box::new(wire::Talk { kind: Some(kind) }));
             line.speak(now);

@@ -456,3 +456,15 @@ impl OldWorld {
         self
     }
 }
+
+#[test]
+fn the_check_before_an_upgrade_names_the_way_and_a_server_that_is_away() {
+    let mut stage = Stage::new(3);
+    stage.settle();
+    eventually("a clean check", || {
+        stage.run("check-upgrade").is_ok_and(|it| it.contains("one at a time"))
+    });
+    stage.cluster.kill(2);
+    let complaint = stage.run("check-upgrade").unwrap_err();
+    assert!(complaint.contains("server-2 doesn't run"), "{complaint}");
+}

@@ -114,3 +114,33 @@ fn no_world_is_created_on_servers_of_an_older_release() {
     assert!(matches!(outcome, Err(Error::NotUpgraded)));
     assert!(matches!(cluster.directory.ledger(), Err(Error::NoWorld)));
 }
+
+#[test]
+fn only_servers_that_stopped_in_order_and_run_this_release_are_taken_for_gone_within_two_seconds() {
+    for (is_leaving, upgraded, goes_on, is_accepted) in [
+        (true, 5, false, true),
+        (false, 5, false, false),
+        (true, 4, false, false),
+        (true, 5, true, false),
+    ] {
+        let cluster = OldCluster::new();
+        let report = |server| {
+            let report = Report { is_leaving, ..Report::new(profile(server), 0) };
+            cluster.put(
+                format!("{REPORTS}{}", report.name()),
+                Some(document::encode_in(OLDER, &report)),
+            );
+        };
+        (0..5).for_each(report);
+        let mut upgraded = Vec::from_iter((0..upgraded).map(|it| cluster.upgrade(it)));
+        for quarter in 0..8 {
+            (goes_on && quarter == 4).then(|| report(0));
+            upgraded.iter_mut().for_each(|it| drop(it.step(Moment(0) + PAUSE * quarter).unwrap()));
+        }
+        assert_eq!(
+            !cluster.directory.is_ledger_older().unwrap(),
+            is_accepted,
+            "{is_leaving} {goes_on}"
+        );
+    }
+}
