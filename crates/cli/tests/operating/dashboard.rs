@@ -59,7 +59,7 @@ fn every_query_of_the_dashboard_finds_a_number() {
     assert!(queries.len() > 20);
     let test = json!({"interval": "15s", "input_series": series, "promql_expr_test": queries});
     let file = tempfile::NamedTempFile::new().unwrap();
-    fs::write(&file, json!({"tests": [test]}).to_string()).unwrap();
+    fs::write(&file, json!({"evaluation_interval": "15s", "tests": [test]}).to_string()).unwrap();
     let outcome = output_of(Command::new("promtool").args(["test", "rules"]).arg(file.path()));
     outcome.unwrap_or_else(|complaint| panic!("{complaint}"));
 }
