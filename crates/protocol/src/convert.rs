@@ -2,6 +2,7 @@
 
 mod cut;
 mod deal;
+mod filter;
 mod journal;
 mod proviso;
 mod rights;
@@ -284,7 +285,7 @@ refusal_codes! {
     BadOutfit, BadRule, NotOwner, Reserved, TooFast, Moved, OnParcel,
     WrongValue, BadCondition,
     BadDeal, InDeal, DuplicateDeal,
-    NoJournal, BadCursor, BadJournalSize
+    NoJournal, BadCursor, BadJournalSize, BadFilter
 }
 
 impl wire::Notice {

@@ -105,6 +105,7 @@ impl Object {
                         })
                     });
                 }
+                SavedRule::Pin(_, layer) => data.edit_extras(|extras| extras.layer = layer),
                 SavedRule::Private(_, it) => {
                     data.edit_extras(|extras| extras.rules.edit(|rules| rules.private = it))
                 }
