@@ -10,7 +10,9 @@ mod bench;
 mod book;
 mod bots;
 mod caps;
+mod certificate;
 mod check;
+mod check_upgrade;
 mod config;
 mod connection;
 mod console;
@@ -90,6 +92,8 @@ enum Command {
     RestoreDirectory(restore_directory::Args),
     /// Show the servers, their work, and whatever is wrong.
     Status(status::Args),
+    /// Say what it would take to put a running cluster on this release.
+    CheckUpgrade(check_upgrade::Args),
     /// Move all that some servers have to the others.
     Drain(drain::Args),
     /// Have helpers ready in a region before its crowd comes.
@@ -126,6 +130,7 @@ enum Command {
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
+    signals::stop_as_any_process_does()?;
     signals::survive_file_size_limit()?;
     match command {
         Command::Up(args) => up::run(args),
@@ -135,6 +140,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Create(args) => create::run(args),
         Command::RestoreDirectory(args) => restore_directory::run(args),
         Command::Status(args) => status::run(args),
+        Command::CheckUpgrade(args) => check_upgrade::run(args),
         Command::Drain(args) => drain::run(args),
         Command::Book(args) => book::run(args),
         Command::Check(args) => check::run(args),
