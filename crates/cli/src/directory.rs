@@ -1,6 +1,9 @@
 //! `meridian directory`: the embedded directory on its own, for servers on several machines.
 
-use std::{net::SocketAddr, path::PathBuf};
+use std::{
+    net::{SocketAddr, ToSocketAddrs},
+    path::PathBuf,
+};
 
 use anyhow::{bail, ensure};
 use clap::{Arg, ArgAction, ArgMatches, Command};
@@ -107,6 +110,14 @@ impl Location {
         Ok(directory)
     }
 
+    /// False if it is known to be on another machine.
+    pub fn is_on_loopback(&self) -> bool {
+        let embedded =
+            Some(self.directory.trim_start_matches("tls://")).filter(|it| !it.contains("://"));
+        let addresses = self.etcd_members().chain(embedded).flat_map(|it| it.to_socket_addrs());
+        addresses.flatten().all(|it| it.ip().is_loopback())
+    }
+
     fn etcd_members(&self) -> impl Iterator<Item = &str> {
         let members = self.directory.strip_prefix("etcd://").and_then(|it| it.split('/').next());
         members.into_iter().flat_map(|it| it.split(',')).map(str::trim)
@@ -149,6 +160,7 @@ mod tests {
     #[test]
     fn etcd_on_another_machine_needs_tls_or_insecure() {
         let pem = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&pem, rcgen::generate_simple_self_signed([]).unwrap().cert.pem()).unwrap();
         let authority = format!("--etcd-authority={}", pem.path().display());
         for (members, flag, is_allowed) in [
             ("192.0.2.1:2379", None, false),
