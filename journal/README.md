@@ -83,6 +83,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Pacing](pacing.md) | A client reports the frames that its game has taken. | measured, one run each |
 | [Merging at the writer](merging-at-the-writer.md) | Without credit, an SDK keeps only each object's newest move. | measured in small, invalid runs |
 | [Rounds](rounds.md) | A slow server does one bounded round at a time, with handshakes last. | simulated, and measured in single runs |
+| [No slack from timing](no-slack-from-timing.md) | Five shorter waits between the beat and the socket gained nothing at full speed, and none was kept. | measured |
 | [Stolen CPU](stolen-cpu.md) | A host measures what it is denied, and a server that lags for that gives its work away. The host no longer goes first. | simulated, with four rivals |
 | [The first seconds of a squeeze](sudden-squeezes.md) | Views write no frames for a front that has not come back, and clients are warned at once. | simulated |
 | [Hiccups and late steps](late-steps.md) | Two faults were fixed, but distant players have lost 10 ms of slack. | measured |

@@ -80,7 +80,17 @@ These are single runs of development builds, each on eight cores beside the othe
 | 0.5 | 155,117; none | 404; all |
 | 0.25 | 34,851; all | 0; all |
 
-On an idle machine of 32 cores, nobody was found slow in three concerts of 18,000 fans on eight servers, of which two were late, nor in twelve cities of 16 servers with hiccups.
+These are of 86accf87 in a release build, on an idle EPYC of 32 threads. In each, only the one server was found slow, and all its regions moved. The trouble lasts from the fault until its last miss, and the goal was 2 s.
+
+    meridian bench city --servers 16 --tls --links 40 --faults slow:SHARE:8 --seconds 14 --seed SEED
+
+| share | seed | verdict | the trouble |
+| --- | --- | --- | --- |
+| 0.7 | 8301 | clean | **3.5 s** |
+| 0.5 | 8302 | clean, but invalid | 1.9 s |
+| 0.25 | 8303 | clean | **2.9 s** |
+
+On such a machine at 2e7a4793, nobody was found slow in three concerts of 18,000 fans on eight servers, of which two were late, nor in twelve cities of 16 servers with hiccups.
 
 The check of promises ran once for each cell, on four quiet cores. Each has the longest pause of a near object in seconds, and how many were over 5 s. The right is 8bb9df33, which has other changes too.
 
