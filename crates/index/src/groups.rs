@@ -10,7 +10,15 @@ use std::collections::VecDeque;
 
 use meridian_world::{HashMap, Place};
 
-use crate::{Key, Mask, Masks, Round, Slot, bodies::Bodies, mask::slots};
+use crate::{
+    Key, Mask, Masks, Round, Slot,
+    bodies::Bodies,
+    lanes::{prefetch, with_lanes},
+    mask::slots,
+};
+
+/// How many children ahead of its use a parent's word is fetched.
+const AHEAD: usize = 8;
 
 /// A child is sheltered for any eye whose threshold is under so many times the world's.
 pub(crate) const SHELTER: u64 = 8;
@@ -135,6 +143,12 @@ impl CellGroups {
         parent.slot.map(|slot| slot as Slot).or_else(|| self.slots.get(&parent.key).copied())
     }
 
+    /// A hint that that will soon be asked for.
+    #[inline(always)]
+    pub fn expect_parent_of(&self, slot: Slot) {
+        self.parents.get(slot).into_iter().for_each(prefetch);
+    }
+
     pub fn attached(&self) -> &Mask {
         &self.attached
     }
@@ -145,22 +159,28 @@ impl CellGroups {
 
     /// Gives each seat the ancestors of the `children` that it has in `masks`, and adds those that it lacked to `added`.
     pub fn support(&self, children: &Mask, masks: &mut Masks, mut added: Option<&mut Masks>) {
-        for (at, &word) in children.words.iter().enumerate() {
-            for mut slot in slots(at, word & masks.block(at).head.any()) {
-                let mut lacking = masks.get(slot);
-                while let Some(parent) = self.parent_of(slot) {
-                    lacking &= !masks.get(parent);
-                    if lacking == 0 {
-                        break;
-                    }
-                    masks.add(parent, lacking);
-                    if let Some(added) = &mut added {
-                        added.add(parent, lacking);
-                    }
-                    slot = parent;
-                }
+        let in_view = |(at, &word): (usize, &u64)| slots(at, word & masks.block(at).head.any());
+        let children = Vec::from_iter(children.words.iter().enumerate().flat_map(in_view));
+        with_lanes!(_lanes => for (at, &(mut slot)) in children.iter().enumerate() {
+            if let Some(&later) = children.get(at + 2 * AHEAD) {
+                self.expect_parent_of(later);
             }
-        }
+            if let Some(parent) = children.get(at + AHEAD).and_then(|&next| self.parents.get(next)?.slot) {
+                masks.expect(parent as Slot);
+            }
+            let mut lacking = masks.get(slot);
+            while let Some(parent) = self.parent_of(slot) {
+                lacking &= !masks.get(parent);
+                if lacking == 0 {
+                    break;
+                }
+                masks.add(parent, lacking);
+                if let Some(added) = &mut added {
+                    added.add(parent, lacking);
+                }
+                slot = parent;
+            }
+        });
     }
 
     /// Takes out of `mask` whatever hangs from something that it lacks.

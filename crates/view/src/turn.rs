@@ -377,11 +377,15 @@ impl<'a> Turn<'a> {
                 row.lists.iter_mut().for_each(|list| list.lose_followers(bit));
             }
             if view.index.has_groups() {
-                let named = look.entered_slots().iter().map(|it| it.0).chain(spare[0].iter());
+                let entered = if settled & bit == 0 { look.entered_slots() } else { &[] };
+                let named = entered.iter().map(|it| it.0).chain(spare[0].iter());
                 let parents = parents_of_sent(named, &viewer.eye, candidates);
                 parents.for_each(|parent| updates.urgent.add(parent, bit));
             }
             holders |= bit;
+        }
+        if view.index.has_groups() {
+            candidates.add_parents_of_entered(&row.party, look, &mut updates.urgent);
         }
         row.debts.set_holders(holders);
     }
@@ -519,7 +523,9 @@ impl View {
     fn drop_unchanged(&self, changed: &mut Mask, looked: Step, key: impl Fn(usize) -> Key) {
         if self.came_back_unchanged > looked {
             for slot in changed.clone().iter() {
-                if self.objects.entry(key(slot)).history.changed <= looked {
+                if self.have_come_back.contains(key(slot) as usize)
+                    && self.objects.entry(key(slot)).history.changed <= looked
+                {
                     changed.remove(slot);
                 }
             }

@@ -210,6 +210,7 @@ impl Choice<'_> {
             // A crowd's blocks are far apart, so their waits for memory had better overlap.
             if !ARE_ALL_PAID && let Some(&(later, among)) = blocks.get(number + BLOCKS_AHEAD) {
                 owed.expect_opening(later, among);
+                candidates.expect_keys(later, among);
             }
             let (mut open, closed) = match ARE_ALL_PAID {
                 true => (None, Some(owed.block(at))),
