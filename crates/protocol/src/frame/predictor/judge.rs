@@ -11,13 +11,6 @@ pub(super) struct Judge(u8);
 pub(super) struct Misses(u8);
 
 impl Misses {
-    /// From a bit for each of x, y, z and yaw.
-    #[inline(always)]
-    #[cfg(target_arch = "x86_64")]
-    pub fn of(negative: u8, large: u8) -> Self {
-        Self(negative | large << 4)
-    }
-
     /// Takes a field's miss as it was coded, with its sign in the lowest bit.
     #[inline(always)]
     pub fn note(&mut self, field: usize, miss: u32) {
@@ -43,15 +36,10 @@ impl Judge {
         self.0 = (evidence.clamp(0, ENOUGH) as u8) << 4 | signs;
     }
 
-    #[inline(always)]
-    pub fn has_verdict(self) -> bool {
-        i32::from(self.0 >> 4) == ENOUGH
-    }
-
     /// Whether to switch styles now.
     #[inline(always)]
     pub fn take_verdict(&mut self) -> bool {
-        let is_enough = self.has_verdict();
+        let is_enough = i32::from(self.0 >> 4) == ENOUGH;
         if is_enough {
             self.0 &= 0xF;
         }

@@ -10,22 +10,22 @@ use crate::frame::{
     bytes::Problem,
 };
 
-pub(super) const X: usize = 0;
+const X: usize = 0;
 const Y: usize = 1;
 const Z: usize = 2;
 const YAW: usize = 3;
-pub(super) const PITCH: usize = 4;
-pub(super) const ROLL: usize = 5;
+const PITCH: usize = 4;
+const ROLL: usize = 5;
 
 /// Each field's bit in a mask. The fields x and y rest and move together.
-pub(super) const PARTS: [u8; 6] = [1, 1, 2, 4, 8, 16];
-pub(super) const ALL_PARTS: u8 = 31;
+const PARTS: [u8; 6] = [1, 1, 2, 4, 8, 16];
+const ALL_PARTS: u8 = 31;
 const FIRST_SCALES: [u8; 6] = [40, 40, 40, 78, 78, 78];
-pub(super) const MOST_ORDER: u32 = 15;
+const MOST_ORDER: u32 = 15;
 
 /// For x and y, by the line's age from 1: the sixteenths of an error that are put down to noise, and
 /// the sixty-fourths that go into the speed. They fit a line by least squares.
-pub(super) const LINE_GAINS: [(i32, i32); 12] = [
+const LINE_GAINS: [(i32, i32); 12] = [
     (3, 32),
     (5, 19),
     (6, 13),
@@ -40,7 +40,7 @@ pub(super) const LINE_GAINS: [(i32, i32); 12] = [
     (12, 2),
 ];
 /// The same for the other fields, which are seldom on a slope.
-pub(super) const LEVEL_GAINS: (i32, i32) = (9, 1);
+const LEVEL_GAINS: (i32, i32) = (9, 1);
 
 /// In place of a line's age: no change has been seen, or the motion is steered.
 const UNSEEN: u8 = 0;
@@ -57,19 +57,19 @@ const LEAST_PACING_SPEED: i32 = 32;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Motion {
     /// Each field's change for a version.
-    pub speeds: [i16; 6],
+    speeds: [i16; 6],
     /// Where the line is, less the last value.
-    pub lags: [i16; 6],
+    lags: [i16; 6],
     /// Eight times the usual width of a miss. When steered, the first is the faster axis's.
-    pub scales: [u8; 6],
+    scales: [u8; 6],
     /// The parts that were still in the last change. A bit in the next says whether they move.
-    pub resting: u8,
+    resting: u8,
     /// Those of them that were still in the one before too. They take no bits at all.
-    pub quiet: u8,
+    quiet: u8,
     /// How many changes the line has had, up to the last of its gains.
-    pub age: u8,
+    age: u8,
     /// How many versions a change spans.
-    pub stride: u8,
+    stride: u8,
 }
 
 /// What a change adds to each field. A receiver starts from zeros.
