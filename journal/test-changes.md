@@ -1351,3 +1351,43 @@ Nobody else has read these yet.
 | The checker and the audit remember a viewer's last three frames, and not its last three different places ([W233](bugs/w233-an-event-from-three-frames-ago.md)) | | An event that needs a move from longer ago |
 
 `2000022003401 --links internet` has left the known failures, and must pass.
+
+## A creation waits for the avatar's region
+
+Nobody else has read these yet. Both come of [pins](instances.md#how-a-creation-learns-of-it).
+
+| change | why |
+| --- | --- |
+| In `what_only_the_last_server_could_hear_of…` the service creates the object, and not the player | Her avatar's region is cut off there, so her creation now waits. The test is of what her set keeps |
+| `a_player_cannot_make_its_avatar_heavy_with_receipts` allows 22 bytes a receipt, and not 21 | Looser. A receipt takes 21, so the old bound had no room for a full set and the rest of the town. With the new timing a round ends nearly full, at 44,001 bytes |
+
+## The eight changes that asked less, read again
+
+A model that had written none of them read [the eight](#changes-that-ask-less), and the checkers' changes in ed7a1f64, cdec1742, 03adcf06 and a2808a92.
+
+| change | now |
+| --- | --- |
+| The view benchmark's witness skipped a set that was still entering | **Mended.** Such a set may lack objects, but what it holds must be visible and current, and it must be whole within 1 s |
+| The hot spot's viewers came over 100 s | As strict for today's rule. `a_hot_spot_that_fills_in_ten_seconds…` has the quick load with fronts that get busier, and bounds its moves |
+| Servers that are behind were enlisted | Mended in a92d4438, with `servers_that_are_behind_are_not_asked` |
+| No story had a wrong rating | **Mended.** Three concerts on 12 servers keep every deadline with seats that are a third too high. The batch of neighbours stays scaled, which is the true model |
+| A simulated host goes first at once | Gone. Since 74f356b2 neither a server nor the simulator puts its host first |
+| `UNKNOWN_ID` for a halt after a recovery | Narrowed as asked: a later login counts, and so does any before the first recovery has begun. It is **still believed** for an id that was restored with its login, where it would be false |
+| `WRONG_VERSION` for a change that expects 0 | **Gone.** It had excused [a bug](bugs/w231-a-payment-gives-an-id-a-version.md), so the checker is as strict as at first |
+| A vehicle goes back in the version of a detachment | Narrowed as asked, to a change that names no parent. The guide promises that case |
+
+| change to a checker | verdict |
+| --- | --- |
+| Another avatar's private properties are never a player's own (ed7a1f64) | Stricter |
+| The restored state is told by its fingerprint (cdec1742), and a loss by its `lost` line (03adcf06) | Both replace a guess by what the history says |
+| A refused change during a recovery may have written its private values (cdec1742) | **Wider than the first reading found.** Other fields have that excuse only for an id that a recovery has touched, and private values have it for every id. A private change leaves no `commit` line, so the history can't yet say more |
+| a2808a92 | It only follows new fields |
+
+## Two false alarms that are left
+
+Both were traced in recorded histories, and both also fail at 27aba636. The checker has not been mended, so the seeds are in no list yet.
+
+| seed | what the servers did | what the checker lacks |
+| --- | --- | --- |
+| `7601079 --rules --economy` | A buyer's change of layer left a vehicle's driver behind, so the vehicle went back to just where it was found, as promised | `check_parking` takes that version for a drive by the buyer. It should pass over a version whose step is `PutBack` |
+| `350000273 --hostile --economy` | A saved place took version 1 and a login version 2, at that place. The first answer came after a forced recovery, with a version that had leapt | That answer is blurred, and the login is then numbered as the id's first version |

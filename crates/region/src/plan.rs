@@ -1,8 +1,8 @@
 //! What a change would do, worked out in full before anything is altered.
 
 use meridian_world::{
-    Control, Data, Edit, Land, Layer, ObjectId, Patch, Pose, Properties, Refusal, SavedAvatar,
-    Stamp, Version,
+    Control, Data, Edit, Land, Layer, MAX_LAYERS, ObjectId, Patch, Pose, Properties, Refusal,
+    SavedAvatar, Stamp, Version,
 };
 
 use crate::{
@@ -94,6 +94,7 @@ impl Plan {
             (Edit::Update(patch), Some(body)) => {
                 let mut data =
                     (edit.sets_data() || attempt.displaces(record)).then(|| body.data.clone());
+                data.iter_mut().for_each(|data| withdraw_earlier_pin(edit, record, data));
                 data.iter_mut().try_for_each(|data| patch.apply_to_data(data))?;
                 if body.login.is_some_and(|it| !it.is_player) {
                     let inheritance = Inheritance::of(record, None)
@@ -105,7 +106,7 @@ impl Plan {
             }
             (Edit::Create(pose, data) | Edit::Login(pose, data), _) => {
                 saved = Some(saved_after_birth(attempt, forest, land)?);
-                (*pose, Some(first_data(edit, data, record)))
+                (*pose, Some(first_data(attempt, data, record)?))
             }
         };
         let version = version_after(record, attempt);
@@ -122,6 +123,12 @@ impl Plan {
         };
         state.complete(attempt, record, forest, land)?;
         Ok(Self::Put(state))
+    }
+}
+
+fn withdraw_earlier_pin(edit: &Edit, record: &Record, data: &mut Data) {
+    if let Some(earlier) = edit.pin().and(record.saved.pin()) {
+        data.edit_extras(|extras| extras.settings.layers.set(earlier, false));
     }
 }
 
@@ -146,14 +153,18 @@ fn inheritance_after(
 }
 
 /// The `data` of a creation or a login, as its object is to have it.
-fn first_data(edit: &Edit, data: &Data, record: &Record) -> Data {
+fn first_data(attempt: Attempt, data: &Data, record: &Record) -> Result<Data, Refusal> {
     let mut data = data.clone();
     data.edit_extras(|extras| {
-        extras.is_avatar = matches!(edit, Edit::Login(..));
+        extras.is_avatar = matches!(attempt.edit(), Edit::Login(..));
+        if attempt.player().is_some() && extras.layer != Layer::CAMERA {
+            extras.layer = record.saved.pin().unwrap_or(extras.layer);
+        }
         extras.settings.layers = record.saved.spare(&extras.settings.layers);
         extras.rules.edit(|rules| rules.private = Properties::NONE);
     });
-    data
+    data.extras().settings.layers.validate(MAX_LAYERS)?;
+    Ok(data)
 }
 
 /// What stays saved once an object has been created, or an avatar has logged in.

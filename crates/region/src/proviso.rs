@@ -1,8 +1,8 @@
 //! Holding a service's changes to their [provisos](Proviso).
 
 use meridian_world::{
-    Access, Edit, ExtrasPatch, Likeness, Movement, Object, ObjectId, Patch, Provenance, Proviso,
-    Refusal, Reserved, SavedAvatar, Stamp, Version,
+    Access, Edit, ExtrasPatch, Layer, Likeness, Movement, Object, ObjectId, Patch, Provenance,
+    Proviso, Refusal, Reserved, SavedAvatar, Stamp, Version,
 };
 
 use crate::{
@@ -28,6 +28,17 @@ pub(crate) fn check(
         (Proviso::Expected(expected), _) => {
             plan::admits(record, attempt)?;
             return record.meets(expected).then_some(()).ok_or(Refusal::WrongValue);
+        }
+        (Proviso::Hidden, edit) => {
+            plan::admits(record, attempt)?;
+            let parent = edit.parent().filter(|&it| forest.has(it));
+            let is_public = parent.is_some_and(|it| forest.group_layer(it) == Layer::PUBLIC);
+            return if is_public { Err(Refusal::Reserved) } else { Ok(()) };
+        }
+        (&Proviso::Ungranted(read_at), edit) if let Some(layer) = edit.pin() => {
+            record.saved.pin().is_none()
+                && record.saved.after(Access::Pin(layer)).is_ok()
+                && !record.saved.has_repeal_since(Restriction::Pin, read_at)?
         }
         (Proviso::NeverPrivate, _) => record.saved.private_if_any().is_none(),
         (&Proviso::MissingChild(.., life), edit) if record.body.is_none() => {
@@ -65,9 +76,10 @@ pub(crate) fn check(
             None => true,
         },
         (Proviso::Alike(seen), _) => record.body.is_none() || is_like(id, record, seen),
-        (Proviso::Unridden { vehicles, .. }, &Edit::DeleteInArea(area))
-            if forest.stands_in(id, area) =>
-        {
+        (
+            Proviso::Unridden { vehicles, .. } | Proviso::UnriddenUnsold { vehicles, .. },
+            &Edit::DeleteInArea(area),
+        ) if forest.stands_in(id, area) => {
             let is_ridden = |forest: &mut Forest| {
                 let riders = forest.downward(id).filter(|it| it.record.is_avatar());
                 riders.flat_map(|rider| forest.upward(rider.id)).any(|it| vehicles.contains(&it.id))
@@ -75,11 +87,18 @@ pub(crate) fn check(
             if absence::with_stand_ins(forest, &[id], is_ridden) {
                 return Err(Refusal::WrongKind);
             }
-            true
+            absence::with_stand_ins(forest, &[id], |forest| is_unsold(id, proviso, forest))
         }
         _ => true,
     };
     holds.then_some(()).ok_or(Refusal::WrongVersion)
+}
+
+fn is_unsold(id: ObjectId, proviso: &Proviso, forest: &Forest) -> bool {
+    let Proviso::UnriddenUnsold { parts, owners, .. } = proviso else { return true };
+    let owner_then = |id| owners.iter().find(|it| it.0 == id).map(|it| &it.1);
+    let mut doomed = forest.downward(id).filter(|it| it.id == id || parts.contains(&it.id));
+    doomed.all(|it| it.record.rules().owner.as_ref() == owner_then(it.id))
 }
 
 fn is_like(id: ObjectId, record: &Record, likeness: &Likeness) -> bool {
@@ -137,7 +156,9 @@ pub(crate) fn carry_out(
 ) -> Version {
     let (id, proviso) = (attempt.id(), attempt.submission.proviso.as_deref());
     match (proviso, attempt.edit()) {
-        (Some(Proviso::Unridden { parts, .. }), _) => let_off_all_but(parts, id, forest, site),
+        (Some(Proviso::Unridden { parts, .. } | Proviso::UnriddenUnsold { parts, .. }), _) => {
+            let_off_all_but(parts, id, forest, site)
+        }
         (Some(Proviso::Unruled(lasting, _)), Edit::Update(patch)) => {
             let earlier = Inheritance::of(&forest[id], None);
             let version = permit.carry_out(forest, site, now);
@@ -168,8 +189,12 @@ pub(crate) fn carry_out(
         (_, Edit::Update(Patch { extras: Some(extras), .. }))
             if attempt.player().is_none() && !attempt.is_an_imports() =>
         {
+            let had_pin = forest[id].saved.pin().is_some();
             let version = permit.carry_out(forest, site, now);
             note_repeals(extras, &mut forest[id], site.stamp);
+            if forest[id].saved.pin().is_none() && (had_pin || attempt.edit().pin().is_some()) {
+                forest[id].saved.note_repeal(Restriction::Pin, site.stamp);
+            }
             return version;
         }
         _ => {}
