@@ -91,7 +91,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Landing the crowd](landing-the-crowd.md) | Which of the crowd's prototypes went in, and where the concert's time goes. | measured, mostly in single runs |
 | [The engine's cost](the-engines-cost.md) | Nine small changes take a tenth off a crowd's frame. The rest is spread thin. | measured, on a busy machine |
 | [A second look at the engine](the-engines-second-look.md) | Where a frame goes, stage by stage. Another 5 to 7% comes off, and no cut halves it. | measured, on a busy machine |
-| [Fewer instructions in a frame](fewer-instructions.md) | A tenth comes off a city's frame, and less off a crowd's. Narrower rows would gain only 7%. | measured, on a busy machine |
+| [Fewer instructions in a frame](fewer-instructions.md) | 3 to 7% comes off a frame, and a fifth with outfits. Narrower rows would gain only 7%. | measured, on a busy machine |
 | [The start of motion](the-start-of-motion.md) | The promise has a crowd sent every change until it has made 15,000. The rest of the leap is smaller. | measured, on a busy machine |
 | [The owner's thread](the-owners-thread.md) | Light records' moves are not appraised, and a move looks only at the mirrors near its cell. | measured |
 | [The concert at the edge](the-concert-at-the-edge.md) | Where a crowd's time goes, and how many fans one machine holds. | measured, mostly in single runs |
