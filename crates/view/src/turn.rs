@@ -27,9 +27,6 @@ use crate::{
 /// each miss empties its lists.
 const PROBATION_TICKS: Step = 3;
 
-/// An admission takes less time than a fetch from memory, so what it reads is sent for so many viewers ahead.
-const ADMISSIONS_AHEAD: usize = 3;
-
 /// Working memory for [`View::write_frames`]. Keep one for each thread.
 #[derive(Debug, Default)]
 pub struct Scratch {
@@ -324,14 +321,11 @@ impl<'a> Turn<'a> {
         let (settled, mut holders) = (row.debts.holders(), 0);
         let reparented =
             Vec::from_iter(candidates.reparented(look).filter(|&it| changed.contains(it)));
-        let mut expected = 0;
         for at in 0..viewers.len() {
-            while expected < viewers.len().min(at + ADMISSIONS_AHEAD + 1) {
-                let (seat, eye) = (sheets[expected].seat, &viewers[expected].eye);
-                for &(_, key) in candidates.expect(seat, eye, look) {
+            if let Some(next) = viewers.get(at + 1) {
+                for &(_, key) in candidates.expect(sheets[at + 1].seat, &next.eye, look) {
                     prefetch(view.objects.tag(key));
                 }
-                expected += 1;
             }
             let (viewer, sheet) = (&mut *viewers[at], &mut sheets[at]);
             let Sheet { seat, ref mut moves, ref mut missing, .. } = *sheet;

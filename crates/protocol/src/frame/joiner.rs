@@ -85,8 +85,6 @@ struct Cursor<'a> {
     last: u64,
     /// Seven more than the bits that follow the room's first eight bytes, [doubled](doubled).
     position: u32,
-    /// How many bits of the last byte are free.
-    spare: u32,
 }
 
 impl Cursor<'_> {
@@ -94,8 +92,7 @@ impl Cursor<'_> {
     fn put(&mut self, top: u64, count: u32) {
         self.last = self.last.wrapping_shr(count) | top;
         self.position += count;
-        self.spare = self.spare.wrapping_sub(count) % 8;
-        let bytes = (self.last >> self.spare).to_le_bytes();
+        let bytes = (self.last >> (!self.position % 8)).to_le_bytes();
         self.room[(self.position >> TO_BYTES) as usize..][..8].copy_from_slice(&bytes);
     }
 }
@@ -158,7 +155,7 @@ impl<'a> Joiner<'a> {
             self.frame.resize(start + REACH + REACH / 4, 0);
         }
         let room = self.frame[start..].first_chunk_mut().expect("it is long enough");
-        let mut cursor = Cursor { room, last: self.last, position: doubled(skew), spare: 7 - skew };
+        let mut cursor = Cursor { room, last: self.last, position: doubled(skew) };
         write(&mut cursor);
         self.last = cursor.last;
         self.end += ((cursor.position >> (TO_BYTES - 3)) - skew) as usize;
