@@ -9,7 +9,7 @@ The views took 11.3 cores in the concert, against a goal of 4.9. [Two earlier lo
 
 The machine was a virtual Ice Lake at a load of 30 to 60, where one binary took from 19 to 52 µs a frame within minutes.
 So we recorded what one server of `meridian-benchmarks view ... --wobble 20` is told, linked the old engine and the new into one program with jemalloc, and had them take each step in turn.
-The ratio of their times repeats within about 2%. Hashes of all frames were equal. Instructions were counted with callgrind, which runs only the AVX2 form.
+The ratio of their times repeats only within 3 or 4%, so the smaller gains below are weak evidence. Hashes of all frames were equal. Instructions were counted with callgrind, which runs only the AVX2 form.
 
 ## The harness and the real servers
 
@@ -29,8 +29,8 @@ A city's frame took 49,000 instructions: 600 for each change that it encodes, 17
 
 | time of a frame, new over old | AVX-512 | AVX2 |
 | --- | --- | --- |
-| `concert --servers 8`, one patch each | 0.97 | 0.93 |
-| `city --servers 16`, one server | 0.95 | 0.93 |
+| `concert --servers 8`, two patches | 0.97 | 0.89, 0.93, 0.95 |
+| `city --servers 16`, one server | 0.95 | 0.92, 0.93 |
 | `concert --outfits 10 --servers 24`, one patch, still with the short cut of 874d57e9 | 0.81 | |
 | `crowd-spot --fans 1000`, likewise | 0.90 | |
 | `crowd-still --servers 8`, one patch, likewise | 0.95 | |
@@ -67,6 +67,7 @@ Each change's own gain is from one profile that has both engines. It is in µs, 
 | A short cut that encodes the commonest change's four fields in one register of AVX2 (874d57e9) | 0.5 µs in the city, and up to 0.3 in the concert, whose loop then waits for memory. It was a second copy of the rules, so it went |
 | The same as plain arrays, for the compiler to vectorise | It did half, and took 400 instructions. Tracks cost 8% more than before |
 | Gathering a cell's columns with no fetching ahead | Half the instructions, and 15 to 28% more time |
+| Seats in the order that AVX2 packs them, one instruction less in the join, and admissions fetched three viewers ahead (ecf8374b) | 0.88 to 0.94 of the old engine, against 0.89 to 0.95 |
 | Huge pages, once more | 12 to 18% in the harness, and none for large allocations alone. They stay off [for their stalls](the-concert-at-the-edge.md#huge-pages-again) |
 
 **Narrower rows are worth less than we thought.** We had put them at 22 to 28%. These are ceilings: single runs of one patch, 6 to 10 s after its logins, with no viewer ever changing its step.
