@@ -1391,3 +1391,7 @@ Both were traced in recorded histories, and both also fail at 27aba636. The chec
 | --- | --- | --- |
 | `7601079 --rules --economy` | A buyer's change of layer left a vehicle's driver behind, so the vehicle went back to just where it was found, as promised | `check_parking` takes that version for a drive by the buyer. It should pass over a version whose step is `PutBack` |
 | `350000273 --hostile --economy` | A saved place took version 1 and a login version 2, at that place. The first answer came after a forced recovery, with a version that had leapt | That answer is blurred, and the login is then numbered as the id's first version |
+
+## A secret with CRLF
+
+`the_directory_serves_only_those_who_hold_the_secret` wanted a copy of the secret with CRLF to be refused, which was H206. It now wants that copy to be let in. Another secret, and none, are refused as before.
