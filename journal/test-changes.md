@@ -1383,14 +1383,16 @@ A model that had written none of them read [the eight](#changes-that-ask-less), 
 | A refused change during a recovery may have written its private values (cdec1742) | **Wider than the first reading found.** Other fields have that excuse only for an id that a recovery has touched, and private values have it for every id. A private change leaves no `commit` line, so the history can't yet say more |
 | a2808a92 | It only follows new fields |
 
-## Two false alarms that are left
+## A vehicle that was put back, and a saved place whose answer leapt
 
-Both were traced in recorded histories, and both also fail at 27aba636. The checker has not been mended, so the seeds are in no list yet.
+Both false alarms were traced in recorded histories, and both also fail at 27aba636.
 
-| seed | what the servers did | what the checker lacks |
-| --- | --- | --- |
-| `7601079 --rules --economy` | A buyer's change of layer left a vehicle's driver behind, so the vehicle went back to just where it was found, as promised | `check_parking` takes that version for a drive by the buyer. It should pass over a version whose step is `PutBack` |
-| `350000273 --hostile --economy` | A saved place took version 1 and a login version 2, at that place. The first answer came after a forced recovery, with a version that had leapt | That answer is blurred, and the login is then numbered as the id's first version |
+| seed | what the servers did | the change | as strict? |
+| --- | --- | --- | --- |
+| `7601079 --rules --economy` | A buyer's change of layer left a vehicle's driver behind, so the vehicle went back to just where it was found, as promised | `check_parking` took that version for a drive by the buyer. It now passes over a version that can only be a `PutBack` | Yes. That step is judged in `steps.rs` |
+| `350000273 --hostile --economy` | A saved place took version 1 and a login version 2. The first answer came after a forced recovery, with a version that had leapt | The login was numbered as the id's first version. The gap before it is now in doubt | No. Such an avatar goes untraced, and is counted so in the report. It takes a leapt answer to a change that needs no login, before the login that follows a gap |
+
+Neither change has had a second reading.
 
 ## A secret with CRLF
 

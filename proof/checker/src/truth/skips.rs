@@ -92,8 +92,17 @@ impl Skips {
             let may_follow = |it: &Submission| {
                 it.needs_no_login() && report.body.is_some() && open().any(is_creation)
             };
+            // A place that was saved for an avatar takes a version, and may go unreported.
+            let may_follow_a_saved_place = |login: &Submission| {
+                login.verb == Verb::Login
+                    && open().any(|it| it.answer == Answer::Leapt && it.needs_no_login())
+            };
             match first.filter(|(it, _)| *it <= version) {
-                Some((first, change)) if is_creation(change) && !may_follow(change) => {
+                Some((first, change))
+                    if is_creation(change)
+                        && !may_follow(change)
+                        && !may_follow_a_saved_place(change) =>
+                {
                     skips.gaps.push([before, first])
                 }
                 answered => {

@@ -184,7 +184,10 @@ pub(in crate::truth) fn check_parking(truth: &Truth, track: &Track, findings: &m
         let era = track.era(version, error);
         let is_put_back =
             track.steps.get(&(version + 1)).is_some_and(|it| it.contains(&Some(Step::PutBack)));
+        let is_a_return =
+            track.steps.get(&version).is_some_and(|it| it[..] == [Some(Step::PutBack)]);
         let is_driven_in = !new.is_avatar
+            && !is_a_return
             && (old.parent, new.parent) == (0, 0)
             && !old.unreported.place
             && old.place != new.place
