@@ -28,6 +28,8 @@ We kept `DynamicUser` in the unit, since a fixed user would break installations 
 A trial server ran for 50 s in a live world of five on etcd, of e1bf98cf and of d486b28. The ledger kept its format, and the old program then started on that folder and on another.
 Without the wait, `one_upgraded_server_changes_neither_its_folder_nor_the_ledger` fails. There is now a stored world for each of formats 1 to 7, and from format 3 on one that was recovered by force.
 
+Three servers on etcd were upgraded from c9aa2778, on one machine, while a client wrote. With a wait of 3 s its longest write took 4.3 to 4.4 s, and with 1.2 s it took 2.5 to 2.7 s, in three runs of each.
+
 ## Formats 4 and 5 never opened
 
 We added their stored worlds only for completeness, and both made the server panic, as they do e1bf98cf. f0c12614 and c7996b70 each raised the regions' mark, and later commits went on changing fields and rules under it.
