@@ -220,6 +220,9 @@ impl Socket {
         }
         let header = FrameHeader { opcode: OpCode::Data(Data::Binary), ..Default::default() };
         let mut room = [0; MAX_HEADER_BYTES];
+        // TLS joins the parts by itself.
+        let most_copied =
+            if self.stream.is_encrypted() { MOST_JOINED_BYTES } else { MOST_COPIED_BYTES };
         buffer.clear();
         for [first, second] in messages {
             if buffer.len() >= MOST_JOINED_BYTES {
@@ -228,7 +231,7 @@ impl Socket {
             }
             let length = first.len() + second.len();
             buffer.extend_from_slice(encode_header(&header, length, &mut room));
-            if length < MOST_COPIED_BYTES {
+            if length < most_copied {
                 buffer.extend_from_slice(first);
                 buffer.extend_from_slice(second);
             } else {

@@ -84,6 +84,10 @@ impl Stream {
         prefetch(&self.is_readable);
     }
 
+    pub(crate) fn is_encrypted(&self) -> bool {
+        self.tls.is_some()
+    }
+
     /// Whether a caller has hung up before its TLS handshake began, which would be wasted.
     fn is_abandoned(&self) -> bool {
         self.is_ending && self.tls.as_ref().is_some_and(TlsChannel::awaits_hello)
