@@ -317,17 +317,20 @@ impl Clients {
             if keys.is_empty() {
                 break;
             }
-            let all_reads = self.sockets.read(&mem::take(&mut keys), pool);
+            let mut all_reads = self.sockets.read(&mem::take(&mut keys), pool);
             // Leases go by when a message came. The process may have been paused since any earlier reading.
             let now = self.clock.now();
-            for mut reads in all_reads {
-                for some in mem::take(&mut reads.all).chunks_mut(LOOKAHEAD) {
+            for reads in &mut all_reads {
+                let mut all = mem::take(&mut reads.all);
+                for some in all.chunks_mut(LOOKAHEAD) {
                     front.prefetch(&self.ids(some.iter().map(|read| read.key)));
                     for read in some {
-                        keys.extend(self.pass_on(now, front, &reads, read).then_some(read.key));
+                        keys.extend(self.pass_on(now, front, reads, read).then_some(read.key));
                     }
                 }
+                reads.all = all;
             }
+            self.sockets.take_back(all_reads);
         }
     }
 

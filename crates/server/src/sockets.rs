@@ -17,8 +17,8 @@ use meridian_world::{Workers, limits};
 const SOCKETS_AT_A_TIME: usize = 16;
 /// The processor fetches the rest of a longer frame by itself.
 const PREFETCHED_FRAME_BYTES: usize = 2048;
-/// Room for an ordinary step's notices is kept from one step to the next.
-const KEPT_NOTICE_BYTES: usize = 256 << 10;
+/// Room for an ordinary step's messages is kept from one step to the next.
+const KEPT_BYTES: usize = 256 << 10;
 
 /// The open sockets, by key.
 #[derive(Default)]
@@ -108,7 +108,7 @@ impl Sockets {
         self.all.get(key).into_iter().flatten().for_each(Socket::prefetch_for_event);
     }
 
-    /// Reads once from each socket. The `keys` must rise.
+    /// Reads once from each socket. The `keys` must rise. [`Self::take_back`] should follow.
     pub fn read(&mut self, keys: &[usize], workers: &impl Workers) -> Vec<Reads> {
         self.readers.resize_with(workers.count(), Reader::default);
         let mut sockets = pick(&mut self.all, keys.iter().map(|&key| (key, key)));
@@ -121,8 +121,19 @@ impl Sockets {
                 one_ahead(sockets, fetch, |(socket, key)| reader.read(*key, socket));
             },
         );
-        let busy = self.readers.iter_mut().filter(|it| !it.reads.all.is_empty());
-        busy.map(|it| mem::take(&mut it.reads)).collect()
+        self.readers.iter_mut().map(|it| mem::take(&mut it.reads)).collect()
+    }
+
+    /// Keeps the room of what [`Self::read`] has returned, for the next time.
+    pub fn take_back(&mut self, all_reads: Vec<Reads>) {
+        for (reader, mut reads) in self.readers.iter_mut().zip(all_reads) {
+            reads.all.clear();
+            reads.messages.clear();
+            reads.messages.shrink_to(KEPT_BYTES / size_of::<Range<usize>>());
+            reads.bytes.clear();
+            reads.bytes.shrink_to(KEPT_BYTES);
+            reader.reads = reads;
+        }
     }
 
     /// Sends what is in the outbox while it `has_time`, and returns the keys of the sockets that it went to.
@@ -162,7 +173,7 @@ impl Sockets {
         keys.dedup();
         if messages.is_empty() {
             notices.clear();
-            notices.shrink_to(KEPT_NOTICE_BYTES);
+            notices.shrink_to(KEPT_BYTES);
         }
         keys
     }
