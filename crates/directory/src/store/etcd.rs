@@ -1,6 +1,7 @@
 //! The store in etcd, through the JSON gateway that every etcd from 3.4 on serves.
 
 mod history;
+mod witnesses;
 
 use std::{
     io::{BufRead, BufReader, ErrorKind, Read},
@@ -8,9 +9,8 @@ use std::{
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
-        mpsc::{Receiver, channel},
+        mpsc::Receiver,
     },
-    thread,
     time::Duration,
 };
 
@@ -18,7 +18,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 use ureq::{
     Agent, Body,
-    tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConfig},
+    tls::{Certificate, ClientCert, PrivateKey, RootCerts, TlsConfig},
 };
 
 use super::{Commit, Entry, MAX_ANSWER_BYTES, PATIENCE, Revision, Store, WAIT, Witness};
@@ -36,8 +36,6 @@ const CHECK_SPACE: &str = "it is full or overloaded; if `etcdctl alarm list` sho
     and defragment it, and disarm the alarm";
 /// etcd takes 1.5 MiB at most. A report or an order that lists thousands of regions is longer, but repeats itself.
 const COMPRESS_FROM_BYTES: usize = 1 << 20;
-const RUN_METRICS: [&str; 3] =
-    ["process_start_time_seconds", "etcd_server_id", "etcd_network_snapshot_receive_success"];
 const ZSTD_MAGIC: [u8; 4] = [0x28, 0xB5, 0x2F, 0xFD];
 
 /// The PEM files for an etcd that is reached over TLS.
@@ -197,14 +195,8 @@ impl Store for Etcd {
         Ok(self.watch(&watch, WAIT)?.any(|result| result["events"].is_array()))
     }
 
-    /// All are asked at once, so that a silent one keeps no other's answer waiting.
     fn witnesses(&self, key: &str) -> Option<Receiver<(Witness, String)>> {
-        let (sender, answers) = channel();
-        for url in self.urls.clone() {
-            let (agent, key, sender) = (self.agent.clone(), self.key(key), sender.clone());
-            thread::spawn(move || testify(&agent, &url, &key).map(|it| sender.send(it).is_ok()));
-        }
-        Some(answers)
+        Some(self.ask_each_member(self.key(key)))
     }
 
     fn compact(&self, before: Revision) -> Result<(), Error> {
@@ -215,22 +207,6 @@ impl Store for Etcd {
     fn lack_of_room(&self) -> Option<String> {
         self.find_lack_of_room()
     }
-}
-
-/// Reads a key at one member. Only its metrics say when its process started, and whether a leader has
-/// since replaced its state with a snapshot.
-fn testify(agent: &Agent, url: &str, key: &str) -> Option<(Witness, String)> {
-    let post = agent.post(format!("{url}/v3/kv/range")).config().timeout_global(Some(PATIENCE));
-    let answer: Value =
-        post.build().send_json(json!({"key": key})).ok()?.body_mut().read_json().ok()?;
-    let [member, term] = ["member_id", "raft_term"].map(|name| number(&answer["header"][name]));
-    let metrics = metrics_at(agent, url)?;
-    let values =
-        |name| String::from_iter(metrics.lines().filter_map(|line| line.strip_prefix(name)));
-    let run = RUN_METRICS.map(values);
-    let witness = Witness { member: member?, run: run.concat(), term: term? };
-    (!run[..2].contains(&String::new()))
-        .then(|| (witness, text(&answer["kvs"][0]["value"]).unwrap_or_default()))
 }
 
 fn metrics_at(agent: &Agent, url: &str) -> Option<String> {
@@ -256,11 +232,14 @@ fn is_turned_away(error: &ureq::Error) -> bool {
 
 impl EtcdTls {
     fn load(&self) -> Result<TlsConfig, Error> {
-        let (authorities, _) = read_pem(&self.authority)?;
-        let identity = self.identity.as_ref().map(|path| match read_pem(path)? {
-            (chain, Some(key)) => Ok(ClientCert::new_with_certs(&chain, key)),
-            (_, None) => Err(Error::file(path)(std::io::Error::other("it holds no private key"))),
-        });
+        let authorities = read_pem(&self.authority, certificates_in)?;
+        let identity_in = |file: &[u8]| {
+            let key = meridian_pem::key_block(file)?.to_string();
+            let key =
+                PrivateKey::from_pem(key.as_bytes()).map_err(|_| meridian_pem::Error::NoKey)?;
+            Ok(ClientCert::new_with_certs(&certificates_in(file)?, key))
+        };
+        let identity = self.identity.as_ref().map(|path| read_pem(path, identity_in));
         #[expect(deprecated, reason = "no other link has post-quantum key exchange either")]
         let provider = rustls::crypto::ring::default_provider().into();
         let config = TlsConfig::builder()
@@ -270,19 +249,19 @@ impl EtcdTls {
     }
 }
 
-type Pem = (Vec<Certificate<'static>>, Option<PrivateKey<'static>>);
-
-fn read_pem(path: &PathBuf) -> Result<Pem, Error> {
+fn read_pem<T>(
+    path: &PathBuf,
+    parse: fn(&[u8]) -> Result<T, meridian_pem::Error>,
+) -> Result<T, Error> {
     let bytes = meridian_files::read_as_utf8(path).map_err(Error::file(path))?;
-    let (mut certificates, mut key) = Pem::default();
-    for item in ureq::tls::parse_pem(&bytes) {
-        match item.map_err(|bad| Error::file(path)(bad.into_io()))? {
-            PemItem::Certificate(certificate) => certificates.push(certificate),
-            PemItem::PrivateKey(found) => key = Some(found),
-            _ => {}
-        }
-    }
-    Ok((certificates, key))
+    parse(&bytes).map_err(|bad| Error::file(path)(std::io::Error::other(bad)))
+}
+
+fn certificates_in(file: &[u8]) -> Result<Vec<Certificate<'static>>, meridian_pem::Error> {
+    Ok(meridian_pem::certificates(file)?
+        .iter()
+        .map(|it| Certificate::from_der(it).to_owned())
+        .collect())
 }
 
 fn pack(value: String) -> String {

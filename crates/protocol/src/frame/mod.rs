@@ -13,6 +13,7 @@ mod bytes;
 mod enter;
 mod events;
 mod extras;
+mod joiner;
 mod lists;
 mod members;
 mod predictor;
@@ -31,6 +32,7 @@ mod writer;
 
 pub use bits::Piece;
 pub use events::{append_events, event_bytes};
+pub use joiner::Trays;
 pub use predictor::Predictor;
 pub use properties::Values;
 pub use set::{Event, Set};

@@ -1,4 +1,4 @@
-//! Joins eight pieces at a time, with AVX-512.
+//! Picks and joins eight pieces at a time, with AVX-512.
 //!
 //! The frame is made of 64-bit words. Each piece is rotated to where it comes in its word, and all are added up by
 //! exclusive or. That sum is noted wherever a word ends, so each word is the difference between two notes.
@@ -7,30 +7,60 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::bits::Piece;
+use super::{bits::Piece, joiner::Tray};
 
-/// Appends `pieces` to a `frame` that is followed by so many `bits`, which don't fill a byte. Returns the bits
-/// and the count that then follow it, unless this processor lacks the instructions.
-#[inline]
-pub(super) fn join(
-    frame: &mut Vec<u8>,
-    (bits, count): (u64, u32),
-    pieces: &[[Piece; 8]],
-) -> Option<(u64, u32)> {
-    let is_able = is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("popcnt");
-    #[expect(unsafe_code, reason = "a plain loop is slower: see journal/the-engines-cost.md")]
-    // SAFETY: the processor has the features that it needs.
-    is_able.then(|| unsafe { join_eights(frame, (bits, count), pieces) })
+/// Proof that this processor has the instructions.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Wide(());
+
+impl Wide {
+    pub fn detect() -> Option<Self> {
+        let is_able = is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("popcnt");
+        is_able.then_some(Self(()))
+    }
+
+    /// Writes the `chosen` pieces into a `frame` from bit `start` on, and returns the bit after them. The bits before
+    /// that in its byte are `carried`. The `room` is working memory.
+    #[inline(always)]
+    pub fn join(
+        self,
+        frame: &mut Vec<u8>,
+        (start, carried): (usize, u64),
+        (chosen, trays): (&[u64], &[Tray]),
+        room: &mut Vec<Piece>,
+    ) -> usize {
+        #[expect(unsafe_code, reason = "a plain loop is slower: see journal/fewer-instructions.md")]
+        // SAFETY: there is no `Wide` unless the processor has the features that these need.
+        unsafe {
+            join_eights(frame, (start, carried), pick(chosen, trays, room))
+        }
+    }
+}
+
+/// The last eight are filled up with pieces that have no bits.
+#[target_feature(enable = "avx512f,popcnt")]
+fn pick<'a>(chosen: &[u64], trays: &[Tray], room: &'a mut Vec<Piece>) -> &'a [[Piece; 8]] {
+    room.resize(room.len().max(Tray::PIECES * (chosen.len() + 2)), Piece::NONE);
+    let mut count = 0;
+    for (&chosen, tray) in chosen.iter().zip(trays) {
+        let to: &mut [Piece; Tray::PIECES + 8] = room[count..].first_chunk_mut().expect("it has");
+        let mut at = 0;
+        for (keep, &eight) in chosen.to_le_bytes().into_iter().zip(tray.words.as_chunks::<8>().0) {
+            // The form that zeroes the rest waits for the register's old value on some processors.
+            let kept: [Piece; 8] = cast(_mm512_mask_compress_epi64(cast(eight), keep, cast(eight)));
+            to[at..at + 8].copy_from_slice(&kept);
+            at += keep.count_ones() as usize;
+        }
+        count += at;
+    }
+    room[count..count + 8].fill(Piece::NONE);
+    room[..count.next_multiple_of(8)].as_chunks().0
 }
 
 #[target_feature(enable = "avx512f,popcnt")]
-fn join_eights(
-    frame: &mut Vec<u8>,
-    (bits, count): (u64, u32),
-    pieces: &[[Piece; 8]],
-) -> (u64, u32) {
-    let start = frame.len();
-    frame.resize(start + 56 * pieces.len() + 64, 0);
+fn join_eights(frame: &mut Vec<u8>, (start, bits): (usize, u64), pieces: &[[Piece; 8]]) -> usize {
+    let (start, count) = (start / 8, start as u32 % 8);
+    frame.resize(frame.len().max(start + 56 * pieces.len() + 64), 0);
     let (words, _) = frame[start..].as_chunks_mut::<8>();
     let [zero, within_word, word_bit] = [0_u64, 63, 64].map(|it| cast([it; 8]));
     let mut ends = RunningSums::after(count.into());
@@ -56,11 +86,7 @@ fn join_eights(
         *eight = cast(_mm512_xor_si512(notes, _mm512_alignr_epi64::<7>(notes, earlier)));
         earlier = notes;
     }
-    let count = ends.last() as u32 % 64;
-    let end = start + 8 * word_count + count as usize / 8;
-    let bits = frame[end].into();
-    frame.truncate(end);
-    (bits, count % 8)
+    8 * start + 64 * word_count + ends.last() as usize % 64
 }
 
 /// Adds up a stream of numbers, eight at a time.

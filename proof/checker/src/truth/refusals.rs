@@ -132,7 +132,9 @@ impl Request<'_> {
             return None;
         }
         let before = version.checked_sub(u64::from(change.verb != Verb::Emit))?;
-        let is_plain = change.rights.is_none() && change.more().hanging == Default::default();
+        let is_plain = change.rights.is_none()
+            && change.pins.is_none()
+            && change.more().hanging == Default::default();
         let is_free = |it: &State| self.track.ties(it.ties).tenure.holder.is_none();
         let is_avatar = change.player.as_ref().is_some_and(|it| it.avatar == id);
         // A login of an avatar that may not teleport goes where that was, whatever parent it names.
@@ -283,6 +285,14 @@ impl Request<'_> {
         self.terms.run.founded_at.is_some() && !self.changes.iter().any(may_give_one)
     }
 
+    fn has_bad_layer(&self, version: u64, updated: Option<&State>) -> bool {
+        let (asked, parent) = (self.change.asked(), self.change.more().hanging.named());
+        asked.layer().is_some() && updated.is_some_and(|it| it.layer == CAMERA)
+            || asked.pin().is_some_and(|it| {
+                parent.is_some() || self.track.may_find_revoked(version, it, true)
+            })
+    }
+
     /// Whether the object's own `state` at `version` gives `refusal`.
     fn is_earned_at(&self, refusal: Refusal, version: u64, state: Option<&State>) -> bool {
         let (change, asked, track) = (self.change, self.change.asked(), self.track);
@@ -325,9 +335,7 @@ impl Request<'_> {
                 let most = self.terms.run.caps.property_bytes.filter(|_| change.player.is_some());
                 most.is_some_and(|most| bytes_after() > most as usize)
             }
-            Refusal::BadLayer => {
-                asked.layer().is_some() && updated.is_some_and(|it| it.layer == CAMERA)
-            }
+            Refusal::BadLayer => self.has_bad_layer(version, updated),
             Refusal::TooManyLayers => {
                 let sees = &track.settings.get(state.map_or(0, |it| it.settings)).layers;
                 let (none, revoked) = (Default::default(), track.revoked.get(&version));
