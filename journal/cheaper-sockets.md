@@ -70,3 +70,34 @@ These ran in turn on the same EPYC, for 15 s each, with 9597cfc2. That still has
 | | 70% | **0** | 167 | 65 to 75% | 17.1 |
 
 We had expected to pay in cores. Three pairs took fewer, we think because late viewers cost more. 60% lies between the two that were tried.
+
+## Our own records, against rustls's
+
+Both share short batches. They ran in turn on an EPYC whose host withheld nothing, for 15 s each, under a profiler. 400f5d18 has our records. Its rival is e3625602, with one copy of each frame less, as it has now.
+
+| seed | misses: ours, rustls's | servers' cores | bots' cores | bots outside the kernel |
+| --- | --- | --- | --- | --- |
+| 6920 | 49,505; 268,111 | 18.2; 18.6 | 8.1; 8.5 | 2.8; 3.6 |
+| 6921 | **0**; 220,036 | 17.5; 18.4 | 7.4; 8.4 | 2.7; 3.5 |
+| 6922 | 89,497; 131,134 | 18.6; 18.5 | 7.9; 8.4 | 2.8; 3.5 |
+| 6923 | 1,421; 288,959 | 17.5; 18.6 | 7.5; 8.5 | 2.6; 3.6 |
+
+So rustls's records cost the run 0.5 to 2.1 cores, of which the bots' own code has 0.8. The concert stands so near its edge that this decides most of its misses.
+
+The rows also tried two things for the copy of a frame, at both ends of a pair. Rows two and four fetch up to 16 kB of it ahead, and not 2. Rows three and four keep the C library from using `rep movsb`. The fronts' copies took 0.22 to 0.23 cores with our records
+and 0.26 to 0.30 with rustls's, so neither was kept.
+
+## Not timed alone
+
+Each of these had under 2% of a profile: fetching a socket's head before its event, and the ends of a skimmer's lists; masking a move on the stack; keeping the room for a step's messages; and the copy less.
+The witnesses' tape wasn't timed alone either. Its figure is the share that their decoding had.
+
+## Wrong guesses
+
+- **That the concert missed for want of cores.** It first wanted a second thread for each front.
+- **That one copy took 12% of a front on the EPYC.** One report said so, and eight counts of the samples gave 4 to 5%.
+
+## Left
+
+The goal was 5.8 cores for the fronts. Their own threads take 5.4 to 5.6, and their pools about 2 more, so **it is missed**. The kernel has about 4.5 of those. Outside it, no function has over 5% of a front: the rest is waits for a session, a track or a socket, each of which is visited three or four times a tick.
+The bots take 8.4, against a goal of 7. They don't prepare their moves before the run: the schedule is about 2% of them, and the encoding belongs to the real client's session.
