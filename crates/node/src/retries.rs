@@ -172,9 +172,9 @@ fn a_first_copy_that_was_held_up_for_longer_than_the_retry_limit_is_not_made() {
 #[test]
 fn a_player_cannot_make_its_avatar_heavy_with_receipts() {
     let mut town = Town::with(|settings| settings.caps.messages_per_s = None);
-    for _ in 0..8 {
+    let mut bytes_after = |refusals| {
         let mut session = player(town.now);
-        for _ in 0..1000 {
+        for _ in 0..refusals {
             let expected = Some(Version(0));
             session.submit(Change { id: ADA, edit: resize(1800), expected }).unwrap();
         }
@@ -183,8 +183,13 @@ fn a_player_cannot_make_its_avatar_heavy_with_receipts() {
         town.hang_up(town.guests.len() - 1);
         town.guests.pop();
         let regions = town.hosts.iter().flat_map(|host| host.owned_regions());
-        let stored_bytes: usize = regions.map(|region| region.snapshot().len()).sum();
-        assert!(stored_bytes < 22 * MAX_PLAYER_RECEIPTS, "{stored_bytes}");
+        regions.map(|region| region.snapshot().len()).sum::<usize>()
+    };
+    let without = bytes_after(0);
+    for _ in 0..8 {
+        let added_bytes = bytes_after(1000).saturating_sub(without);
+        eprintln!("{without} {added_bytes}");
+        assert!(added_bytes < 21 * MAX_PLAYER_RECEIPTS, "{added_bytes}");
     }
 }
 

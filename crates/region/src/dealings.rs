@@ -17,6 +17,7 @@ pub(crate) struct Dealings {
     /// An object is in one deal at a time.
     pub pledge: Option<Box<Pledge>>,
     /// The verdicts of the deals whose keeper it is, while they owe anything. Each has the collections that it has outlasted.
+    /// The few that are closed late stay here too, since `closed` would count their hour afresh.
     open: Vec<(Verdict, u32)>,
     closed: Outcomes,
 }
@@ -34,7 +35,7 @@ impl Dealings {
 
     /// The verdicts whose servers have had a whole collection's time to close them, and have not.
     pub fn neglected(&self) -> impl Iterator<Item = &Verdict> {
-        self.open.iter().filter(|it| it.1 > 1).map(|it| &it.0)
+        self.open.iter().filter(|it| it.1 > 1 && !it.0.owed.is_empty()).map(|it| &it.0)
     }
 
     /// The first proposal for a deal is its verdict.
@@ -51,7 +52,10 @@ impl Dealings {
     }
 
     pub fn close(&mut self, verdict: &Verdict) {
-        if let Some(at) = self.open.iter().position(|it| it.0 == *verdict) {
+        let Some(at) = self.open.iter().position(|it| it.0 == *verdict) else { return };
+        if self.open[at].1 > 0 {
+            self.open[at].0.owed = Vec::new();
+        } else {
             self.closed.push(&self.open.remove(at).0);
             self.open.shrink_to_fit();
         }
@@ -59,7 +63,10 @@ impl Dealings {
 
     /// Counts a collection. A verdict stays for as long as a pledge may need it.
     pub fn age(&mut self) {
-        self.open.iter_mut().for_each(|(_, age)| *age = age.saturating_add(1));
+        self.open.retain_mut(|(verdict, age)| {
+            *age = age.saturating_add(1);
+            u64::from(*age) < COLLECTIONS_KEPT || !verdict.owed.is_empty()
+        });
         self.closed.age(COLLECTIONS_KEPT as u8);
     }
 

@@ -14,8 +14,9 @@ use serde::{Deserialize, Serialize};
 use crate::{Region, pages::object_bytes};
 
 /// A page may have so much for each record that it may look at, within the bounds below.
-const BYTES_A_LOOK: usize = 16;
-const PAGE_BYTES: [usize; 2] = [8 << 10, 512 << 10];
+/// That also bounds what reaches the asker's server at once, however many objects pass.
+const BYTES_A_LOOK: usize = 4;
+const PAGE_BYTES: [usize; 2] = [16 << 10, 128 << 10];
 /// A look reads one or two cache lines, and the next record's come meanwhile. So many take as long as a visit.
 const LOOKS_A_VISIT: usize = 8;
 /// A child is placed by its ancestors, each of which is looked up.

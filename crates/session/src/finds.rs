@@ -10,7 +10,7 @@ use std::{
 
 use meridian_gateway::Subject;
 use meridian_region::{Answer, Contents, FindAnswer, FindStep, Found, Operation, object_bytes};
-use meridian_world::{Filter, Land, Object, ObjectId, Refusal, RegionId, limits};
+use meridian_world::{Filter, Land, Object, ObjectId, Refusal, RegionId};
 
 use crate::scans::Report;
 
@@ -20,6 +20,10 @@ const LOOKS_AT_ONCE: u32 = 8 * FindStep::MAX_LOOKS;
 /// Even a small region's page takes an entry, and may grow meanwhile.
 const FEWEST_LOOKS: u32 = 512;
 const READS_AT_ONCE: usize = 256;
+/// The client is sent what has been found once it is about this much.
+const REPORT_BYTES: usize = 128 << 10;
+/// Viewers' frames wait for the same thread.
+pub(crate) const REPORTS_A_STEP: usize = 2;
 const MAX_ATTEMPTS: u32 = 10;
 
 /// A region or an object to ask, the number of the attempt that asks, and what.
@@ -47,12 +51,23 @@ struct Find {
     travellers: BTreeSet<ObjectId>,
     unanswered: usize,
     found: Vec<Object>,
+    found_bytes: usize,
 }
 
 impl Find {
     fn new(request: u64, filter: Filter, attempts: u32) -> Self {
-        let (unopened, pages, travellers, unanswered, found) = Default::default();
-        Self { request, filter, attempts, unopened, pages, travellers, unanswered, found }
+        let (unopened, pages, travellers, unanswered, found, found_bytes) = Default::default();
+        Self {
+            request,
+            filter,
+            attempts,
+            unopened,
+            pages,
+            travellers,
+            unanswered,
+            found,
+            found_bytes,
+        }
     }
 
     fn is_finished(&self) -> bool {
@@ -67,11 +82,16 @@ impl Find {
         self.pages.push_back((region, FindStep::Page { find, below, looks }));
     }
 
+    fn keep(&mut self, object: Object) {
+        self.found_bytes += object_bytes(&object);
+        self.found.push(object);
+    }
+
     /// Takes what a traveller is now.
     fn judge(&mut self, Found { object, layer, world, private, .. }: Found) {
         let owner = object.data.extras().rules.owner.as_ref();
         if self.filter.passes(object.id, owner, layer, world.place) {
-            self.found.push(object.with_private(&private));
+            self.keep(object.with_private(&private));
         }
     }
 }
@@ -143,7 +163,7 @@ impl Finds {
                     &FindStep::Page { find: number, .. },
                     FindAnswer::Page { region, objects, below, travellers },
                 ) => {
-                    find.found.extend(objects);
+                    objects.into_iter().for_each(|it| find.keep(it));
                     find.travellers.extend(travellers);
                     if below > 0 {
                         find.push_page(region, (number, below), below);
@@ -157,9 +177,8 @@ impl Finds {
             _ => return self.refuse(&find),
         }
         let is_last = find.is_finished();
-        if is_last
-            || find.found.iter().map(object_bytes).sum::<usize>() >= limits::SCAN_PAGE_BYTES / 2
-        {
+        if is_last || find.found_bytes >= REPORT_BYTES {
+            find.found_bytes = 0;
             let result = Ok(Contents { owned: mem::take(&mut find.found), ..Contents::default() });
             self.reports.push_back(Report { request: find.request, result, is_last });
         }

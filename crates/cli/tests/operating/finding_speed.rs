@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use meridian_client::{Client, News};
 use meridian_launcher::DirectoryPlan;
 use meridian_world::{Area, Change, Data, Edit, Filter, Land, ObjectId, Patch, Place, Pose};
@@ -87,8 +87,9 @@ fn one_accounts_objects_among_millions() {
             let finds = async {
                 for _ in 0..5 {
                     let began = Instant::now();
-                    // On a thread of its own, so that sorting the objects delays no news.
-                    let found = tokio::spawn(service.find(&filter)).await.unwrap().unwrap().len();
+                    // On a thread of its own, so that sorting and freeing the objects delays no news.
+                    let found = service.find(&filter).map(|objects| objects.unwrap().len());
+                    let found = tokio::spawn(found).await.unwrap();
                     println!("{found} objects in {} ms", began.elapsed().as_millis());
                 }
             };
