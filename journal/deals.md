@@ -67,4 +67,5 @@ In each SDK the median answer now takes 40 ms for an update or a read, 60 ms for
 | 1,800,000 | one for each deal | 310 ms | 13 s | 4.7 GB |
 | 1,800,000 | 65,536, in two runs | 224 and 54 ms | 747 and 487 ms | 1.8 GB |
 
-**So the goal of 200 ms is not shown for a world that has traded at that rate for an hour.** The cause of that tail was not looked into. Each snapshot encodes every outcome, and each collection and sweep visits them all, so those come first.
+**So the goal of 200 ms is not shown for a world that has traded at that rate for an hour.**
+Each snapshot encoded every outcome, and each collection and sweep visited them all. A keeper now packs its closed verdicts into one run of bytes. In one pair of runs with 1,800,000 outcomes, at a load of 50 to 100, that took the median from 80 to 69 ms, the p99 from 364 to 217 ms, and the longest from 584 to 370 ms. The slower run began under more load, so some of that may be noise. Memory was not measured again.

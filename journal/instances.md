@@ -34,6 +34,13 @@ Measured with `finding_speed` in `crates/cli/tests/operating`: 4 million objects
 | 64 | 200 | 0.88 to 0.93 s | 189 ms |
 | 64 | 111,115 | 1.7 to 1.8 s | 190 ms |
 
+So a large result made the viewer late. Up to 4 MB of pages could reach the asker's server at once, and be sent on in one step. That is now 1 MB, and two small reports a step. **The table has not been measured again.** There is one noisy pair, with a million objects on 3 servers that shared 4 busy cores:
+
+| | the ball with no find | 50 objects | the ball | 27,794 objects | the ball |
+| --- | --- | --- | --- | --- | --- |
+| before | 166 ms | 0.28 to 0.42 s | 324 ms | 0.6 to 1.1 s | 480 ms |
+| after | 199 ms | 0.28 to 0.40 s | 241 ms | 0.9 to 1.2 s | 257 ms |
+
 ## Where a pin lives
 
 | option | verdict |

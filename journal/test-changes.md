@@ -1359,7 +1359,7 @@ Nobody else has read these yet. Both come of [pins](instances.md#how-a-creation-
 | change | why |
 | --- | --- |
 | In `what_only_the_last_server_could_hear_of…` the service creates the object, and not the player | Her avatar's region is cut off there, so her creation now waits. The test is of what her set keeps |
-| `a_player_cannot_make_its_avatar_heavy_with_receipts` allows 22 bytes a receipt, and not 21 | Looser. A receipt takes 21, so the old bound had no room for a full set and the rest of the town. With the new timing a round ends nearly full, at 44,001 bytes |
+| `a_player_cannot_make_its_avatar_heavy_with_receipts` holds what the refusals add to the same 21 bytes a receipt, and leaves out the rest of the town | A receipt takes 21, so the old bound had no room for a full set and the town too. With the new timing a round ended nearly full, at 44,001 bytes |
 
 ## The eight changes that asked less, read again
 

@@ -188,7 +188,6 @@ fn a_player_cannot_make_its_avatar_heavy_with_receipts() {
     let without = bytes_after(0);
     for _ in 0..8 {
         let added_bytes = bytes_after(1000).saturating_sub(without);
-        eprintln!("{without} {added_bytes}");
         assert!(added_bytes < 21 * MAX_PLAYER_RECEIPTS, "{added_bytes}");
     }
 }

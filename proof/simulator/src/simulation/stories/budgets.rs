@@ -69,24 +69,29 @@ fn with_less_detail_featured_objects_stay_fresh_through_the_loss_of_their_owner(
 
 #[test]
 fn a_viewer_gets_as_many_frames_as_it_asks_for_and_its_neighbour_the_usual_ten() {
-    let mut scenario = Scenario::strip(1, 3, 0);
-    let (mut ids, mut service) = (scenario.ids_of(STAGE), Role::default());
-    let ball = ids.next().unwrap();
-    service.create(after_opening(0), ball, spot(STAGE, 0), 1800);
-    (1..400).for_each(|n| service.move_to(after_opening(10 * u64::from(n)), ball, spot(STAGE, n)));
-    scenario.roles = vec![service];
-    for rate in [0, 25, 50] {
-        let mut viewer = Role::viewer(after_opening(0), ids.next().unwrap(), spot(STAGE, 0));
-        viewer.cues.push((after_opening(0), Cue::SetFrameRate(rate)));
-        scenario.roles.push(viewer);
+    for luck in 0..4 {
+        let mut scenario = Scenario::strip(1, 3, luck);
+        // An object changes once for each commit, so those must take less than a step.
+        (scenario.most_fsync_us, scenario.most_latency_us) = (1000, 250);
+        let mut ids = scenario.ids_of(STAGE);
+        for rate in [0, 25, 50, 50] {
+            let mut viewer = Role::viewer(after_opening(0), ids.next().unwrap(), spot(STAGE, 0));
+            viewer.cues.push((after_opening(0), Cue::SetFrameRate(rate)));
+            scenario.roles.push(viewer);
+        }
+        let (mover, ball) = (&mut scenario.roles[3], ids.next().unwrap());
+        mover.create(after_opening(0), ball, spot(STAGE, 0), 1800);
+        for n in 1..200 {
+            mover.move_to(after_opening(20 * u64::from(n)), ball, spot(STAGE, n));
+        }
+        scenario.quiet = after_opening(4000);
+        let mut simulation = Simulation::new(&scenario);
+        simulation.open();
+        let [before, after] = [2000, 3000].map(|ms| {
+            simulation.play_until(after_opening(ms));
+            [0, 1, 2].map(|viewer| simulation.clients.frames(viewer))
+        });
+        assert_eq!([0, 1, 2].map(|it| after[it] - before[it]), [10, 25, 50], "{luck}");
+        assert!(scenario.run().is_clean());
     }
-    scenario.quiet = after_opening(4000);
-    let mut simulation = Simulation::new(&scenario);
-    simulation.open();
-    let [before, after] = [2000, 3000].map(|ms| {
-        simulation.play_until(after_opening(ms));
-        [1, 2, 3].map(|viewer| simulation.clients.frames(viewer))
-    });
-    assert_eq!([0, 1, 2].map(|it| after[it] - before[it]), [10, 25, 50]);
-    assert!(scenario.run().is_clean());
 }
