@@ -23,6 +23,8 @@ A find by area asks every region too. A creation is acknowledged at its id's hom
 
 The state is the owner's alone, so a failover begins the whole find again. That is harmless, since pages go to the client as they come and the SDK keeps the newest of each id. For the same reason a server never holds a whole result.
 
+Among 50,000 objects on busy cores, finding 10 took about 80 ms through TypeScript and C#, and 80 to 380 ms through C with sanitizers. Finding all took 1.6 s through C# and 1.8 s through C, and 0.9 s through TypeScript before the pacing below.
+
 What a player makes has no `owner`, and no region knows an account's ids. So a filter has `ids`, which makes `{ owner, ids }` just what that player may change.
 
 Measured with `finding_speed` in `crates/cli/tests/operating`: 4 million objects on 8 servers, on one idle machine of 32 cores, in the development profile. A viewer watches a ball meanwhile, whose worst age with no find is 180 to 186 ms.
