@@ -34,7 +34,7 @@ pub(crate) struct Taken {
     pub each: f32,
     /// How many avatars its region has, with or without views, if that is known.
     pub avatars: Option<u32>,
-    /// How many of its views are logins that have queued for long.
+    /// How many of its views are logins that have queued for long, if half of its servers have such a line and no room.
     pub queueing: f32,
     /// By all other views, on the mean server.
     pub elsewhere: f32,

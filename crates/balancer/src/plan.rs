@@ -7,7 +7,7 @@
 
 use std::cmp::Reverse;
 
-use meridian_mesh::{Division, Health, Load};
+use meridian_mesh::{Division, Health, Load, Presence, Room};
 use meridian_world::{Moment, RegionId, ServerId, timing};
 
 use crate::{
@@ -103,7 +103,11 @@ impl Census<'_> {
         let recent = || self.heard.iter().filter(|(_, said)| !said.is_old);
         let others: f32 = recent().map(|(it, _)| self.account(*it).other_views).sum();
         let elsewhere = others / recent().count() as f32;
-        let queueing = parts().map(|it| it.queueing as f32).sum();
+        // A line at one member says only that its machine is slow. At one that has room but for its logins, it will soon end.
+        let has_a_line = |it: &&Presence| it.part_of(self.region).is_some_and(|it| it.queueing > 0);
+        let stuck = self.heard.values().filter(has_a_line).filter(|it| it.steady_room <= Room(0));
+        let is_general = 2 * stuck.count() >= parts().count();
+        let queueing = parts().filter(|_| is_general).map(|it| it.queueing as f32).sum();
         let all: f32 = parts().map(|it| it.seats.count()).sum();
         let each = all / parts().map(|it| it.views as f32).sum::<f32>().max(1.0);
         let avatars = parts().filter_map(|it| it.avatars).max();

@@ -38,6 +38,8 @@ const IDLE_PEERS_A_BEAT: usize = 8;
 const MANY_PEERS: usize = 32;
 /// It speaks to each within so many heartbeats all the same, which tries their link and compares their clocks.
 const MOST_IDLE_BEATS: usize = 40;
+/// From about 280 servers on it takes longer, so as to speak to no more than so many with each.
+const MOST_IDLE_PEERS_A_BEAT: usize = 7;
 /// It also tries so many peers that are gone, and each within so many heartbeats.
 const GONE_PEERS_A_BEAT: usize = 64;
 const MOST_GONE_BEATS: usize = 10;
@@ -190,7 +192,8 @@ impl<M: Payload> Mesh<M> {
             [(IDLE_PEERS_A_BEAT, MOST_IDLE_BEATS), (GONE_PEERS_A_BEAT, MOST_GONE_BEATS)]
                 .map(|(each, most)| (self.peers.len() / each).clamp(1, most) as u64);
         let is_aloof = self.peers.len() > MANY_PEERS && self.beat.presence.teams.is_empty();
-        let idle_beats = if is_aloof { MOST_IDLE_BEATS as u64 } else { idle_beats };
+        let slowest = MOST_IDLE_BEATS.max(self.peers.len() / MOST_IDLE_PEERS_A_BEAT) as u64;
+        let idle_beats = if is_aloof { slowest } else { idle_beats };
         for peer in self.peers.values_mut() {
             let beats = if peer.is_gone() { gone_beats } else { idle_beats };
             if peer.beats_behind(self.beat_number) >= beats {

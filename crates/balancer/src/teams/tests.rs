@@ -171,6 +171,25 @@ fn a_team_whose_logins_are_stuck_in_line_doubles_once() {
 }
 
 #[test]
+fn a_team_that_is_busy_only_with_its_last_logins_does_not_double() {
+    let mut stage = Stage::new(3000, 0);
+    let own = stage.heard.get_mut(&DECIDER).unwrap();
+    (own.parts[0].queueing, own.steady_room) = (50, Room(10));
+    assert_eq!(stage.review(100).len(), 2);
+}
+
+#[test]
+fn a_line_at_one_slow_member_does_not_double_a_large_team() {
+    let mut stage = Stage::new(9000, 0);
+    let helpers = stage.review(20);
+    stage.set_views(1000, 9000);
+    let own = stage.heard[&DECIDER].clone();
+    stage.heard.extend(helpers.iter().map(|it| (*it, own.clone())));
+    stage.heard.get_mut(&helpers[0]).unwrap().parts[0].queueing = 50;
+    assert_eq!(stage.review(20), helpers);
+}
+
+#[test]
 fn views_that_come_back_after_their_server_has_died_are_no_rush() {
     let mut stage = Stage::new(3000, 0);
     for fans in [3000, 2000, 3000] {

@@ -197,6 +197,17 @@ fn an_idle_servers_packets_do_not_follow_the_size_of_the_cluster() {
 }
 
 #[test]
+fn an_idle_servers_packets_stop_growing_at_some_hundreds_of_servers() {
+    let [hundreds, twice] = [280, 560].map(|count| {
+        let mut cluster = Cluster::of(count);
+        let before = cluster.servers[9].packets;
+        cluster.run(8000);
+        (cluster.servers[9].packets - before) / 8
+    });
+    assert!(twice <= hundreds + hundreds / 10, "{hundreds} and {twice} a second");
+}
+
+#[test]
 fn a_change_of_health_reaches_every_server_with_the_next_heartbeat() {
     let mut cluster = Cluster::of(100);
     cluster.servers[0].presence.health = Health::Slow;

@@ -15,9 +15,9 @@ const COUNTED_FROM_MS: u32 = 3000;
 /// An object keeps the connection that created it, and has wandered from there for so long.
 const WANDERED_S: u32 = 30;
 
-fn skeleton(side: u32, until_ms: u32) -> Scenario {
+fn skeleton((side, scale): (u32, f64), until_ms: u32) -> Scenario {
     let recipe =
-        Recipe { side: Some(side), seconds: Some(WANDERED_S), ..Recipe::new(Workload::City) };
+        Recipe { side: Some(side), scale, seconds: Some(WANDERED_S), ..Recipe::new(Workload::City) };
     let (script, servers) = (recipe.generate().unwrap(), (side * side / 4) as usize);
     let mut city = Scenario {
         weather: Weather::Calm,
@@ -55,7 +55,11 @@ fn skeleton(side: u32, until_ms: u32) -> Scenario {
 
 /// Prints what a server sends in a second, and returns its packets in and out.
 fn packets_a_second(side: u32, seconds: u32) -> u64 {
-    let city = skeleton(side, COUNTED_FROM_MS + 1000 * seconds);
+    packets_at_scale((side, 1.0), seconds)
+}
+
+fn packets_at_scale((side, scale): (u32, f64), seconds: u32) -> u64 {
+    let city = skeleton((side, scale), COUNTED_FROM_MS + 1000 * seconds);
     let mut simulation = Simulation::new(&city);
     simulation.open();
     let [before, after] = [after_opening(COUNTED_FROM_MS.into()), city.quiet].map(|until| {
@@ -100,4 +104,11 @@ fn and_one_of_64() {
 #[ignore = "it takes many minutes, and gigabytes"]
 fn and_one_of_256() {
     assert!(packets_a_second(32, 3) <= 4000);
+}
+
+#[test]
+#[ignore = "it takes about an hour, and tens of gigabytes"]
+fn a_server_of_a_thin_city_exchanges_about_as_many_packets_among_1024_as_among_256() {
+    let [hundreds, thousand] = [32, 64].map(|side| packets_at_scale((side, 0.02), 1));
+    assert!(thousand <= hundreds + hundreds / 4, "{hundreds} and {thousand}");
 }
