@@ -13,6 +13,7 @@
 mod tests;
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
     time::Duration,
@@ -36,9 +37,9 @@ use crate::{
 const IDLE_PEERS_A_BEAT: usize = 8;
 /// With more peers than this, those that it works with say well enough how the cluster is, unless it shares a crowd.
 const MANY_PEERS: usize = 32;
-/// It speaks to each within so many heartbeats all the same, which tries their link and compares their clocks.
+/// Each is due after so many heartbeats all the same, which tries their link and compares their clocks.
 const MOST_IDLE_BEATS: usize = 40;
-/// From about 280 servers on it takes longer, so as to speak to no more than so many with each.
+/// With many peers, it speaks to no more than so many of them with one heartbeat. The rest wait.
 const MOST_IDLE_PEERS_A_BEAT: usize = 7;
 /// It also tries so many peers that are gone, and each within so many heartbeats.
 const GONE_PEERS_A_BEAT: usize = 64;
@@ -192,14 +193,22 @@ impl<M: Payload> Mesh<M> {
             [(IDLE_PEERS_A_BEAT, MOST_IDLE_BEATS), (GONE_PEERS_A_BEAT, MOST_GONE_BEATS)]
                 .map(|(each, most)| (self.peers.len() / each).clamp(1, most) as u64);
         let is_aloof = self.peers.len() > MANY_PEERS && self.beat.presence.teams.is_empty();
-        let slowest = MOST_IDLE_BEATS.max(self.peers.len() / MOST_IDLE_PEERS_A_BEAT) as u64;
-        let idle_beats = if is_aloof { slowest } else { idle_beats };
+        let idle_beats = if is_aloof { MOST_IDLE_BEATS as u64 } else { idle_beats };
+        let mut in_line = Vec::new();
         for peer in self.peers.values_mut() {
-            let beats = if peer.is_gone() { gone_beats } else { idle_beats };
-            if peer.beats_behind(self.beat_number) >= beats {
+            let behind = peer.beats_behind(self.beat_number);
+            let is_due = behind >= if peer.is_gone() { gone_beats } else { idle_beats };
+            if is_due && is_aloof && !peer.is_gone() {
+                in_line.push((behind, peer));
+            } else if is_due {
                 peer.ask();
             }
         }
+        // An announcement makes them all due together. Each server begins with other ones.
+        let first = self.me.0 as usize % in_line.len().max(1);
+        in_line.rotate_left(first);
+        in_line.sort_by_key(|(behind, _)| Reverse(*behind));
+        in_line.into_iter().take(MOST_IDLE_PEERS_A_BEAT).for_each(|(_, peer)| peer.ask());
         if self.beat.presence.sheds_copies {
             // It works with nobody, and must still be able to tell when it is well again.
             let heard = self.peers.values_mut().filter(|peer| !peer.is_gone());

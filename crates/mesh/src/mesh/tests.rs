@@ -197,14 +197,19 @@ fn an_idle_servers_packets_do_not_follow_the_size_of_the_cluster() {
 }
 
 #[test]
-fn an_idle_servers_packets_stop_growing_at_some_hundreds_of_servers() {
-    let [hundreds, twice] = [280, 560].map(|count| {
-        let mut cluster = Cluster::of(count);
+fn an_idle_server_speaks_to_its_many_peers_a_few_at_a_time_and_leaves_none_out() {
+    let mut cluster = Cluster::of(200);
+    cluster.servers[9].presence.front_busy = Load(7);
+    let in_a_beat = |_| {
         let before = cluster.servers[9].packets;
-        cluster.run(8000);
-        (cluster.servers[9].packets - before) / 8
-    });
-    assert!(twice <= hundreds + hundreds / 10, "{hundreds} and {twice} a second");
+        cluster.run(100);
+        cluster.servers[9].packets - before
+    };
+    let most = (0..80).map(in_a_beat).max().unwrap();
+    assert!(most <= 40, "{most} in one heartbeat");
+    let knows =
+        |it: &Server| it.mesh.heard_from(ServerId(9)).is_none_or(|it| it.front_busy == Load(7));
+    assert!(cluster.servers.iter().all(knows));
 }
 
 #[test]

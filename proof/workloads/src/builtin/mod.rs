@@ -208,7 +208,7 @@ impl Recipe {
 
     fn validate(&self) -> Result<(), RecipeError> {
         let require = |holds: bool, problem| holds.then_some(()).ok_or(RecipeError(problem));
-        require((2..=32).contains(&self.side()), "--side runs from 2 to 32")?;
+        require((2..=64).contains(&self.side()), "--side runs from 2 to 64")?;
         require(self.scale > 0.0 && self.scale <= 100.0, "--scale is above 0, and at most 100")?;
         require((1..=86_400_000).contains(&self.timed_ms()), "--seconds runs from 1 to 86,400")?;
         require(

@@ -16,8 +16,12 @@ const COUNTED_FROM_MS: u32 = 3000;
 const WANDERED_S: u32 = 30;
 
 fn skeleton((side, scale): (u32, f64), until_ms: u32) -> Scenario {
-    let recipe =
-        Recipe { side: Some(side), scale, seconds: Some(WANDERED_S), ..Recipe::new(Workload::City) };
+    let recipe = Recipe {
+        side: Some(side),
+        scale,
+        seconds: Some(WANDERED_S),
+        ..Recipe::new(Workload::City)
+    };
     let (script, servers) = (recipe.generate().unwrap(), (side * side / 4) as usize);
     let mut city = Scenario {
         weather: Weather::Calm,
@@ -109,6 +113,7 @@ fn and_one_of_256() {
 #[test]
 #[ignore = "it takes about an hour, and tens of gigabytes"]
 fn a_server_of_a_thin_city_exchanges_about_as_many_packets_among_1024_as_among_256() {
-    let [hundreds, thousand] = [32, 64].map(|side| packets_at_scale((side, 0.02), 1));
+    let packets = |side| packets_at_scale((side, 0.02), 1);
+    let (hundreds, thousand) = rayon::join(|| packets(32), || packets(64));
     assert!(thousand <= hundreds + hundreds / 4, "{hundreds} and {thousand}");
 }
