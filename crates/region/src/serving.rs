@@ -94,6 +94,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             let moved = request.operation.plainly_moved().filter(|_| E::HEARD);
             let light = moved.filter(|&id| self.commit.forest.table().is_known_light(id));
             let answer = self.answer(request);
+            self.commit.write_journal();
             if let Some(id) = light {
                 self.commit.forest.table().note_light(id);
             }
@@ -144,6 +145,9 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
                     Some(next) => Answer::Elsewhere(next),
                     None => Answer::Dealt(Box::new(step.take(self.commit))),
                 }
+            }
+            &Operation::Journal(request) => {
+                Answer::Journal(Box::new(self.commit.serve_journal(request, self.heading.sent)))
             }
             Operation::Touch(id) => self.touch(writer, *id),
             Operation::Read(id) | Operation::Locate(id) | Operation::Summon { id, .. } => {
