@@ -7,6 +7,7 @@ use std::{
 };
 
 use bytes::{Buf, BytesMut};
+use meridian_index::prefetch;
 use mio::{Interest, Registry, Token, event::Event, net::TcpStream};
 use socket2::SockRef;
 
@@ -76,6 +77,11 @@ impl Stream {
     /// Whether [`Self::read`] has something to say. No further event comes until it has said it.
     pub fn is_readable(&self) -> bool {
         self.is_readable || self.wire.failure.is_some()
+    }
+
+    pub(crate) fn prefetch_for_event(&self) {
+        prefetch(&self.wire);
+        prefetch(&self.is_readable);
     }
 
     /// Whether a caller has hung up before its TLS handshake began, which would be wasted.

@@ -184,7 +184,10 @@ impl Lines {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(true),
             polled => polled?,
         }
-        self.events.iter().for_each(|event| self.prefetch(LineId::of(event.token()).bot));
+        for event in &self.events {
+            let lines = self.lines.of_bot(LineId::of(event.token()).bot);
+            lines.flat_map(|line| &line.socket).for_each(Socket::prefetch_for_event);
+        }
         for event in &self.events {
             let id = LineId::of(event.token());
             if let Some(Line { socket: Some(socket), is_held, .. }) = self.lines.get_mut(id)

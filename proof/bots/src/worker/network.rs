@@ -136,14 +136,14 @@ impl Network {
         self.paths.prefetch(bot);
     }
 
-    /// Fetches what [`Self::advance`] will need after so many more calls. Returns the bot that will
-    /// then be told anything.
-    pub fn look_ahead(&self, calls: usize) -> Option<usize> {
+    /// Fetches what [`Self::advance`] will need after so many more calls.
+    pub fn look_ahead(&self, calls: usize) {
         let due = &self.in_flight.due;
         let Some((id, transit)) = due.get(calls) else {
-            let id = self.lines.ready().nth(calls - due.len())?;
-            self.prefetch(id.bot);
-            return self.in_flight.transits.is_empty().then_some(id.bot);
+            if let Some(id) = self.lines.ready().nth(calls - due.len()) {
+                self.prefetch(id.bot);
+            }
+            return;
         };
         self.prefetch(id.bot);
         let message = match transit {
@@ -152,7 +152,18 @@ impl Network {
             _ => &[],
         };
         message.iter().step_by(64).take(4).for_each(prefetch);
-        matches!(transit, Transit::Inbound(_)).then_some(id.bot)
+    }
+
+    /// The bot that [`Self::advance`] may tell something after so many more calls.
+    pub fn to_be_told(&self, calls: usize) -> Option<usize> {
+        let due = &self.in_flight.due;
+        match due.get(calls) {
+            Some((id, transit)) => matches!(transit, Transit::Inbound(_)).then_some(id.bot),
+            None if self.in_flight.transits.is_empty() => {
+                self.lines.ready().nth(calls - due.len()).map(|id| id.bot)
+            }
+            None => None,
+        }
     }
 
     /// Does what a bot's session asks, once that has crossed the bot's `latency`.
