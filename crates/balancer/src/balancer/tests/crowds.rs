@@ -291,6 +291,46 @@ fn no_view_moves_from_a_member_that_is_on_time_to_one_that_has_no_time_left() {
     assert_eq!(held(&town)[helper.0 as usize], 0);
 }
 
+#[test]
+fn a_member_that_returns_takes_its_fans_back_a_few_at_a_time() {
+    let mut town = Town { set_size: FANS_SET, ..Town::of(8) };
+    town.gather(&[(3, 2500)]);
+    let away = ServerId(6);
+    town.cluster.down = vec![away.0];
+    let lost = Vec::from_iter(town.viewers.extract_if(.., |it| it.1 == away).map(|it| it.0));
+    town.run(1);
+    for place in lost.into_iter().filter(|it| region_at(*it) == ARENA) {
+        let door = &town.cluster.servers[0].routes;
+        town.viewers.push((place, door.server_for(place, next(&mut town.lot)).unwrap()));
+    }
+    town.run(100);
+    town.cluster.down.clear();
+    let [soon, later] = [50, 600].map(|reviews| {
+        town.run(reviews);
+        held(&town)[away.0 as usize]
+    });
+    assert!(soon < 80 && later > 250, "{soon}, and later {later}");
+}
+
+#[test]
+fn a_team_that_is_late_all_alike_opens_views_in_their_patches_and_is_slow_to_move_any() {
+    let mut town = Town { set_size: FANS_SET, ..Town::of(8) };
+    town.gather(&[(3, 3000)]);
+    let patches = |town: &Town| {
+        let (routes, mut lot) = (&town.cluster.servers[0].routes, 0);
+        Vec::from_iter(town.viewers.iter().map(|it| routes.server_for(it.0, next(&mut lot))))
+    };
+    let (before, door) = (patches(&town), &mut town.cluster.servers[0]);
+    let steps = |door: &Balancer| door.routes.crowd(ARENA).unwrap().steps_between_moves(door.me);
+    let usually = steps(door);
+    for (server, said) in &mut door.heard {
+        said.load = Load(200 - 10 * server.0 as u16);
+    }
+    door.refresh();
+    assert!(steps(door) > 4 * usually);
+    assert!(patches(&town) == before);
+}
+
 /// The percentage of a crowd's viewers whose neighbour to the north has another server.
 fn percent_apart(town: &Town) -> usize {
     let mut fans = Vec::from_iter(town.viewers[8 * RESIDENTS..].iter());
