@@ -38,6 +38,9 @@ Not every rival was built, so the last column says what each choice rests on.
 | [One birth](one-birth.md) | Every record begins in one place, above its id's earlier lives. Two that meet are both kept. | argued; the choice is simulated |
 | [Groups in a census](census-of-groups.md) | Doubtful records stay in their groups, and only verdicts travel. | the old design fails a random test that the new one passes; one rival argued |
 | [Private properties](private-properties.md) | They are no part of the state that viewers are sent, and take no version. Also conditions and locks. | argued; planted leaks are caught |
+| [Finding objects, and instances](instances.md) | A find is opened everywhere and then walked. A pin is in the avatar's record, which each creation reads. | measured; the rivals were argued |
+| [A fair rollback](fair-rollback.md) | What has changed owner is spared, and a filter goes by the file and the world. | argued |
+| [A faster tick](faster-tick.md) | A viewer's wish is one more bound on the tick that distance already shortened. | argued |
 | [Deals](deals.md) | A trade is pledged in each record, and decided in one. The servers run it, and no SDK does. | measured; the rivals were argued |
 | [A journal of edits](edits.md) | A region lists what each step has done to its records, in its own state. A cursor is a stamp and a number. | measured; the rivals were argued |
 | [Stored formats](stored-formats.md) | Old log entries are replayed by a frozen copy of the old rules. | argued |
@@ -88,6 +91,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Landing the crowd](landing-the-crowd.md) | Which of the crowd's prototypes went in, and where the concert's time goes. | measured, mostly in single runs |
 | [The engine's cost](the-engines-cost.md) | Nine small changes take a tenth off a crowd's frame. The rest is spread thin. | measured, on a busy machine |
 | [A second look at the engine](the-engines-second-look.md) | Where a frame goes, stage by stage. Another 5 to 7% comes off, and no cut halves it. | measured, on a busy machine |
+| [Fewer instructions in a frame](fewer-instructions.md) | A tenth comes off a city's frame, and less off a crowd's. Narrower rows would gain only 7%. | measured, on a busy machine |
 | [The start of motion](the-start-of-motion.md) | The promise has a crowd sent every change until it has made 15,000. The rest of the leap is smaller. | measured, on a busy machine |
 | [The owner's thread](the-owners-thread.md) | Light records' moves are not appraised, and a move looks only at the mirrors near its cell. | measured |
 | [The concert at the edge](the-concert-at-the-edge.md) | Where a crowd's time goes, and how many fans one machine holds. | measured, mostly in single runs |

@@ -68,6 +68,7 @@ enum MeridianStatus
   MERIDIAN_STATUS_ON_PARCEL = 36,
   MERIDIAN_STATUS_WRONG_VALUE = 37,
   MERIDIAN_STATUS_BAD_CONDITION = 38,
+  MERIDIAN_STATUS_BAD_FILTER = 39,
   MERIDIAN_STATUS_BAD_DEAL = 50,
   MERIDIAN_STATUS_IN_DEAL = 51,
   MERIDIAN_STATUS_DUPLICATE_DEAL = 52,
@@ -312,6 +313,8 @@ enum MeridianAccessVerb
   MERIDIAN_ACCESS_VERB_REVOKE = 2,
   // Takes it away until the next login.
   MERIDIAN_ACCESS_VERB_WITHDRAW = 3,
+  // Puts the avatar on the layer, now and at each login, and has its player create things there. Layer 0 ends that.
+  MERIDIAN_ACCESS_VERB_PIN = 4,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -413,6 +416,24 @@ enum MeridianMovementFlag
 typedef enum MeridianMovementFlag MeridianMovementFlag;
 #else
 typedef uint32_t MeridianMovementFlag;
+#endif // __STDC_VERSION__ >= 202311L
+#endif // __cplusplus
+
+// The bits of a `MeridianFilter`'s `fields`.
+enum MeridianFilterField
+#if defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+  : uint32_t
+#endif // defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+ {
+  MERIDIAN_FILTER_FIELD_IDS = 1,
+  MERIDIAN_FILTER_FIELD_LAYER = 2,
+  MERIDIAN_FILTER_FIELD_AREA = 4,
+};
+#ifndef __cplusplus
+#if __STDC_VERSION__ >= 202311L
+typedef enum MeridianFilterField MeridianFilterField;
+#else
+typedef uint32_t MeridianFilterField;
 #endif // __STDC_VERSION__ >= 202311L
 #endif // __cplusplus
 
@@ -689,6 +710,21 @@ typedef struct MeridianRules {
   uint64_t private_properties;
 } MeridianRules;
 
+// An object passes if it meets all that is named. At least one thing must be.
+typedef struct MeridianFilter {
+  // Bits of `MeridianFilterField`, for what is named besides any owner.
+  uint32_t fields;
+  // It is seen on this layer, which is its root's.
+  uint32_t layer;
+  // Unless this is null: it has this owner, or else has none and is among the ids.
+  const char *owner;
+  // What a player has made has no owner, and an id from its token.
+  uint64_t first_id;
+  uint64_t last_id;
+  // Its place in the world is in this area.
+  struct MeridianArea area;
+} MeridianFilter;
+
 #ifdef __cplusplus
 extern "C" {
 #endif // __cplusplus
@@ -773,6 +809,10 @@ MeridianStatus meridian_ban(struct MeridianClient *client,
 // Changes the most that this viewer wants to be sent. 0 means the server's default.
 MeridianStatus meridian_set_budget(struct MeridianClient *client, uint32_t bytes_per_s);
 
+// Asks for at least so many frames a second, up to 50, while anything in sight changes. 0 means the usual 10.
+MeridianStatus meridian_set_frame_rate(struct MeridianClient *client,
+                                       uint32_t frames_per_s);
+
 // Changes whether all but the 50 nearest and the featured objects are updated only twice a second.
 MeridianStatus meridian_set_less_detail(struct MeridianClient *client, bool less_detail);
 
@@ -844,6 +884,26 @@ MeridianStatus meridian_object_rules(const struct MeridianObject *object,
 
 // Makes the library hit a bug, in this call or on its own thread, to test that a game survives it.
 MeridianStatus meridian_test_panic(struct MeridianClient *client, bool on_its_thread);
+
+// For a service or an operator: asks for the objects that pass a filter. They come in order of id, as the
+// `owned` of the answer's `scan`.
+MeridianStatus meridian_find(struct MeridianClient *client,
+                             const struct MeridianFilter *filter,
+                             uint64_t *request);
+
+// The same as `meridian_set_parcel`, for only what is seen on one layer.
+MeridianStatus meridian_set_parcel_on(struct MeridianClient *client,
+                                      uint32_t layer,
+                                      const struct MeridianArea *area,
+                                      const char *const *accounts,
+                                      size_t account_count,
+                                      uint64_t *request);
+
+// Ends such a parcel.
+MeridianStatus meridian_free_parcel_on(struct MeridianClient *client,
+                                       uint32_t layer,
+                                       const struct MeridianArea *area,
+                                       uint64_t *request);
 
 // For a service: has every region keep a journal of about so many bytes. 0 turns them off, and empties them.
 MeridianStatus meridian_keep_journal(struct MeridianClient *client,

@@ -193,7 +193,11 @@ pub unsafe extern "C" fn meridian_set_parcel(
     unsafe {
         ask(client, request, |_| {
             let accounts = Some(rules::accounts(accounts, account_count)?);
-            Ok(Request::Rule(Ruling::Parcel(Parcel { area: (*one(area)?).into(), accounts })))
+            Ok(Request::Rule(Ruling::Parcel(Parcel {
+                area: (*one(area)?).into(),
+                accounts,
+                only_layer: None,
+            })))
         })
     }
 }
@@ -207,7 +211,11 @@ pub unsafe extern "C" fn meridian_free_parcel(
 ) -> Status {
     unsafe {
         ask(client, request, |_| {
-            Ok(Request::Rule(Ruling::Parcel(Parcel { area: (*one(area)?).into(), accounts: None })))
+            Ok(Request::Rule(Ruling::Parcel(Parcel {
+                area: (*one(area)?).into(),
+                accounts: None,
+                only_layer: None,
+            })))
         })
     }
 }
@@ -237,6 +245,12 @@ pub unsafe extern "C" fn meridian_ban(
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn meridian_set_budget(client: *mut Client, bytes_per_s: u32) -> Status {
     unsafe { with(client, |client| client.command(Command::SetBudget(bytes_per_s))) }
+}
+
+/// Asks for at least so many frames a second, up to 50, while anything in sight changes. 0 means the usual 10.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn meridian_set_frame_rate(client: *mut Client, frames_per_s: u32) -> Status {
+    unsafe { with(client, |client| client.command(Command::SetFrameRate(frames_per_s))) }
 }
 
 /// Changes whether all but the 50 nearest and the featured objects are updated only twice a second.

@@ -36,6 +36,7 @@ pub enum Command {
     Leave(u64),
     SetBudget(u32),
     SetLessDetail(bool),
+    SetFrameRate(u32),
     SetTakesCalls(bool),
     Reply(u64, Vec<u8>),
     CatchUp,
@@ -51,6 +52,7 @@ pub enum Request {
     Read(ObjectId),
     ReadAvatar(ObjectId),
     Scan(RegionId),
+    Find(meridian_world::Filter),
     Rule(Ruling),
     Transact(String, Vec<DealPart>),
     KeepJournal(u64),
@@ -169,6 +171,7 @@ async fn serve(
                     answers.push(ask(client, request).map(move |answer| (number, answer)));
                 }
                 Some(Command::SetBudget(bytes_per_s)) => client.set_budget(bytes_per_s),
+                Some(Command::SetFrameRate(frames_per_s)) => client.set_frame_rate(frames_per_s),
                 Some(Command::SetLessDetail(less_detail)) => client.set_less_detail(less_detail),
                 Some(Command::SetTakesCalls(takes_calls)) => client.set_takes_calls(takes_calls),
                 Some(Command::Reply(call, payload)) => {
@@ -246,6 +249,12 @@ fn ask(client: &Client, request: Request) -> LocalBoxFuture<'static, Result<Answ
         }
         Request::Read(id) => client.read(id).map_ok(Answer::Read).boxed_local(),
         Request::ReadAvatar(id) => client.read_avatar(id).map_ok(Answer::Read).boxed_local(),
+        Request::Find(filter) => client
+            .find(&filter)
+            .map_ok(|owned| {
+                Answer::Scanned(Box::new(meridian_client::Scan { owned, ..Default::default() }))
+            })
+            .boxed_local(),
         Request::Scan(region) => client.scan(region).map_ok(Answer::Scanned).boxed_local(),
     }
 }

@@ -47,6 +47,8 @@ pub(super) const GAVE_UP: &str = "logins refused with a time to retry, and given
 pub(super) type Told = String;
 
 pub(super) struct Clients<'a> {
+    /// By client and request.
+    pub finds: BTreeMap<(usize, u64), super::finds::Asked>,
     /// One for each role, and then the auditor, who reads the world back.
     all: Vec<Client<'a>>,
     log: ChangeLog,
@@ -70,6 +72,7 @@ struct Client<'a> {
     sights: Option<SightLog>,
     first_frame_at: Option<Moment>,
     frame_bytes: usize,
+    frames: usize,
     pipes: BTreeMap<ConnectionId, usize>,
     /// For each read that is awaited, its object, when it was asked for, and the oldest version that it may find.
     reads: BTreeMap<u64, (ObjectId, Moment, Version)>,
@@ -104,6 +107,7 @@ impl<'a> Clients<'a> {
             terms: Terms::default(),
             outages: Outages::default(),
             told: None,
+            finds: BTreeMap::new(),
             scans: BTreeMap::new(),
             scanned: BTreeMap::new(),
         }
@@ -148,6 +152,11 @@ impl<'a> Clients<'a> {
     #[cfg(test)]
     pub fn frame_bytes(&self, client: usize) -> usize {
         self.all[client].frame_bytes
+    }
+
+    #[cfg(test)]
+    pub fn frames(&self, client: usize) -> usize {
+        self.all[client].frames
     }
 
     /// What each region was last found to store.
@@ -233,6 +242,10 @@ impl<'a> Clients<'a> {
         let (oldest, client) = (self.newest(id), &mut self.all[index]);
         let request = client.session.as_mut().and_then(|it| it.read(id).ok());
         client.reads.extend(request.map(|request| (request, (id, now, oldest))));
+    }
+
+    pub fn find(&mut self, index: usize, filter: &meridian_world::Filter) -> Option<u64> {
+        self.all[index].session.as_mut()?.find(filter).ok()
     }
 
     fn newest(&self, id: ObjectId) -> Version {
@@ -340,6 +353,9 @@ impl Simulation<'_> {
                 client.budget = Some(*bytes_per_s);
                 client.sights.iter_mut().for_each(|sights| sights.budget(now, *bytes_per_s));
             }
+            &Cue::SetFrameRate(rate) => {
+                clients.all[index].session.iter_mut().for_each(|it| it.set_frame_rate(rate))
+            }
             &Cue::SetLessDetail(is_on) => {
                 let client = &mut clients.all[index];
                 client.session.iter_mut().for_each(|session| session.set_less_detail(is_on));
@@ -364,6 +380,7 @@ impl Simulation<'_> {
             Deed::Scan(region) => {
                 self.clients.all[index].session.iter_mut().for_each(|it| _ = it.scan(region))
             }
+            Deed::Find(filter) => self.find(index, filter),
             Deed::Rule(ruling) => {
                 let client = &mut self.clients.all[index];
                 if let Some(Ok(request)) = client.session.as_mut().map(|it| it.rule(ruling.clone()))
@@ -402,7 +419,7 @@ impl Simulation<'_> {
 
     pub(super) fn reach_client(&mut self, index: usize, id: ConnectionId, segment: Segment) {
         let (now, told) = (self.agenda.now, &mut self.clients.told);
-        let Client { session: Some(session), sights, first_frame_at, frame_bytes, .. } =
+        let Client { session: Some(session), sights, first_frame_at, frame_bytes, frames, .. } =
             &mut self.clients.all[index]
         else {
             return;
@@ -429,6 +446,7 @@ impl Simulation<'_> {
                     sights.frame(now, version);
                     first_frame_at.get_or_insert(now);
                     *frame_bytes += frame.len();
+                    *frames += 1;
                     Ok(())
                 });
             }
@@ -499,6 +517,14 @@ impl Simulation<'_> {
                     &private,
                 );
                 self.count("private properties: notices", 1);
+            }
+            News::Scanned { request, result }
+                if let Some(asked) = self.clients.finds.remove(&(index, request)) =>
+            {
+                self.judge_find(
+                    &asked,
+                    result.as_ref().map(|it| &it.owned[..]).map_err(|why| *why),
+                );
             }
             News::Scanned { request, result } if self.clients.all[index].role.is_some() => {
                 if self.clients.all[index].rulings.remove(&request) && result.is_ok() {
