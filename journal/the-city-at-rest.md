@@ -37,5 +37,22 @@ In the concert, three helpers on machines of four cores had 46% of all misses. T
 ## A teleport and a distant slow server
 
 A teleport's first frame waited for up to five steps until every region in sight had passed its [floor](ordering.md). That is about 85 servers at full size, so one slow machine cost every teleport 100 ms of its 250.
-It now waits only for the regions around the avatar. The floor still holds back each distant object until its own region has passed, so the rule of order is unchanged.
-In the simulator, with a tower whose server is 80 ms away, the first frame took 134 ms and now takes as long as without the delay, which is 32.
+
+We first had it wait only for the regions next to the avatar. That broke the promise that a first frame has the nearest 200 objects, since in a sparse place those are up to a kilometre away. The audit saw it five to seven times a run.
+It now goes ahead once the avatar sees 200 objects of its own region that are nearer than anything of the regions that lag. **In a sparse place it still waits** for up to 100 ms.
+The floor still holds back each distant object until its own region has passed, so the rule of order is unchanged.
+In the simulator, with a tower whose server is 80 ms away, the first frame took 134 ms. Among 250 objects it now takes as long as without the delay, which is about 32.
+
+## On 256 simulated servers
+
+The city enlists no helper, and the concert between 7 and 24. Both are clean. They take 5 and 13 minutes of one core, so the second runs only on request:
+
+    cargo test -p meridian-simulator --lib on_256_servers -- --include-ignored
+
+These servers are thin, and have no coordinator. So they don't show its part, which only its own tests do.
+
+## A team that doubled
+
+In the full-size concert the team went from 16 helpers to 36 in one step, as the last fans logged in. On 16 real servers in slowed time it went from 9 to 14, and the new log line says why:
+420 logins of 19,561 were in line while the crowd hardly grew. That rule is for seats that are dearer than their price, and a team shrinks only at three times its demand.
+It now needs a line at half of the members, which must have no room even without their logins.

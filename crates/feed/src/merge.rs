@@ -255,6 +255,10 @@ impl<K: Copy> Merge<K> {
         self.objects.get(id).filter(|it| it.follows(it.teller)).map(|it| it.teller)
     }
 
+    pub fn told_by(&self, region: RegionId) -> impl Iterator<Item = ObjectId> {
+        self.regions[region.index()].told.iter().copied()
+    }
+
     pub fn avatars_in(&self, region: RegionId) -> usize {
         self.regions[region.index()].avatars
     }

@@ -3,9 +3,12 @@
 use meridian_feed::{Delivery, Mirror, Observation};
 use meridian_region::Answer;
 use meridian_relay::Clearance;
-use meridian_view::{Bookmark, Config, DigestKey, HeldSet, Key, Reading, Step, View, Viewer};
+use meridian_view::{
+    Bookmark, Config, DigestKey, FIRST_ENTERS, HeldSet, Key, Reading, Step, View, Viewer,
+};
 use meridian_world::{
-    Moment, ObjectId, Place, RegionId, ServerId, Stamp, TimeoutClock, World, timing,
+    MAX_GROUP_RADIUS_MM, Moment, Object, ObjectId, Place, RegionId, ServerId, Stamp, TimeoutClock,
+    World, timing,
 };
 
 use crate::{
@@ -174,6 +177,21 @@ impl MirrorState {
     /// Whether the mirror is sure to have all that was in sight of `place` at a `moment`. If not, it finds out.
     pub fn confirm_around(&mut self, moment: Moment, place: Place) -> bool {
         self.mirror.confirm_around(moment, place, self.coverage.revision_covering(place))
+    }
+
+    /// Whether a `floor` can hold back none of the nearest objects that an `avatar` sees from `place`. That is so once every
+    /// region has passed it, or the avatar sees enough that are nearer than all of the regions that have not.
+    pub fn has_the_nearest(&self, avatar: ObjectId, place: Place, floor: Stamp) -> bool {
+        let Some(gap_mm) = self.mirror.gap_to_lag_mm(place, floor) else { return true };
+        // A part of a group may be this far outside its root's region.
+        let Some(clear_mm) = gap_mm.checked_sub(MAX_GROUP_RADIUS_MM.into()) else { return false };
+        let is_clear = |it: &Object| {
+            it.data.parent().is_none() && it.pose.place.distance_squared(place) < clear_mm.pow(2)
+        };
+        let near =
+            self.mirror.ids_around(place).filter(|&id| self.view.get(id).is_some_and(is_clear));
+        let mut seen = near.filter(|&id| self.view.sight_of(avatar, id).is_some_and(|it| it.1));
+        seen.nth(FIRST_ENTERS).is_some()
     }
 
     /// Whether every feed has delivered what is seen from a view's place, given the `delivered` revision.

@@ -48,6 +48,7 @@ mod viewer;
 
 pub use config::{Bug, Config};
 pub use digest::DigestKey;
+pub use frame::FIRST_ENTERS;
 pub use frame::Written;
 pub use hearing::Heard;
 pub use held::{HeldObjects, HeldSet, Known, Standpoint};

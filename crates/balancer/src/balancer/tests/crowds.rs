@@ -294,8 +294,8 @@ fn no_view_moves_from_a_member_that_is_on_time_to_one_that_has_no_time_left() {
 #[test]
 fn a_member_that_returns_takes_its_fans_back_a_few_at_a_time() {
     let mut town = Town { set_size: FANS_SET, ..Town::of(8) };
-    town.gather(&[(3, 2500)]);
-    let away = ServerId(6);
+    town.gather(&[(3, 3000)]);
+    let away = ServerId(ARENA.0);
     town.cluster.down = vec![away.0];
     let lost = Vec::from_iter(town.viewers.extract_if(.., |it| it.1 == away).map(|it| it.0));
     town.run(1);

@@ -231,34 +231,41 @@ fn the_first_frame_after_a_teleport_has_what_stands_beside_the_avatar() {
     }
 }
 
+/// How long the first frame after a teleport to so many `posts` takes, and whether it has a distant tower. The tower's
+/// server is so many milliseconds away.
+fn teleport_beside_a_tower(posts: usize, delay_ms: u64) -> (u64, bool) {
+    let mut scenario = Scenario { most_fsync_us: 2000, ..Scenario::strip(12, 12, 0) };
+    let (squares, distant) = ([0, 11].map(RegionId), RegionId(7));
+    let [avatar, post] = squares.map(|it| scenario.ids_of(it).next().unwrap());
+    let [clock, tower] = [squares[0], distant].map(|it| scenario.ids_of(it).nth(1).unwrap());
+    let [here, there] = squares.map(|it| spot(it, 0));
+    let (mut builder, mut ada) = (Role::default(), Role::viewer(OPENING, avatar, here));
+    scenario.ids_of(squares[1]).take(posts).for_each(|id| builder.create(OPENING, id, there, 500));
+    builder.create(OPENING, tower, spot(distant, 0), 25_000);
+    builder.create(OPENING, clock, here, 500);
+    (50..150).for_each(|it| builder.move_to(after_opening(20 * it), clock, here));
+    ada.move_to(after_opening(2000), avatar, there);
+    [builder.entrance, ada.entrance] = [Some(scenario.server_of(squares[0])); 2];
+    let (servers, delay) = (vec![scenario.server_of(distant)], Duration::from_millis(delay_ms));
+    let span = after_opening(1950)..after_opening(2500);
+    scenario.faults.push((span, Fault::SlowLinks { servers, delay }));
+    (scenario.roles, scenario.quiet) = (vec![builder, ada], after_opening(3000));
+    let mut simulation = Simulation::new(&scenario);
+    simulation.open();
+    let took_ms = (0..1000).find(|ms| {
+        simulation.play_until(after_opening(2000 + ms));
+        simulation.clients.holds(1, post)
+    });
+    (took_ms.unwrap(), simulation.clients.holds(1, tower))
+}
+
 #[test]
-fn the_first_frame_after_a_teleport_does_not_wait_for_the_slow_server_of_a_distant_tower() {
-    let took_ms = |is_slow: bool| {
-        let mut scenario = Scenario { most_fsync_us: 2000, ..Scenario::strip(8, 8, 0) };
-        let (squares, distant) = ([0, 7].map(RegionId), RegionId(3));
-        let [avatar, post] = squares.map(|it| scenario.ids_of(it).next().unwrap());
-        let [clock, tower] = [squares[0], distant].map(|it| scenario.ids_of(it).nth(1).unwrap());
-        let [here, there] = squares.map(|it| spot(it, 0));
-        let (mut builder, mut ada) = (Role::default(), Role::viewer(OPENING, avatar, here));
-        builder.create(OPENING, post, there, 500);
-        builder.create(OPENING, tower, spot(distant, 0), MAX_SIZE_MM);
-        builder.create(OPENING, clock, here, 500);
-        (50..150).for_each(|it| builder.move_to(after_opening(20 * it), clock, here));
-        ada.move_to(after_opening(2000), avatar, there);
-        [builder.entrance, ada.entrance] = [Some(scenario.server_of(squares[0])); 2];
-        if is_slow {
-            let (servers, delay) = (vec![scenario.server_of(distant)], Duration::from_millis(80));
-            let span = after_opening(1950)..after_opening(2500);
-            scenario.faults.push((span, Fault::SlowLinks { servers, delay }));
-        }
-        (scenario.roles, scenario.quiet) = (vec![builder, ada], after_opening(3000));
-        let mut simulation = Simulation::new(&scenario);
-        simulation.open();
-        (0..1000).find(|ms| {
-            simulation.play_until(after_opening(2000 + ms));
-            simulation.clients.holds(1, post)
-        })
-    };
-    let [usually, beside_slow] = [false, true].map(|it| took_ms(it).unwrap());
+fn a_teleport_into_a_busy_place_does_not_wait_for_the_slow_server_of_a_distant_tower() {
+    let [usually, beside_slow] = [0, 80].map(|delay_ms| teleport_beside_a_tower(250, delay_ms).0);
     assert!(beside_slow <= usually + 10, "{beside_slow} ms, and usually {usually}");
+}
+
+#[test]
+fn a_teleport_waits_for_a_distant_tower_that_is_among_its_nearest_200_objects() {
+    assert!(teleport_beside_a_tower(150, 25).1);
 }

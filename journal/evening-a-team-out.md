@@ -1,0 +1,24 @@
+# Evening a team out without making anybody late
+
+## Problem
+
+When a crowd's killed owner came back, its fans missed deadlines for over ten seconds, which no fault excuses. The kill itself cost over 5 s.
+
+    meridian bench concert --fans 14000 --servers 8 --tls --wobble 20 --seconds 28 --faults PLAN
+
+The plan kills the busiest owner at 2 s, for 12 s. Each build had three runs, in turn, on 32 threads of an EPYC.
+
+A view ends before its next one begins, and that one begins in a step's spare time. The returning server was sent about 220 fans a second, and every other member's patch shifted too.
+The others' median load went from about 75 to over 100, and some views waited 1 to 3 s for a turn. The budgets were made for a server that must be rid of views, and here none was in trouble.
+
+## The change
+
+A move is pressing only if its server is behind, or far over its share. Any other is paced by the size of its set at the taker, which makes a fan nearly six times as dear as before, and leaves in one step of three.
+
+| | before | paced |
+| --- | --- | --- |
+| stale states after the return | 153,622; 280,390; 102,076 | 0; 1,513; and one run that was late before the kill, while its machine lost CPU |
+| the returning server's views, 11 s after it | 2,171 to 2,452 | 514 to 875 |
+| the kill's own trouble, in s | 5.9; 5.1; 4.3 | 5.2; 5.1; 7.5 in that run |
+
+The price is that a team takes about a minute to be even again.
