@@ -38,7 +38,7 @@ mod unused_recoveries;
 mod upgrade;
 
 pub use aftermath::max_listed_ids;
-pub use cache::{ledger_format_of_folder, world_of_folder};
+pub use cache::{ledger_format_of_folder, name_of_folder, world_of_folder};
 pub use directory::Directory;
 pub use error::Error;
 pub use folder::lock_folder;
@@ -46,7 +46,7 @@ pub use ledger::{Ledger, Listing, Phase};
 pub use membership::Membership;
 pub use order::Order;
 pub use recovery::{Affected, Ids, KeptCopy, ORDERS_LAPSE_AFTER, Permit, Recovery, Risk, Stopped};
-pub use report::{CrowdShare, Health, Owned, Profile, Report};
+pub use report::{CertificateLife, CrowdShare, Health, Owned, Profile, Report};
 pub use restore::IfMissing;
 pub use status::{CrowdStatus, RegionStatus, Remainder, ServerStatus, Status};
 pub use store::{EmbeddedService, EtcdTls, MAX_ANSWER_BYTES};
