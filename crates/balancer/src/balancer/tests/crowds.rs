@@ -292,24 +292,23 @@ fn no_view_moves_from_a_member_that_is_on_time_to_one_that_has_no_time_left() {
 }
 
 #[test]
-fn a_member_that_returns_takes_its_fans_back_a_few_at_a_time() {
+fn a_member_that_lacks_fans_takes_them_a_few_at_a_time_from_those_that_have_room() {
     let mut town = Town { set_size: FANS_SET, ..Town::of(8) };
-    town.gather(&[(3, 3000)]);
-    let away = ServerId(ARENA.0);
-    town.cluster.down = vec![away.0];
-    let lost = Vec::from_iter(town.viewers.extract_if(.., |it| it.1 == away).map(|it| it.0));
-    town.run(1);
-    for place in lost.into_iter().filter(|it| region_at(*it) == ARENA) {
-        let door = &town.cluster.servers[0].routes;
-        town.viewers.push((place, door.server_for(place, next(&mut town.lot)).unwrap()));
+    town.gather(&[(3, 4000)]);
+    let (short, others) = (ServerId(6), [0, 1, 2, 4, 5, 7].map(ServerId));
+    let fans = town.viewers.iter_mut().filter(|it| it.1 == short && region_at(it.0) == ARENA);
+    fans.take(300).zip(others.iter().cycle()).for_each(|(fan, other)| fan.1 = *other);
+    // Until the decider has counted again, no budget holds.
+    let (viewers, before) = (town.viewers.clone(), held(&town)[6]);
+    for _ in 0..5 {
+        town.run(1);
+        town.viewers.clone_from(&viewers);
     }
-    town.run(100);
-    town.cluster.down.clear();
-    let [soon, later] = [50, 600].map(|reviews| {
+    let [soon, later] = [30, 600].map(|reviews| {
         town.run(reviews);
-        held(&town)[away.0 as usize]
+        held(&town)[6] - before
     });
-    assert!(soon < 80 && later > 250, "{soon}, and later {later}");
+    assert!(soon < 50 && later > 200, "{soon}, and later {later}");
 }
 
 #[test]
