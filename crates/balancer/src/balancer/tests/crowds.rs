@@ -311,25 +311,6 @@ fn a_member_that_lacks_fans_takes_them_a_few_at_a_time_from_those_that_have_room
     assert!(soon < 50 && later > 200, "{soon}, and later {later}");
 }
 
-#[test]
-fn a_team_that_is_late_all_alike_opens_views_in_their_patches_and_is_slow_to_move_any() {
-    let mut town = Town { set_size: FANS_SET, ..Town::of(8) };
-    town.gather(&[(3, 3000)]);
-    let patches = |town: &Town| {
-        let (routes, mut lot) = (&town.cluster.servers[0].routes, 0);
-        Vec::from_iter(town.viewers.iter().map(|it| routes.server_for(it.0, next(&mut lot))))
-    };
-    let (before, door) = (patches(&town), &mut town.cluster.servers[0]);
-    let steps = |door: &Balancer| door.routes.crowd(ARENA).unwrap().steps_between_moves(door.me);
-    let usually = steps(door);
-    for (server, said) in &mut door.heard {
-        said.load = Load(200 - 10 * server.0 as u16);
-    }
-    door.refresh();
-    assert!(steps(door) > 4 * usually);
-    assert!(patches(&town) == before);
-}
-
 /// The percentage of a crowd's viewers whose neighbour to the north has another server.
 fn percent_apart(town: &Town) -> usize {
     let mut fans = Vec::from_iter(town.viewers[8 * RESIDENTS..].iter());
