@@ -22,3 +22,13 @@ A move is pressing only if its server is behind, or far over its share. Any othe
 | the kill's own trouble, in s | 5.9; 5.1; 4.3 | 5.2; 5.1; 7.5 in that run |
 
 The price is that a team takes about a minute to be even again.
+
+## A member with little slack
+
+The slower pace changed the course of the story in which a helper loses a third of its CPU, and one state was 1 ms late. That helper, at a load of 80 to 90, was still being given views to even the counts, and each took it over 100.
+
+| rule | lucks with a miss |
+| --- | --- |
+| No view goes by choice to a later member that has a load of 100 | 1 of 4 |
+| Also pass a member over from 100, while its team is under 75 | 1 of 4, with 14 misses |
+| **No view goes by choice to a later member that has a load of 75** | none of those 4, and none of 4 more |
