@@ -197,6 +197,22 @@ fn an_idle_servers_packets_do_not_follow_the_size_of_the_cluster() {
 }
 
 #[test]
+fn an_idle_server_speaks_to_its_many_peers_a_few_at_a_time_and_leaves_none_out() {
+    let mut cluster = Cluster::of(200);
+    cluster.servers[9].presence.front_busy = Load(7);
+    let in_a_beat = |_| {
+        let before = cluster.servers[9].packets;
+        cluster.run(100);
+        cluster.servers[9].packets - before
+    };
+    let most = (0..80).map(in_a_beat).max().unwrap();
+    assert!(most <= 40, "{most} in one heartbeat");
+    let knows =
+        |it: &Server| it.mesh.heard_from(ServerId(9)).is_none_or(|it| it.front_busy == Load(7));
+    assert!(cluster.servers.iter().all(knows));
+}
+
+#[test]
 fn a_change_of_health_reaches_every_server_with_the_next_heartbeat() {
     let mut cluster = Cluster::of(100);
     cluster.servers[0].presence.health = Health::Slow;

@@ -291,6 +291,26 @@ fn no_view_moves_from_a_member_that_is_on_time_to_one_that_has_no_time_left() {
     assert_eq!(held(&town)[helper.0 as usize], 0);
 }
 
+#[test]
+fn a_member_that_lacks_fans_takes_them_a_few_at_a_time_from_those_that_have_room() {
+    let mut town = Town { set_size: FANS_SET, ..Town::of(8) };
+    town.gather(&[(3, 4000)]);
+    let (short, others) = (ServerId(6), [0, 1, 2, 4, 5, 7].map(ServerId));
+    let fans = town.viewers.iter_mut().filter(|it| it.1 == short && region_at(it.0) == ARENA);
+    fans.take(300).zip(others.iter().cycle()).for_each(|(fan, other)| fan.1 = *other);
+    // Until the decider has counted again, no budget holds.
+    let (viewers, before) = (town.viewers.clone(), held(&town)[6]);
+    for _ in 0..5 {
+        town.run(1);
+        town.viewers.clone_from(&viewers);
+    }
+    let [soon, later] = [30, 600].map(|reviews| {
+        town.run(reviews);
+        held(&town)[6] - before
+    });
+    assert!(soon < 50 && later > 200, "{soon}, and later {later}");
+}
+
 /// The percentage of a crowd's viewers whose neighbour to the north has another server.
 fn percent_apart(town: &Town) -> usize {
     let mut fans = Vec::from_iter(town.viewers[8 * RESIDENTS..].iter());
