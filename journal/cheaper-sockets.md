@@ -83,6 +83,7 @@ Both share short batches. They ran in turn on an EPYC whose host withheld nothin
 | 6923 | 1,421; 288,959 | 17.5; 18.6 | 7.5; 8.5 | 2.6; 3.6 |
 
 So rustls's records cost the run 0.5 to 2.1 cores, of which the bots' own code has 0.8. The concert stands so near its edge that this decides most of its misses.
+We keep rustls's all the same. **rustls 0.24 is the way to have both**, since it allocates nothing for a record. The registry has only 0.24.0-dev.4, and its newest release is 0.23.49. We didn't build the former, so its gain is unknown.
 
 The rows also tried two things for the copy of a frame, at both ends of a pair. Rows two and four fetch up to 16 kB of it ahead, and not 2. Rows three and four keep the C library from using `rep movsb`. The fronts' copies took 0.22 to 0.23 cores with our records
 and 0.26 to 0.30 with rustls's, so neither was kept.
