@@ -88,6 +88,11 @@ We keep rustls's all the same. **rustls 0.24 is the way to have both**, since it
 The rows also tried two things for the copy of a frame, at both ends of a pair. Rows two and four fetch up to 16 kB of it ahead, and not 2. Rows three and four keep the C library from using `rep movsb`. The fronts' copies took 0.22 to 0.23 cores with our records
 and 0.26 to 0.30 with rustls's, so neither was kept.
 
+## The city
+
+It gains little, since its fronts have slack. `city --side 3 --servers 2 --tls --wobble 20 --slow-time 2 --witnesses 20 --seconds 10` ran beside 27aba636 on four overloaded cores, on seeds 71 to 73, with rustls's records. All six runs missed deadlines, and one of 27aba636's was invalid.
+The fronts took 0.89, 0.89 and 0.87 cores for 0.91, and the bots 0.79, 0.82 and 0.80 for 0.84, 0.85 and 0.83. The city on 16 servers was not run.
+
 ## Not timed alone
 
 Each of these had under 2% of a profile: fetching a socket's head before its event, and the ends of a skimmer's lists; masking a move on the stack; keeping the room for a step's messages; and the copy less.
