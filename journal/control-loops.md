@@ -219,17 +219,18 @@ The merged choice of a leader goes by how busy hosts are, where followers once t
 
 ## With the measure of stolen CPU
 
-**There are 32, and the goal of 20 is still missed.** [The host no longer goes first](stolen-cpu.md), and a slow front's steps are no longer spaced out. A suspect host's dropping of entries joins the row of its proposing none.
+**There are 33, and the goal of 20 is still missed.** [The host no longer goes first](stolen-cpu.md). A suspect host's dropping of entries joins the row of its proposing none.
 
 f8e63046 has the switches. Each cell has the mean pause of twelve simulated cities in seconds, or of six for the crash.
 
 | switched off | all at 12% | two at 2% | all at 20%, and a crash |
 | --- | --- | --- | --- |
 | nothing | 4.2 | 3.4 | 6.9 |
-| **Steps that are further apart** | 4.3 | 3.4 | 6.8 |
+| Steps that are further apart | 4.3 | 3.4 | 6.8 |
 | Putting handshakes off | **5.3** | 3.3 | 7.5 |
 | Gathering packets for a stalled host | 4.3 | **3.8** | 7.1 |
 | News that waits for a frame | 4.5 | 3.4 | **7.7** |
 | One beat after a slow step of the views | 4.4 | 3.4 | 6.9 |
 
-Only the first went. Without it, one of the 300 seeds from `14100000 --overload` failed: 14100111, with all servers at 12%, paused for 7.8 s. In one pair of the check's `squeezed`, the longest pauses were 11.1 and 20.8 s with it, and 7.9 and 21.4 without.
+The first was removed, and then put back. Without it three kept seeds failed: `17 --overload` paused for 5,063 ms in place of 4,799, and `217` and `545` had a few late states over 5 s after their overloads. So those pass narrowly.
+Also without it, one of the 300 seeds from `14100000 --overload` failed: 14100111, with all servers at 12%, paused for 7.8 s. In one pair of the check's `squeezed`, the longest pauses were 11.1 and 20.8 s with it, and 7.9 and 21.4 without.

@@ -12,6 +12,8 @@ use meridian_mesh::{Load, LoadMeter};
 use meridian_world::{Moment, timing};
 
 const PUSHING_BACK_FROM: Load = Load(2 * Load::FAR_BEHIND.0);
+/// Each step costs an entry and its fsyncs, however little is in it. Fewer would slow a change's hops.
+const MOST_STEPS_A_ROUND: u32 = 25;
 /// A round is slower than its server's load says, since the threads take turns.
 const ROUNDS_OF_SILENCE: u32 = 3;
 
@@ -38,6 +40,8 @@ pub struct Policy {
     pub load: Load,
     /// About how long a round takes, while the server works in rounds.
     pub round: Option<Duration>,
+    /// The least time from one of the front's steps to the next.
+    pub step: Duration,
     /// What clients are to put up with. If it is over the usual, they dial no spares.
     pub silence: Duration,
     /// Whether steps overrun or timeouts are stretched, so that no client can be timed.
@@ -98,6 +102,7 @@ impl Overload {
                 level: OverloadLevel::None,
                 load: Load(0),
                 round: None,
+                step,
                 silence: timing::CLIENT_SILENCE,
                 is_late: false,
                 is_slow_to_read: false,
@@ -109,7 +114,7 @@ impl Overload {
     pub fn note_step(&mut self, now: Moment, has_backlog: bool, is_cluster_full: bool) {
         let stride = now - self.last_step.replace(now).unwrap_or(now);
         // A thread that is starved while it sleeps has short steps that begin late.
-        let took = self.last_took.max(stride.saturating_sub(self.step));
+        let took = self.last_took.max(stride.saturating_sub(self.policy.step));
         self.load.record(stride, took);
         self.pressure.record(stride, if has_backlog { Duration::MAX } else { took });
         (self.is_step_slow, self.is_cluster_full) = (stride >= timing::TICK, is_cluster_full);
@@ -163,6 +168,7 @@ impl Overload {
             level,
             load,
             round: is_in_rounds.then_some(round.max(self.lap)),
+            step: self.step.max(round / MOST_STEPS_A_ROUND),
             silence: if now < self.warned_until { silence } else { timing::CLIENT_SILENCE },
             is_late: load > Load::FULL || is_cluster_overloaded,
             is_slow_to_read: level == OverloadLevel::PushingBack && load >= PUSHING_BACK_FROM,
@@ -184,7 +190,8 @@ mod tests {
         let steps =
             runs.iter().flat_map(|&(count, ms, is_full)| (0..count).map(move |_| (ms, is_full)));
         let step = |(stride_ms, is_full)| {
-            now = now + Duration::from_millis(stride_ms);
+            // No step is due sooner than its policy says.
+            now = now + Duration::from_millis(stride_ms).max(overload.policy().step);
             overload.note_step(now, has_backlog, is_full);
             overload.note_step_time(Duration::from_millis(stride_ms) - timing::STEP);
             overload.policy()
@@ -236,7 +243,7 @@ mod tests {
             overload.note_step(Moment(1000 * ms), false, false);
             policies.push(overload.policy());
         }
-        assert!(policies.iter().all(|it| it.level == None));
+        assert!(policies.iter().all(|it| it.level == None && it.step == timing::STEP));
         assert_eq!(policies.iter().filter(|it| it.round.is_some()).count(), 1);
         policies.dedup_by_key(|it| it.silence);
         let silences = Vec::from_iter(policies.iter().map(|it| it.silence.as_millis()));
@@ -247,8 +254,8 @@ mod tests {
     fn a_server_that_keeps_up_goes_in_rounds_and_refuses_logins_once_most_others_are_overloaded() {
         let mut overload = Overload::new(timing::STEP);
         overload.note_cluster(Moment(0), Load(1500));
-        let Policy { level, round, silence, .. } = overload.policy();
-        let millis = [round.unwrap(), silence].map(|it| it.as_millis());
-        assert_eq!((level, millis), (RefusingLogins, [1500, 5000]));
+        let Policy { level, round, step, silence, .. } = overload.policy();
+        let millis = [round.unwrap(), step, silence].map(|it| it.as_millis());
+        assert_eq!((level, millis), (RefusingLogins, [1500, 60, 5000]));
     }
 }
