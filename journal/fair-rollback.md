@@ -13,6 +13,10 @@ Undoing a griefer with `import --replace` took back a sword that had been sold, 
 
 A sale may come between the reading of the world and the deletion. So the deletion's proviso names each part's owner, and the region spares the whole group if one differs. That holds with `--undo-sales` too, which undoes only the sales that the command has seen.
 
+## What has been brought in
+
+A sword that was in a hand at the export, and has been put down in the area since, was deleted for good. Now any object that the file has elsewhere is left alone. What has been hung on it is judged by itself, or a griefer could shelter junk there.
+
 ## What a filter means
 
 An object is in scope if it passes in the file or in the world. With only the world, `--layer 0` would not fetch what a griefer had hidden. With only the file, it would delete nothing new. Two objects with one id are judged apart.

@@ -29,6 +29,8 @@ pub struct Replaced {
     pub ridden: Vec<ObjectId>,
     /// The same for the objects that have changed owner, with their parts.
     pub sold: Vec<ObjectId>,
+    /// The same for those that the backup has outside the area, or in a hand. Nothing would create them again.
+    pub brought: Vec<ObjectId>,
 }
 
 /// What a [`Replacement`] would do, if the world held still.
@@ -105,6 +107,8 @@ impl Replacement {
         foreign.retain(|id| !wanted.contains_key(id) && !exempt.contains(id));
         let bearers = groups.bearers();
         let ridden = &with_descendants(&foreign & &bearers, &groups.parents) & &foreign;
+        let brought = &(&foreign - &ridden) & &cast.from_elsewhere;
+        let foreign = &foreign - &brought;
 
         let mut parents = groups.parents;
         parents.extend(parents_of(&found));
@@ -130,7 +134,7 @@ impl Replacement {
             let owner = now.get(&id).and_then(owner).cloned();
             (id, Doomed { parent: parents.get(&id).copied(), owner, method })
         };
-        let preview = Preview::of(&cast, &doomed, &taken, &world.rules);
+        let preview = Preview::of(&cast, &doomed, &taken, brought, &world.rules);
         Ok(Self {
             part: Export { rules: cast.parcels.clone(), ..part },
             kept: Export { rules: world.rules, ruled_until: world.ruled_until, ..kept },
@@ -208,9 +212,11 @@ impl Preview {
         cast: &Cast,
         doomed: &HashSet<ObjectId>,
         taken: &HashSet<ObjectId>,
+        brought: HashSet<ObjectId>,
         held: &Rules,
     ) -> Self {
         let Cast { wanted, now, sold, parcels, .. } = cast;
+        let brought = BTreeSet::from_iter(brought).into_iter().collect();
         let (put_back, deleted) =
             (now.values().filter(|it| doomed.contains(&it.object.id)).cloned())
                 .partition(|it| wanted.contains_key(&it.object.id));
@@ -221,7 +227,7 @@ impl Preview {
             put_back,
             created: wanted.values().filter(is_missing).cloned().collect(),
             parcels: parcels.iter().filter(|it| held.rival_of(it).is_none()).cloned().collect(),
-            left_alone: Replaced { sold: sold.clone(), ..Replaced::default() },
+            left_alone: Replaced { sold: sold.clone(), brought, ..Replaced::default() },
         }
     }
 }

@@ -33,6 +33,8 @@ pub(crate) struct Cast {
     pub supports: Items,
     /// The ids that are left alone for a sale's sake, in order.
     pub sold: Vec<ObjectId>,
+    /// Those of `now` that the backup has too, but outside the area or in a hand.
+    pub from_elsewhere: HashSet<ObjectId>,
     /// The backup's that the area is to have.
     pub parcels: Rules,
 }
@@ -63,6 +65,10 @@ impl Scope {
         // What has been sold may have come from anywhere.
         let then = whole.select(is_concerned).await?.load()?.items;
         let now = world.select(is_concerned).await?.load()?.items;
+        let is_from_elsewhere = |id: &ObjectId| {
+            !wanted.contains_key(id) && then.get(id).is_some_and(|it| is_same_life(it, &now[id]))
+        };
+        let from_elsewhere = now.keys().copied().filter(is_from_elsewhere).collect();
         let Exempt { sold, spared, then: excluded, now: untouched } = self.exempt(&then, &now);
         wanted.retain(|id, _| ![&sold, &spared, &excluded].iter().any(|it| it.contains(id)));
         let support = |id| {
@@ -78,7 +84,7 @@ impl Scope {
             .iter()
             .filter(|it| self.restores(it))
             .for_each(|it| _ = parcels.insert(it.clone()));
-        Ok(Cast { wanted, now, exempt, supports, sold, parcels })
+        Ok(Cast { wanted, now, exempt, supports, sold, from_elsewhere, parcels })
     }
 
     /// Goes by all that a backup has of some ids, and all that the world has.
@@ -86,9 +92,7 @@ impl Scope {
         let mut exempt = Exempt::default();
         for &id in then.keys().chain(now.keys()) {
             let (then, now) = (then.get(&id), now.get(&id));
-            // With no life in the backup, it is safer to take the two for one.
-            let same =
-                then.zip(now).filter(|(then, now)| then.life.0 == 0 || then.life == now.life);
+            let same = then.zip(now).filter(|(then, now)| is_same_life(then, now));
             let passes = same.is_some_and(|(then, now)| self.passes(then) || self.passes(now));
             exempt.then.extend(then.filter(|it| !passes && !self.passes(it)).map(|_| id));
             exempt.now.extend(now.filter(|it| !passes && !self.passes(it)).map(|_| id));
@@ -116,6 +120,11 @@ impl Scope {
         let is_on = |layer: Layer| matches!(rule, SavedRule::Ruling(Ruling::Parcel(it)) if it.only_layer == Some(layer));
         owner.is_none() && ids.is_none() && layer.is_none_or(is_on)
     }
+}
+
+/// With no life in the backup, it is safer to take the two for one.
+fn is_same_life(then: &Item, now: &Item) -> bool {
+    then.life.0 == 0 || then.life == now.life
 }
 
 pub(crate) fn owner(item: &Item) -> Option<&Account> {

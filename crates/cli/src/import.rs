@@ -80,7 +80,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         Ok(Replaced { imported: outcome?, ..Replaced::default() })
     })?;
-    let Replaced { imported, deleted, taken, doubtful, ridden, sold } = outcome;
+    let Replaced { imported, deleted, taken, doubtful, ridden, sold, brought } = outcome;
     if args.replace && !args.rollback.dry_run {
         println!("Deleted {deleted} objects.");
     }
@@ -88,6 +88,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         (taken, "These of the file's objects have been changed or replaced"),
         (ridden, "These are vehicles that have riders, or their parts"),
         (sold, "These have changed owner, or are parts of what has"),
+        (brought, "These were outside the area or in a hand when the file was made"),
     ] {
         if !ids.is_empty() {
             println!("{what}, and are left alone: {}", list_ids(&ids));

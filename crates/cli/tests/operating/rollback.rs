@@ -2,7 +2,7 @@
 
 use meridian_backup::{Export, Replacement};
 use meridian_client::Client;
-use meridian_world::{Area, ExtrasPatch, Layer, ObjectId, Offset, Pose, RulesPatch};
+use meridian_world::{Area, ExtrasPatch, Layer, ObjectId, Offset, Patch, Pose, RulesPatch};
 
 use crate::{
     one_area::{at, states},
@@ -90,7 +90,7 @@ fn a_dry_run_lists_what_each_flag_would_do_and_changes_nothing() {
     let before = stage.runtime.block_on(states(&client));
     for (flags, deleted, put_back, created) in [
         ("", &[WALL, LAMP, JUNK][..], &[HOUSE, SOFA][..], &[BELL, GEM][..]),
-        ("--undo-sales", &[SHIELD, WALL, LAMP, JUNK], &[HOUSE, SWORD, TASSEL, SOFA], &[BELL, GEM]),
+        ("--undo-sales", &[WALL, LAMP, JUNK], &[HOUSE, SWORD, TASSEL, SOFA], &[BELL, GEM]),
         ("--layer 0", &[WALL, JUNK], &[HOUSE], &[BELL, GEM]),
         ("--layer 7", &[LAMP], &[SOFA], &[]),
         ("--owner eve", &[WALL], &[], &[]),
@@ -134,6 +134,41 @@ fn what_was_sold_or_is_on_another_layer_or_is_spared_stays_as_it_is() {
     assert_eq!((sword.pose, &sword.data.extras().rules.owner), (at(12), &Some("bob".into())));
     assert_eq!(read(&stage, HOUSE).unwrap().pose, at(20));
     assert_eq!([WALL, JUNK].map(|id| read(&stage, id)), [None, None]);
+}
+
+#[test]
+fn so_does_what_the_file_has_outside_the_area_or_in_a_hand() {
+    const ADA: ObjectId = ObjectId(100);
+    const DAGGER: ObjectId = ObjectId(10);
+    let mut stage = Stage::new(1);
+    let client = stage.connect();
+    let beside = Pose { place: Offset::new(500, 0, 0).into(), ..at(0) };
+    let _ada = stage.runtime.block_on(async {
+        build(&client).await;
+        let ada = Client::log_in(stage.config(), ADA, at(20), b"").await.unwrap();
+        client.create_child(DAGGER, ADA, beside, b"").await.unwrap();
+        sell(&client, DAGGER.0, "ada").await;
+        client.create(ObjectId(LAMP), at(51), b"").await.unwrap();
+        ada
+    });
+    stage.run("export world.jsonl").unwrap();
+    stage.runtime.block_on(async {
+        // One now hangs on junk, and junk on the other. The lamp's id has gone to a new object.
+        client.create(ObjectId(WALL), at(25), b"").await.unwrap();
+        client.update(DAGGER, Patch::attach(ObjectId(WALL))).await.unwrap();
+        client.move_to(ObjectId(SHIELD), at(24).place).await.unwrap();
+        client.create_child(ObjectId(JUNK), ObjectId(SHIELD), beside, b"").await.unwrap();
+        client.delete(ObjectId(LAMP)).await.unwrap();
+        client.create(ObjectId(LAMP), at(26), b"").await.unwrap();
+    });
+    assert_eq!(planned(&mut stage, ""), [vec![WALL, LAMP, JUNK], vec![], vec![]]);
+
+    let said = stage.run(REPLACE).unwrap();
+    assert_says(&said, "in a hand when the file was made, and are left alone: 7, 10");
+    let read = |id| stage.runtime.block_on(client.read(ObjectId(id))).ok();
+    assert_eq!([WALL, LAMP, JUNK].map(read), [None, None, None]);
+    assert_eq!(read(SHIELD).unwrap().pose, at(24));
+    assert_eq!(read(DAGGER.0).unwrap().data.extras().rules.owner, Some("ada".into()));
 }
 
 #[test]
