@@ -1250,7 +1250,7 @@ A model tester that had not written them read these again.
 | In `names.rs`, a returning server could lose its id, and a placement could differ | Each id is demanded again. No promise is about the placement |
 | A dead server's regions go to exactly two. A starvation needs a refusal in three lucks of four. The balancer's hot spot is full | The first and the last follow rules that were changed on purpose. The second is as strict: three lucks must refuse, as before |
 
-Since that reading, the gateway's test asserts that no change is sent back twice, and what is left of S15 has an expected failure. The simulator's front hears its peers again in a late step, as the real one now does. Nobody else has read those three.
+Since that reading, the gateway's test asserts that no change is sent back twice, and what is left of S15 has an expected failure. The simulator's front hears its peers again in a late step, as the real one now does. A later reader found the first two stricter, and the third true to the real front.
 
 ## With the planner from counts
 
@@ -1340,7 +1340,7 @@ A model tester that had written none of these changes read the old tests and the
 
 ## Four alarms of the economy, and the trail of a viewer
 
-Nobody else has read these yet.
+[A second reader](#the-economys-alarms-pins-and-the-tape-read-again) has read these.
 
 | change | what it now accepts | what it now refuses |
 | --- | --- | --- |
@@ -1354,7 +1354,7 @@ Nobody else has read these yet.
 
 ## A creation waits for the avatar's region
 
-Nobody else has read these yet. Both come of [pins](instances.md#how-a-creation-learns-of-it).
+[A second reader](#the-economys-alarms-pins-and-the-tape-read-again) has read these. Both come of [pins](instances.md#how-a-creation-learns-of-it).
 
 | change | why |
 | --- | --- |
@@ -1391,3 +1391,19 @@ Both were traced in recorded histories, and both also fail at 27aba636. The chec
 | --- | --- | --- |
 | `7601079 --rules --economy` | A buyer's change of layer left a vehicle's driver behind, so the vehicle went back to just where it was found, as promised | `check_parking` takes that version for a drive by the buyer. It should pass over a version whose step is `PutBack` |
 | `350000273 --hostile --economy` | A saved place took version 1 and a login version 2, at that place. The first answer came after a forced recovery, with a version that had leapt | That answer is blurred, and the login is then numbered as the id's first version |
+
+## The economy's alarms, pins and the tape, read again
+
+A model tester that had written none of these read the changes, and what c9aa2778 promised. It ran none of the tests.
+
+| change | verdict |
+| --- | --- |
+| A thing's origin goes by how it stood before a service's change | The old checker was wrong. The test has a case for each way. A third case, that the older origin is then refused, was dropped in 546e00cf, and no test has it |
+| A refusal from before the first forced recovery can be lost | **Wider, and no wider than the stated rule.** It needs a version that a later recovery itself committed, and the test refuses the same history without one |
+| The excuse for `WRONG_VERSION` is gone | Stricter |
+| A private change to a lost id is told version 1 | Wider by what the protocol says. It holds for all time after the id's first `lost` line, so a false 1 would pass even once the id has been used again |
+| The last three frames, and not the last three places | Stricter, and in the protocol's own words |
+| The service creates the object in `what_only_the_last_server_could_hear_of…` | As strict: both assertions are the same. c9aa2778 already let a creation wait for the avatar's region, and refused it while that was stopped. What has gone is the 2 s in which it didn't have to |
+| 22 bytes a receipt, and not 21 | **Looser** by a twentieth, and so not a replacement that is as strict |
+| The new words for `UNAVAILABLE` | No behaviour is eased: c9aa2778 had the same two limits in its code, and its guide to layers named the cause. That guide gave **2 s for a read, where its code waited for 5**. The guide has been changed to fit the code |
+| Witnesses decode their frames after the run | As strict. A player's own `Set` decodes the same bytes, with the times at which they came. A frame that it refuses breaks `stream`, as before, and so does a set that the bot has listed wrongly. The time that decoding takes no longer delays a witness's next read, so lags from before and after this change can't be compared to the millisecond |
