@@ -1407,3 +1407,7 @@ A model tester that had written none of these read the changes, and what c9aa277
 | 22 bytes a receipt, and not 21 | **Looser** by a twentieth, and so not a replacement that is as strict |
 | The new words for `UNAVAILABLE` | No behaviour is eased: c9aa2778 had the same two limits in its code, and its guide to layers named the cause. That guide gave **2 s for a read, where its code waited for 5**. The guide has been changed to fit the code |
 | Witnesses decode their frames after the run | As strict. A player's own `Set` decodes the same bytes, with the times at which they came. A frame that it refuses breaks `stream`, as before, and so does a set that the bot has listed wrongly. The time that decoding takes no longer delays a witness's next read, so lags from before and after this change can't be compared to the millisecond |
+
+## A secret with CRLF
+
+`the_directory_serves_only_those_who_hold_the_secret` wanted a copy of the secret with CRLF to be refused, which was H206. It now wants that copy to be let in. Another secret, and none, are refused as before.
