@@ -83,6 +83,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Pacing](pacing.md) | A client reports the frames that its game has taken. | measured, one run each |
 | [Merging at the writer](merging-at-the-writer.md) | Without credit, an SDK keeps only each object's newest move. | measured in small, invalid runs |
 | [Rounds](rounds.md) | A slow server does one bounded round at a time, with handshakes last. | simulated, and measured in single runs |
+| [No slack from timing](no-slack-from-timing.md) | Five shorter waits between the beat and the socket gained nothing at full speed, and none was kept. | measured |
 | [Stolen CPU](stolen-cpu.md) | A host measures what it is denied, and a server that lags for that gives its work away. The host no longer goes first. | simulated, with four rivals |
 | [The first seconds of a squeeze](sudden-squeezes.md) | Views write no frames for a front that has not come back, and clients are warned at once. | simulated |
 | [Hiccups and late steps](late-steps.md) | Two faults were fixed, but distant players have lost 10 ms of slack. | measured |
@@ -181,6 +182,8 @@ Not every rival was built, so the last column says what each choice rests on.
 | [A bench for the whole world](benching-the-whole-world.md) | The checker and the conductor each fit one small machine. | argued; the choice is measured |
 | [The whole world on separate machines](full-size.md) | Both tries missed. They found a crash, starved links, and a team that grew without bound. A real loss of power lost nothing. | measured |
 | [Why the full-size city moved its views](the-city-at-rest.md) | The coordinator moved regions onto small machines, which took that for a rush. A rush now goes by avatars, and the coordinator by seats. | inferred from one run, and simulated |
+| [Evening a team out](evening-a-team-out.md) | Moves that aren't pressing are paced by the size of their sets, so a returning server makes nobody late. | measured |
+| [The packets that are left](packets-that-are-left.md) | Half of a server's packets with its peers are worth about 3% of a core, and stay. Heartbeats to idle peers are spread and bounded. | estimated, and simulated |
 | [Where the time goes at full size](where-the-time-goes.md) | The city is late through a tail of slow machines, whose work moves too late. The concert is late throughout. Nothing was lost. | measured |
 | [A rig for machines that carry few packets](the-rig.md) | Bots' packets cross in batches with a fixed delay, crowds have machines of their own, and the bench seats the machines itself. | measured |
 | [Cheaper bots](cheaper-bots.md) | They take about 80% of the CPU that they did, against a goal of 65%. Most of the rest is the kernel's. | measured |

@@ -23,6 +23,8 @@ A find by area asks every region too. A creation is acknowledged at its id's hom
 
 The state is the owner's alone, so a failover begins the whole find again. That is harmless, since pages go to the client as they come and the SDK keeps the newest of each id. For the same reason a server never holds a whole result.
 
+Among 50,000 objects on busy cores, finding 10 took about 80 ms through TypeScript and C#, and 80 to 380 ms through C with sanitizers. Finding all took 1.6 s through C# and 1.8 s through C, and 0.9 s through TypeScript before the pacing below.
+
 What a player makes has no `owner`, and no region knows an account's ids. So a filter has `ids`, which makes `{ owner, ids }` just what that player may change.
 
 Measured with `finding_speed` in `crates/cli/tests/operating`: 4 million objects on 8 servers, on one idle machine of 32 cores, in the development profile. A viewer watches a ball meanwhile, whose worst age with no find is 180 to 186 ms.
@@ -33,6 +35,13 @@ Measured with `finding_speed` in `crates/cli/tests/operating`: 4 million objects
 | 1,024 | 111,115 | 1.6 to 1.8 s, and 2 to 3 s in one run | 276 to 390 ms |
 | 64 | 200 | 0.88 to 0.93 s | 189 ms |
 | 64 | 111,115 | 1.7 to 1.8 s | 190 ms |
+
+So a large result made the viewer late. Up to 4 MB of pages could reach the asker's server at once, and be sent on in one step. That is now 1 MB, and two small reports a step. **The table has not been measured again.** There is one noisy pair, with a million objects on 3 servers that shared 4 busy cores:
+
+| | the ball with no find | 50 objects | the ball | 27,794 objects | the ball |
+| --- | --- | --- | --- | --- | --- |
+| before | 166 ms | 0.28 to 0.42 s | 324 ms | 0.6 to 1.1 s | 480 ms |
+| after | 199 ms | 0.28 to 0.40 s | 241 ms | 0.9 to 1.2 s | 257 ms |
 
 ## Where a pin lives
 
