@@ -214,4 +214,5 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Breaking the fixes of wrong answers](breaking-the-fixes-of-wrong-answers.md) | A second reading of the changed checks, an outside check, and an attempt on each fix. |
 | [Breaking the crowd's changes](breaking-the-crowds-changes.md) | Dense crowds, the outside checker, killed folders of c9aa2778 and the town's reloads. |
 | [Breaking the economy and rounds](breaking-the-economy-and-rounds.md) | Deals, private properties, locks, squeezed servers, bookings and bursts of attachments, on real processes. |
+| [Breaking the journal and instances](breaking-the-journal-and-instances.md) | The journal of edits, pins, finds, rollbacks and starved servers, on real processes. |
 | [Breaking views and leases](breaking-views-and-leases.md) | New cases for leases, stamps, lost children and respawns, and verdicts on the changed checkers. |

@@ -1392,7 +1392,7 @@ Both false alarms were traced in recorded histories, and both also fail at 27aba
 | `7601079 --rules --economy` | A buyer's change of layer left a vehicle's driver behind, so the vehicle went back to just where it was found, as promised | `check_parking` took that version for a drive by the buyer. It now passes over a version that can only be a `PutBack` | Yes. That step is judged in `steps.rs` |
 | `350000273 --hostile --economy` | A saved place took version 1 and a login version 2. The first answer came after a forced recovery, with a version that had leapt | The login was numbered as the id's first version. The gap before it is now in doubt | No. Such an avatar goes untraced, and is counted so in the report. It takes a leapt answer to a change that needs no login, before the login that follows a gap |
 
-Neither change has had a second reading.
+A second reader agrees with both verdicts. The second change is wider than its cause: any leapt change that needs no login will do, such as a grant, and not only a saved place. The gap that it assumes is the narrowest, and it needs a forced recovery. Neither has a test but its seed.
 
 ## The economy's alarms, pins and the tape, read again
 
@@ -1406,10 +1406,11 @@ A model tester that had written none of these read the changes, and what c9aa277
 | A private change to a lost id is told version 1 | Wider by what the protocol says. It holds for all time after the id's first `lost` line, so a false 1 would pass even once the id has been used again |
 | The last three frames, and not the last three places | Stricter, and in the protocol's own words |
 | The service creates the object in `what_only_the_last_server_could_hear_of…` | As strict: both assertions are the same. c9aa2778 already let a creation wait for the avatar's region, and refused it while that was stopped. What has gone is the 2 s in which it didn't have to |
-| 22 bytes a receipt, and not 21 | **Looser** by a twentieth, and so not a replacement that is as strict |
+| 22 bytes a receipt, and not 21 | **Looser** by a twentieth. Its replacement in a2aef8a0 keeps the 21 bytes, and leaves out only what the town takes with no receipts. That is as strict for receipts |
+| The story of the faster tick failed, and its workload was changed in 56df49df | **It asks less.** A player that has asked for 50 moves the ball, and not a service, and disks and links are quick. The counts are the same, in four lucks. A service's objects still fall short of 50, and [the guide](../docs/operating/sizing.md#a-faster-tick) now says so |
 | The new words for `UNAVAILABLE` | No behaviour is eased: c9aa2778 had the same two limits in its code, and its guide to layers named the cause. That guide gave **2 s for a read, where its code waited for 5**. The guide has been changed to fit the code |
 | Witnesses decode their frames after the run | As strict. A player's own `Set` decodes the same bytes, with the times at which they came. A frame that it refuses breaks `stream`, as before, and so does a set that the bot has listed wrongly. The time that decoding takes no longer delays a witness's next read, so lags from before and after this change can't be compared to the millisecond |
 
 ## A secret with CRLF
 
-`the_directory_serves_only_those_who_hold_the_secret` wanted a copy of the secret with CRLF to be refused, which was H206. It now wants that copy to be let in. Another secret, and none, are refused as before.
+`the_directory_serves_only_those_who_hold_the_secret` wanted a copy of the secret with CRLF to be refused, which was H206. It now wants that copy to be let in. Another secret, and none, are refused as before. A second reader found it as strict, since the rule was changed on purpose.
