@@ -2,7 +2,7 @@
 
 A model tester that had written none of the code used them from the guides, through the TypeScript SDK, on real processes with TLS and tokens. Its four cores were shared with builds, so it judged answers, and not deadlines.
 
-**No edit was lost or listed twice, no player could make a pinned one public, and no find missed an object.** Four faults remain, which need an operator or a service to act.
+**No edit was lost or listed twice, no player could make a pinned one public, and no find missed an object.** It found four faults, which need an operator or a service to act. The last two remain.
 
 Most runs were of b8660559. Three early runs of the journal and three of rollbacks used earlier builds of their branches. The last runs had b8b3960b, with 56df49df, 5e0aaed7 and 86accf87 merged.
 
@@ -29,7 +29,7 @@ The other three SDKs, etcd, full disks and the manifests were not tried.
 
 ## What it found
 
-1. **A rollback deletes what the file has elsewhere.** Ada's sword is in her hand at the export, and she later puts it down in the area. `--replace` deletes it for good, though the file has that very object. The dry run lists it. The guide says that whatever differs is deleted, but warns only of what was made or bought since.
-2. **A rollback takes groups apart without saying so.** A part that is spared, or that fails the filter, is put down if its parent is put back. It stays where the griefer had carried the parent, and on that layer. So `--owner ada` restores her house without a door that has no owner.
+1. **A rollback deletes what the file has elsewhere.** Ada's sword is in her hand at the export, and she later puts it down in the area. `--replace` deletes it for good, though the file has that very object. The dry run lists it. The guide says that whatever differs is deleted, but warns only of what was made or bought since. *Fixed since, in 612c4c28:* such an object is left alone, and named.
+2. **A rollback takes groups apart without saying so.** A part that is spared, or that fails the filter, is put down if its parent is put back. It stays where the griefer had carried the parent, and on that layer. So `--owner ada` restores her house without a door that has no owner. *Fixed since:* the command and its dry run name each such part, which `rollback.rs` tests. It is still put down. Hanging it on the restored parent would move an object that the operator asked to leave as it is, or that somebody has bought.
 3. **A service can make a pinned player public**, by naming layer 0 for its avatar or for its vehicle. The pin stays, and holds again at the next login. The guide doesn't say so.
 4. **A pin is a 65th layer** for a token that names 64 others, so that login is refused.

@@ -31,6 +31,8 @@ pub struct Replaced {
     pub sold: Vec<ObjectId>,
     /// The same for those that the backup has outside the area, or in a hand. Nothing would create them again.
     pub brought: Vec<ObjectId>,
+    /// Objects that stay, but hung from one that it deleted when the world was read.
+    pub put_down: Vec<ObjectId>,
 }
 
 /// What a [`Replacement`] would do, if the world held still.
@@ -61,6 +63,8 @@ pub struct Replacement {
     ridden: BTreeSet<ObjectId>,
     /// Objects outside the scope, on which some of the export's hang. They count as the export's too.
     supports: Items,
+    /// The objects that stay but hang from a doomed one, each with that parent, in order.
+    loosened: Vec<(ObjectId, ObjectId)>,
     preview: Preview,
 }
 
@@ -123,6 +127,11 @@ impl Replacement {
             found.contains_key(&id) && !doomed.contains(&id) || cast.supports.contains_key(&id)
         };
         let kept = world.select(|it| is_kept(it.object.id)).await?;
+        let is_loosened = |Item { object, is_avatar, .. }: &Item| {
+            let loses_parent = object.data.parent().is_some_and(|it| doomed.contains(&it));
+            loses_parent && !is_avatar && !doomed.contains(&object.id)
+        };
+        let loosened = parents_of(&world.select(is_loosened).await?.load()?.items).collect();
 
         let doom = |id| {
             let method = match found.get(&id) {
@@ -144,6 +153,7 @@ impl Replacement {
             doubtful,
             ridden: ridden.into_iter().collect(),
             supports: cast.supports,
+            loosened,
             preview,
         })
     }
@@ -157,8 +167,14 @@ impl Replacement {
     pub fn preview(self, land: &Land) -> Result<Preview, ImportError> {
         self.part.check_has_all_regions(land)?;
         let [taken, ridden] = [self.taken, self.ridden].map(Vec::from_iter);
-        let left_alone =
-            Replaced { taken, ridden, doubtful: self.doubtful, ..self.preview.left_alone };
+        let put_down = self.loosened.iter().map(|it| it.0).collect();
+        let left_alone = Replaced {
+            taken,
+            ridden,
+            put_down,
+            doubtful: self.doubtful,
+            ..self.preview.left_alone
+        };
         Ok(Preview { left_alone, ..self.preview })
     }
 
@@ -178,6 +194,7 @@ impl Replacement {
             doubtful,
             mut ridden,
             supports,
+            loosened,
             preview,
         } = self;
         let mut changed = &changed_since(client, &kept).await? - &taken;
@@ -185,6 +202,8 @@ impl Replacement {
         let Demolished { deleted, spared, boarded } = demolition.carry_out(client).await?;
         taken.extend(spared.intersection(&wanted));
         ridden.extend(boarded.difference(&wanted));
+        let put_down = loosened.iter().filter(|(_, parent)| !spared.contains(parent));
+        let put_down = put_down.map(|it| it.0).collect();
 
         let is_free = |it: &Item| wanted.contains(&it.object.id) && !taken.contains(&it.object.id);
         let free = Export {
@@ -201,6 +220,7 @@ impl Replacement {
             taken,
             doubtful,
             ridden,
+            put_down,
             ..preview.left_alone
         })
     }

@@ -80,7 +80,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         Ok(Replaced { imported: outcome?, ..Replaced::default() })
     })?;
-    let Replaced { imported, deleted, taken, doubtful, ridden, sold, brought } = outcome;
+    let Replaced { imported, deleted, taken, doubtful, ridden, sold, brought, put_down } = outcome;
     if args.replace && !args.rollback.dry_run {
         println!("Deleted {deleted} objects.");
     }
@@ -93,6 +93,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         if !ids.is_empty() {
             println!("{what}, and are left alone: {}", list_ids(&ids));
         }
+    }
+    if !put_down.is_empty() {
+        let verb = if args.rollback.dry_run { "would be" } else { "were" };
+        let ids = list_ids(&put_down);
+        println!(
+            "These parts {verb} put down, as what they hung from is deleted or put back: {ids}"
+        );
     }
     if !doubtful.is_empty() {
         let ids = list_ids(&doubtful);

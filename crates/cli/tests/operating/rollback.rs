@@ -188,3 +188,34 @@ fn so_does_what_is_sold_after_the_world_was_read() {
         assert_eq!(done.taken, [HOUSE, SWORD, TASSEL, BELL].map(ObjectId));
     });
 }
+
+#[test]
+fn a_part_that_is_put_down_is_named_by_the_dry_run_and_the_real_one() {
+    // At 200 m the house is far from the plot, and is fetched back.
+    for (x_m, flags, loose) in [
+        (11, "--owner ada", &[TASSEL][..]),
+        (200, "--owner ada", &[TASSEL]),
+        (11, "--spare 2,4", &[SWORD, BELL]),
+        (11, "--layer 0", &[]),
+    ] {
+        let mut stage = Stage::new(1);
+        let client = stage.connect();
+        stage.runtime.block_on(async {
+            build(&client).await;
+            sell(&client, HOUSE, "ada").await;
+        });
+        stage.run("export world.jsonl").unwrap();
+        stage.runtime.block_on(client.move_to(ObjectId(HOUSE), at(x_m).place)).unwrap();
+
+        let ids = Vec::from_iter(loose.iter().map(u64::to_string)).join(", ");
+        for (dry_run, verb) in [(" --dry-run", "would be"), ("", "were")] {
+            let said = stage.run(&format!("{REPLACE} {flags}{dry_run}")).unwrap();
+            let start = format!("These parts {verb} put down");
+            let named = said.lines().find_map(|it| it.strip_prefix(&start)?.split_once(": "));
+            assert_eq!(named.map_or("", |it| it.1), ids, "{flags}{dry_run}: {said}");
+        }
+        let read = |id| stage.runtime.block_on(client.read(ObjectId(id))).unwrap();
+        let is_loose = |id: &u64| read(*id).data.parent().is_none();
+        assert_eq!(Vec::from_iter([SWORD, TASSEL, BELL].into_iter().filter(is_loose)), loose);
+    }
+}
