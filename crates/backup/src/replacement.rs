@@ -63,7 +63,7 @@ pub struct Replacement {
     ridden: BTreeSet<ObjectId>,
     /// Objects outside the scope, on which some of the export's hang. They count as the export's too.
     supports: Items,
-    /// The objects that stay but hang from a doomed one, each with that parent, in order.
+    /// What it will put down, and from what.
     loosened: Vec<(ObjectId, ObjectId)>,
     preview: Preview,
 }
@@ -127,11 +127,7 @@ impl Replacement {
             found.contains_key(&id) && !doomed.contains(&id) || cast.supports.contains_key(&id)
         };
         let kept = world.select(|it| is_kept(it.object.id)).await?;
-        let is_loosened = |Item { object, is_avatar, .. }: &Item| {
-            let loses_parent = object.data.parent().is_some_and(|it| doomed.contains(&it));
-            loses_parent && !is_avatar && !doomed.contains(&object.id)
-        };
-        let loosened = parents_of(&world.select(is_loosened).await?.load()?.items).collect();
+        let loosened = loosened(&world, &doomed).await?;
 
         let doom = |id| {
             let method = match found.get(&id) {
@@ -250,6 +246,18 @@ impl Preview {
             left_alone: Replaced { sold: sold.clone(), brought, ..Replaced::default() },
         }
     }
+}
+
+/// The objects that stay but hang from a `doomed` one, each with that parent, in order.
+async fn loosened(
+    world: &Export,
+    doomed: &HashSet<ObjectId>,
+) -> Result<Vec<(ObjectId, ObjectId)>, ImportError> {
+    let is_loosened = |Item { object, is_avatar, .. }: &Item| {
+        let loses_parent = object.data.parent().is_some_and(|it| doomed.contains(&it));
+        loses_parent && !is_avatar && !doomed.contains(&object.id)
+    };
+    Ok(parents_of(&world.select(is_loosened).await?.load()?.items).collect())
 }
 
 /// Those of the objects that were `read` from the world which it no longer has like that. A file may take hours to come.
