@@ -80,8 +80,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         Ok(Replaced { imported: outcome?, ..Replaced::default() })
     })?;
+    report_all(outcome, args.replace, args.rollback.dry_run);
+    Ok(())
+}
+
+fn report_all(outcome: Replaced, replace: bool, dry_run: bool) {
     let Replaced { imported, deleted, taken, doubtful, ridden, sold, brought, put_down } = outcome;
-    if args.replace && !args.rollback.dry_run {
+    if replace && !dry_run {
         println!("Deleted {deleted} objects.");
     }
     for (ids, what) in [
@@ -95,7 +100,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
     }
     if !put_down.is_empty() {
-        let verb = if args.rollback.dry_run { "would be" } else { "were" };
+        let verb = if dry_run { "would be" } else { "were" };
         let ids = list_ids(&put_down);
         println!(
             "These parts {verb} put down, as what they hung from is deleted or put back: {ids}"
@@ -107,10 +112,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             "The file has no `created`, so these may be its own or others that look the same: {ids}"
         );
     }
-    if !args.rollback.dry_run {
+    if !dry_run {
         report(&imported);
     }
-    Ok(())
 }
 
 fn report(Imported { created, detached, present, avatars, undelivered, trimmed }: &Imported) {
