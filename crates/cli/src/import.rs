@@ -80,8 +80,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         Ok(Replaced { imported: outcome?, ..Replaced::default() })
     })?;
-    let Replaced { imported, deleted, taken, doubtful, ridden, sold, brought } = outcome;
-    if args.replace && !args.rollback.dry_run {
+    report_all(outcome, args.replace, args.rollback.dry_run);
+    Ok(())
+}
+
+fn report_all(outcome: Replaced, replace: bool, dry_run: bool) {
+    let Replaced { imported, deleted, taken, doubtful, ridden, sold, brought, put_down } = outcome;
+    if replace && !dry_run {
         println!("Deleted {deleted} objects.");
     }
     for (ids, what) in [
@@ -94,16 +99,22 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             println!("{what}, and are left alone: {}", list_ids(&ids));
         }
     }
+    if !put_down.is_empty() {
+        let verb = if dry_run { "would be" } else { "were" };
+        let ids = list_ids(&put_down);
+        println!(
+            "These parts {verb} put down, as what they hung from is deleted or put back: {ids}"
+        );
+    }
     if !doubtful.is_empty() {
         let ids = list_ids(&doubtful);
         println!(
             "The file has no `created`, so these may be its own or others that look the same: {ids}"
         );
     }
-    if !args.rollback.dry_run {
+    if !dry_run {
         report(&imported);
     }
-    Ok(())
 }
 
 fn report(Imported { created, detached, present, avatars, undelivered, trimmed }: &Imported) {
