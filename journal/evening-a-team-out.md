@@ -32,3 +32,13 @@ The slower pace changed the course of the story in which a helper loses a third 
 | No view goes by choice to a later member that has a load of 100 | 1 of 4 |
 | Also pass a member over from 100, while its team is under 75 | 1 of 4, with 14 misses |
 | **No view goes by choice to a later member that has a load of 75** | none of those 4, and none of 4 more |
+
+## What is not mended
+
+**The kill itself still costs about 5 s**, where the goal is 2. The others' median load is 115 to 195 for three seconds, and we estimate that more views move by choice then than the dead server had.
+5e0aaed7 passed no member over for being as late as the rest of its team, and moved views four times more slowly then. In the runs below it displaced 4,226 to 4,577 views, against 4,371 to 5,070, and missed as many deadlines. We took it out.
+
+**2,000 logins a second into a moving crowd don't get in.** With `--fans 14000 --fan-logins-per-s 2000 --servers 8`, about 4,500 came in the first three seconds, and then about 500 a second. Some were still outside after 25 s, with two kills in that time.
+In six runs the median login took 0.7 to 6.3 s, and running viewers had 35,000 to 290,000 stale states before any fault. The median server's load was only 55 to 80. We haven't traced it.
+
+On 16 servers in time slowed three times, before these changes, 20,000 fans had 354 misses with their owner killed and then a helper. The two troubles lasted 3.7 and 3.0 s.

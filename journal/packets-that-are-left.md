@@ -29,3 +29,5 @@ An announcement had made all idle peers due together, so a server of 256 sent 25
 
 A thin simulated server among 256 takes about a tenth of a core, with cold caches. Nearly half of that is in some twenty walks over all peers, streams or regions, of which none has over 5%.
 We shortened one, which asked at every step whether the cluster is full. Every mirror still subscribes to every server, and leases and echoes are still two mechanisms.
+
+The story of 1,024 thin servers was stopped after 41 minutes of one core and 12 GB, before it had counted anything. So that size is not shown.

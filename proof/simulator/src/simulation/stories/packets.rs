@@ -111,7 +111,7 @@ fn and_one_of_256() {
 }
 
 #[test]
-#[ignore = "it takes about an hour, and tens of gigabytes"]
+#[ignore = "it takes over 40 minutes and 12 GB, and has never run to its end"]
 fn a_server_of_a_thin_city_exchanges_about_as_many_packets_among_1024_as_among_256() {
     let packets = |side| packets_at_scale((side, 0.02), 1);
     let (hundreds, thousand) = rayon::join(|| packets(32), || packets(64));
