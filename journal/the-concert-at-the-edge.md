@@ -37,6 +37,29 @@ The concert is **not clean**. These are 60 s with fresh seeds, on 32 threads of 
 In single runs of 15 s, 17,000 fans were clean on 15.0 cores, and 14,000 on 13.6. The still crowd of 20,000 that starts to move missed 353,000.
 What stands in the way is the cost in the first table: servers and bots together need nearly all of the machine, so each burst makes some frames late.
 
+## A second round
+
+Since then, [a front shares its short batches](cheaper-sockets.md), [a frame takes fewer instructions](fewer-instructions.md), [the owner is cheaper](the-owners-thread.md), and [a team evens itself out slowly](evening-a-team-out.md).
+The concert is **still not clean**. These are 60 s with fresh seeds, on 32 threads of another EPYC, in turn. The rival is the same commit with the TLS records of 119a7ebb, which we seal ourselves.
+
+| | eab55471 | with our own records |
+| --- | --- | --- |
+| misses, in millions | 2.16; 8.31; 0.84 | 3.81; 0.14; 0.45 |
+| core-seconds that the host withheld | 2; 34; 3 | 24; 2; 11 |
+| valid | 3 of 3 | 3 of 3 |
+| the servers' cores | 18.4 | 17.7 to 18.5 |
+| the bots' cores | 8.4 to 8.6 | 7.9 to 8.4 |
+| bytes an update | 6.8 | 6.5 to 6.8 |
+| sight lag at p99.9, in ms | 458; 536; 384 | 529; 313; 326 |
+
+Our own records miss fewer deadlines where the host withheld as much, but don't make the run clean. So the product keeps rustls's.
+The fronts' threads are no longer full. Servers and bots together take 27 of the 32 threads, and that is what stands in the way.
+
+### Untraced
+
+- Of 200 fresh `--overload` seeds, 14200045 and 14200146 have up to five states that are a few milliseconds late after the overload. Both pass at 27aba636. No other seed was run on both commits, so we don't know whether such seeds have become commoner.
+- The outside checker reported one `flicker` of a child, in `two-slow` with seed 83, on a machine with a load of 70. Its report was lost.
+
 ## Huge pages, again
 
 They stay off. In the view's harness they save 9%.
