@@ -55,6 +55,21 @@ The concert is **still not clean**. These are 60 s with fresh seeds, on 32 threa
 Our own records miss fewer deadlines where the host withheld as much, but don't make the run clean. So the product keeps rustls's.
 The fronts' threads are no longer full. Servers and bots together take 27 of the 32 threads, and that is what stands in the way.
 
+### Against the first round
+
+**The concert has probably become worse.** These ran in turn on a third EPYC, with fresh seeds: the concert for 15 s, and `city --servers 16 --tls --wobble 20` for 10 s. The host withheld 5 core-seconds from the first pair's second run, and under 1 from the others.
+
+| | 3fb8a010 | c4d62f4c |
+| --- | --- | --- |
+| the concert's misses, in thousands | 96; 212; 250 | 934; 830; 72 |
+| the servers' cores | 17.8 to 18.1 | 18.2 to 18.7 |
+| the busiest thread | 0.92 to 0.93 | 0.75 to 0.79 |
+| bytes an update | 6.6 to 6.8 | 6.9 to 7.0 |
+| views that moved without their avatars | 255 to 313 | **1,580 to 1,971** |
+| the city | clean, on 9.4 to 10.0 cores | clean, on 9.1 to 10.2 |
+
+We suspect [the slower evening out](evening-a-team-out.md): what the logins leave uneven is now mended during the timed part, with fans on the wrong servers meanwhile. That change was measured only with 14,000 fans and a kill. It has not been timed alone with 20,000.
+
 ### Untraced
 
 - Of 200 fresh `--overload` seeds, 14200045 and 14200146 have up to five states that are a few milliseconds late after the overload. Both pass at 27aba636. No other seed was run on both commits, so we don't know whether such seeds have become commoner.
