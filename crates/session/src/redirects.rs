@@ -201,8 +201,8 @@ impl Redirects {
         let last = self.transfer.filter(|it| it.view == view && !it.has_expired(clock));
         let lease_ms = (viewing.avatar.lease.ends() - cx.now).as_millis() as u16;
         let transfer = last.unwrap_or(Transfer { server, view, offered: clock, lease_ms });
-        // A server that is behind is about to pass the view on, and a handshake would only add to its work.
-        let is_well = |it: &Presence| it.health == Health::Healthy && it.load < Load::FULL;
+        // A handshake costs less than relaying a large set for a few seconds, so only an overloaded server is spared it.
+        let is_well = |it: &Presence| it.health == Health::Healthy && it.load < Load::OVERLOADED;
         let is_healthy = cx.balancer.presence_of(server).is_some_and(is_well);
         let url = cx.url_of(server).filter(|&url| is_healthy && Some(url) != cx.url_of(me));
         let asked_until =

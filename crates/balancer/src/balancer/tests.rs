@@ -1,5 +1,6 @@
 //! Several balancers that hear each other's announcements, with no mirrors or sockets.
 
+mod concert;
 mod crowds;
 
 use std::time::Duration;

@@ -40,7 +40,7 @@ fn region_at(place: Place) -> RegionId {
     RegionId(place.x / 256_000)
 }
 
-fn next(lot: &mut u64) -> u64 {
+pub(super) fn next(lot: &mut u64) -> u64 {
     *lot = lot.wrapping_mul(0x5851_F42D_4C95_7F2D).wrapping_add(1);
     *lot ^ *lot >> 29
 }
@@ -119,7 +119,7 @@ impl Town {
             let to = match routes.judge(*place, lot) {
                 Verdict::Belongs(region) => routes
                     .crowd(region)
-                    .and_then(|it| it.better(*server, *place, lot, REVIEW.as_secs_f32())),
+                    .and_then(|it| it.better((self.cluster.now, *server), *place, lot, REVIEW.as_secs_f32())),
                 Verdict::Elsewhere(other) => Some(other),
                 _ => None,
             };
