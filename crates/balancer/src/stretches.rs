@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use meridian_world::ServerId;
 
-/// A patch gets a further stretch only if that saves moving views for this part of a mean patch, or of a server's seats
-/// while that is less. Each stretch leaves some rows of viewers half empty.
+/// A patch gets a further stretch only if that saves moving views for this part of a server's seats.
+/// Each stretch leaves some rows of viewers half empty.
 const PRICE_OF_A_STRETCH: f32 = 0.15;
 
 /// Pieces in a row that have one server, and the seats that their views take.

@@ -12,6 +12,8 @@ const FANS: usize = 20_000;
 /// The objects on the stage, and those that a server mirrors for its own part of the city.
 const PROPS: usize = 50_000;
 const CITY: usize = 20_000;
+/// How many of the stage's writers each of the first servers has.
+const WRITERS: [usize; 8] = [2, 1, 1, 2, 1, 1, 0, 1];
 /// A helper loads its mirror in so many reviews.
 const LOADING: u32 = 8;
 
@@ -37,20 +39,29 @@ struct Concert {
     is_playing: bool,
     /// For how many reviews each server has been asked to mirror the arena.
     loaded: Vec<u32>,
-    /// While the fans move, the servers' loads lie about this.
+    /// The servers' loads lie about this.
     load: f32,
     moves: usize,
-    cuts: usize,
     lot: u64,
 }
 
 impl Concert {
-    fn new(servers: u32, seats: u32, lot: u64) -> Self {
+    fn filled(servers: u32, seats: u32) -> Self {
         let mut cluster = Cluster::new(Arc::new(map(servers, servers, servers)));
         cluster.servers.iter_mut().for_each(|it| it.set_rating(Rating::Given(seats)));
         let loaded = vec![0; servers as usize];
-        let mut concert = Self { cluster, viewers: Vec::new(), fans: 0, is_playing: false, loaded, load: 60.0, moves: 0, cuts: 0, lot };
-        concert.run(1);
+        let mut concert = Self {
+            cluster,
+            viewers: Vec::new(),
+            fans: 0,
+            is_playing: false,
+            loaded,
+            load: 60.0,
+            moves: 0,
+            lot: 0,
+        };
+        concert.moves_in(1);
+        concert.fill();
         concert
     }
 
@@ -69,8 +80,8 @@ impl Concert {
 
     fn open(&mut self, viewer: &mut Viewer) {
         let lot = next(&mut self.lot);
-        let mut up = self.cluster.servers.iter().filter(|it| !self.cluster.down.contains(&it.me.0));
-        let server = up.next_back().unwrap().routes.server_for(viewer.place(), lot >> 16);
+        let server =
+            self.cluster.servers[ARENA.index()].routes.server_for(viewer.place(), lot >> 16);
         (viewer.server, viewer.opened_at) = (server.unwrap().0 as usize, self.cluster.now);
     }
 
@@ -120,10 +131,6 @@ impl Concert {
         self.viewers = viewers;
     }
 
-    fn run(&mut self, seconds: usize) {
-        (0..10 * seconds).for_each(|_| self.review());
-    }
-
     fn review(&mut self) {
         if self.is_playing {
             self.wander();
@@ -146,7 +153,8 @@ impl Concert {
             held[me] += 1;
             let to = match routes.judge(place, lot) {
                 Verdict::Belongs(_) if now - viewer.opened_at <= timing::SETTLING_IN => None,
-                Verdict::Belongs(_) => crowd.and_then(|it| it.better((now, routes.me()), place, lot, REVIEW.as_secs_f32())),
+                Verdict::Belongs(_) => crowd
+                    .and_then(|it| it.better((now, routes.me()), place, lot, REVIEW.as_secs_f32())),
                 Verdict::Elsewhere(other) => Some(other),
                 Verdict::Nowhere => None,
             };
@@ -156,68 +164,73 @@ impl Concert {
                 self.moves += 1;
             }
         }
+        self.confer(&held, countings, &avatars);
+    }
+
+    /// Has each server tell the others of the views that it has `held` and counted.
+    fn confer(&mut self, held: &[usize], mut countings: Vec<Counting>, avatars: &[usize]) {
+        let (now, count) = (self.cluster.now, held.len());
         let noise = Vec::from_iter((0..count).map(|_| 1.0 + 0.2 * self.normal()));
-        let Cluster { servers, down, .. } = &mut self.cluster;
-        let before = servers[ARENA.index()].teams.division(ARENA).pieces.clone();
-        let up = servers.iter().filter(|it| !down.contains(&it.me.0));
-        let said = Vec::from_iter(up.map(|it| (it.me, it.presence().clone())));
-        for (at, server) in servers.iter_mut().enumerate().filter(|it| !down.contains(&it.1.me.0)) {
+        let servers = &mut self.cluster.servers;
+        let said = Vec::from_iter(servers.iter().map(|it| (it.me, it.presence().clone())));
+        for (at, server) in servers.iter_mut().enumerate() {
             let mut mirrored = Vec::from_iter(server.mirrored_regions());
             self.loaded[at] = if mirrored.contains(&ARENA) { self.loaded[at] + 1 } else { 0 };
             mirrored.retain(|&it| it != ARENA || self.loaded[at] > LOADING);
             let objects = CITY + usize::from(mirrored.contains(&ARENA)) * (PROPS + self.fans);
-            // The stage's writers are on the first eight servers.
-            let changes = held[at] * 4 / 5 + [5000, 2500, 2500, 5000, 2500, 2500, 0, 2500].get(at).unwrap_or(&0);
+            let changes = held[at] * 4 / 5 + WRITERS.get(at).map_or(0, |it| 2500 * it);
             server.count_changes(u64::from(self.is_playing) * changes as u64);
             server.count_duties(objects, [(ARENA, ServerId(ARENA.0))].into_iter());
             server.set_peers(said.iter().filter(|(id, _)| *id != server.me).cloned().collect());
             server.note_step(now, Load((self.load * noise[at]) as u16), Busy::default(), false);
             server.review(now, &mirrored, &countings[at].finish(|it| Some(avatars[it.index()])));
         }
-        self.cuts += usize::from(before != servers[ARENA.index()].teams.division(ARENA).pieces);
-        if std::env::var("TRACE").is_ok() && (now.0 / 100_000).is_multiple_of(20) { print!("{}", self.say(&format!("{}", now.0 / 1_000_000))); }
     }
 
-    fn say(&self, what: &str) -> String {
-        let door = self.cluster.servers.iter().rfind(|it| !self.cluster.down.contains(&it.me.0)).unwrap();
-        let Some(crowd) = door.routes.crowd(ARENA) else { return String::new() };
-        let fans = || self.viewers.iter().filter(|it| it.is_fan);
-        let strays = fans().filter(|it| !crowd.has_patch_near(ServerId(it.server as u32), it.place())).count();
-        let outside = fans().filter(|it| crate::patches::owner_at(&door.teams.division(ARENA).pieces, crowd.position(it.place(), 30000)) != Some(ServerId(it.server as u32))).count();
-        let shares = &door.teams.division(ARENA).shares;
-        let over = shares.iter().map(|it| (it.held.count() - it.quota.count()) as i32);
-        let stretches = door.teams.division(ARENA).pieces.chunk_by(|a, b| a.server == b.server).count();
-        format!("{what}: team {} stretches {stretches} moves {} cuts {} strays {strays} outside {outside} over {:?}..{:?}\n", shares.len(), self.moves, self.cuts, over.clone().min().unwrap_or(0), over.max().unwrap_or(0))
+    /// How many views have moved after so many more `seconds`.
+    fn moves_in(&mut self, seconds: usize) -> usize {
+        self.moves = 0;
+        (0..10 * seconds).for_each(|_| self.review());
+        self.moves
+    }
+
+    fn helpers(&self) -> Vec<usize> {
+        let shares = &self.cluster.servers[ARENA.index()].teams.division(ARENA).shares;
+        shares.iter().map(|it| it.server.0 as usize).filter(|it| *it != ARENA.index()).collect()
+    }
+
+    /// How many fans would move, given time, though no server had too many.
+    fn strays(&self) -> usize {
+        let crowd = self.cluster.servers[ARENA.index()].routes.crowd(ARENA).unwrap();
+        let is_near = |it: &Viewer| crowd.has_patch_near(ServerId(it.server as u32), it.place());
+        self.viewers.iter().filter(|it| it.is_fan && !is_near(it)).count()
     }
 }
 
 #[test]
-fn trial() {
-    let lots = std::env::var("LOTS").map_or(2, |it| it.parse().unwrap());
-    let only: u32 = std::env::var("ONLY").map_or(0, |it| it.parse().unwrap());
-    std::thread::scope(|scope| for (servers, seats, load) in [(8, 4000, 110.0), (24, 2300, 70.0), (48, 2800, 70.0)] {
-        for lot in (0..lots).filter(|_| only == 0 || only == servers) {
-            scope.spawn(move || {
-            let mut concert = Concert::new(servers, seats, lot);
-            concert.fill();
-            concert.run(1);
-            let mut out = format!("-- {servers}\n") + &concert.say("filled");
-            (concert.is_playing, concert.load, concert.moves, concert.cuts) = (true, load, 0, 0);
-            concert.run(10);
-            out += &concert.say("warm");
-            (concert.moves, concert.cuts) = (0, 0);
-            concert.run(20);
-            out += &concert.say("20s");
-            let team = Vec::from_iter(concert.cluster.servers[3].teams.division(ARENA).shares.iter().map(|it| it.server.0).filter(|it| *it != 3));
-            let [a, b, c] = [team[0], team[3], team[5]];
-            (concert.moves, concert.cuts) = (0, 0);
-            for slow in if servers == 8 { vec![vec![a], vec![], vec![], vec![]] } else { vec![vec![a], vec![a, b], vec![a, b, c], vec![b, c], vec![c], vec![]] } {
-                concert.cluster.servers.iter_mut().for_each(|it| it.set_slow(slow.contains(&it.me.0)));
-                concert.run(7);
-            }
-            out += &concert.say("flaps");
-            print!("{out}");
-            });
-        }
-    });
+fn the_fans_that_came_before_their_team_are_in_their_patches_when_the_show_begins() {
+    let mut concert = Concert::filled(8, 4000);
+    concert.load = 40.0;
+    concert.moves_in(5);
+    assert!(concert.strays() < FANS / 50, "{} strays", concert.strays());
+    (concert.is_playing, concert.load) = (true, 110.0);
+    let moves = concert.moves_in(20);
+    assert!(moves < 20 * 50, "{moves} moves");
+}
+
+#[test]
+fn members_that_leave_a_large_team_and_come_back_move_few_views_but_their_own() {
+    let mut concert = Concert::filled(24, 2300);
+    concert.is_playing = true;
+    concert.moves_in(20);
+    let leavers = [0, 3, 5].map(|it| concert.helpers()[it]);
+    let own = concert.viewers.iter().filter(|it| leavers.contains(&it.server)).count();
+    let mut moves = 0;
+    for slow in [0..1, 0..2, 0..3, 1..3, 2..3, 3..3] {
+        let servers = concert.cluster.servers.iter_mut().enumerate();
+        servers.for_each(|(at, it)| it.set_slow(leavers[slow.clone()].contains(&at)));
+        moves += concert.moves_in(7);
+    }
+    // Their views go and come back. So do those that make room at the stand-ins, and fans go on straying.
+    assert!(moves < 5 * own, "{moves} moves, and they had {own} views");
 }

@@ -117,9 +117,9 @@ impl Town {
             let (routes, lot) =
                 (&self.cluster.servers[server.0 as usize].routes, next(&mut self.lot));
             let to = match routes.judge(*place, lot) {
-                Verdict::Belongs(region) => routes
-                    .crowd(region)
-                    .and_then(|it| it.better((self.cluster.now, *server), *place, lot, REVIEW.as_secs_f32())),
+                Verdict::Belongs(region) => routes.crowd(region).and_then(|it| {
+                    it.better((self.cluster.now, *server), *place, lot, REVIEW.as_secs_f32())
+                }),
                 Verdict::Elsewhere(other) => Some(other),
                 _ => None,
             };
