@@ -51,7 +51,7 @@ So the crowd that an earlier build held once did not hold here. The misses are n
 
 ## The scoreboard's runs
 
-Each is one run of [that name](../benchmarks/scoreboard/runs.toml), on a fresh seed. [The results](../benchmarks/scoreboard/results/newest.json) have the seeds.
+Each is one run of that name, on a fresh seed. `benchmarks/scoreboard` at c9aa2778 has the commands and the seeds.
 0.1.0's figures are the kept ones, from other machines and older bots. Its `city-wobble` took 10.2 cores there and 9.3 to 10.1 in the pairs above, so this table flatters the new CPU figures by a few percent. That is more than the margin by which hosts and disks meet their goal.
 
 These had the second machine, one at a time:

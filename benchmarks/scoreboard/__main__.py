@@ -2,7 +2,7 @@
 
     scripts/scoreboard --quick                a few runs, in under ten minutes on 32 quiet cores
     scripts/scoreboard                        every run, in about three hours
-    scripts/scoreboard fleet mixed            only these runs
+    scripts/scoreboard city kill              only these runs
     scripts/scoreboard city --against v1      the servers of this tree and of that commit in turn, three times each
 
 Each run's output, figures and page are left in target/scoreboard. docs/testing/benchmarking.md has the rules.
@@ -24,12 +24,12 @@ from pathlib import Path
 from . import goals, page, results, runs
 from .goals import Goal, Verdict
 from .results import Result
-from .runs import CORES, HERE, MERIDIAN, OUTPUTS, ROOT, Run, Servers
+from .runs import CORES, HERE, MERIDIAN, OUTPUTS, ROOT, Run
 
 PAIRS = 3
 RUNS = runs.load()
 SECTIONS = goals.load(RUNS)
-THIS_TREE = Servers(ROOT / MERIDIAN, ROOT)
+THIS_TREE = ROOT / MERIDIAN
 
 
 def goals_of(run: Run) -> list[Goal]:
@@ -46,11 +46,10 @@ def git(*arguments: str) -> str:
 
 
 def build(tree: Path) -> None:
-    packages = ["--package=meridian-cli", "--package=meridian-benchmarks"]
-    subprocess.run(["cargo", "build", "--release", "--target-dir=target", *packages], cwd=tree, check=True)
+    subprocess.run(["cargo", "build", "--release", "--target-dir=target", "-p", "meridian-cli"], cwd=tree, check=True)
 
 
-def servers_of(revision: str) -> Servers:
+def servers_of(revision: str) -> Path:
     if not (commit := git("rev-parse", "--verify", "--short", f"{revision}^{{commit}}")):
         sys.exit(f"error: `{revision}` is no commit of this repository")
     tree = OUTPUTS / commit
@@ -58,11 +57,11 @@ def servers_of(revision: str) -> Servers:
         tree.mkdir(exist_ok=True)
         subprocess.run(f"git archive {commit} | tar -x -C '{tree}'", shell=True, cwd=ROOT, check=True)
         build(tree)
-    return Servers(tree / MERIDIAN, tree)
+    return tree / MERIDIAN
 
 
-def conditions_of(servers: Servers) -> str:
-    version = subprocess.check_output([servers.binary, "--version"], text=True).splitlines()[0]
+def conditions_of(servers: Path) -> str:
+    version = subprocess.check_output([servers, "--version"], text=True).splitlines()[0]
     model = re.search(r"^model name\s*: (.*)", Path("/proc/cpuinfo").read_text(), re.MULTILINE)
     memory_gb = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / 1e9
     machine = f"{CORES} cores of {model[1] if model else 'a processor'} with {memory_gb:.0f} GB"
@@ -90,7 +89,7 @@ def compare(chosen: list[Run], options: argparse.Namespace) -> bool:
     return is_any_worse
 
 
-def repeat(run: Run, servers: Servers, bench_arguments: list[str], others: results.Results) -> list[Result]:
+def repeat(run: Run, servers: Path, bench_arguments: list[str], others: results.Results) -> list[Result]:
     conditions = " with ".join([conditions_of(servers), *(f"`{it}`" for it in bench_arguments)])
     repeats: list[Result] = []
     while len(repeats) < run.repeats and not any(it.flaws for it in repeats):
@@ -102,36 +101,28 @@ def repeat(run: Run, servers: Servers, bench_arguments: list[str], others: resul
 
 def score(chosen: list[Run], options: argparse.Namespace) -> bool:
     """Makes the runs, keeps their results, and says whether any of them missed a goal."""
-    servers = Servers.at(options.server_binary.resolve()) if options.server_binary else THIS_TREE
-    files = {column: options.results / f"{column}.json" for column in ("baseline", "newest")}
-    columns = {column: results.load(file) for column, file in files.items()}
-    column, is_any_missed = "baseline" if options.baseline else "newest", False
-    options.results.mkdir(parents=True, exist_ok=True)
+    servers = options.server_binary.resolve() if options.server_binary else THIS_TREE
+    kept, is_any_missed = results.load(options.results), False
     if options.from_log:
-        columns[column] |= results.from_lines(options.from_log.read_text().splitlines())
-        results.save(files[column], columns[column])
+        kept |= results.from_lines(options.from_log.read_text().splitlines())
+        results.save(options.results, kept)
     made: results.Results = {}
     deadline = time.monotonic() + (options.resume_for or math.inf)
     try:
         for run in chosen:
-            kept = columns[column].get(run.name, []) if options.resume_for else []
-            if time.monotonic() > deadline or any(it.conditions.startswith(conditions_of(servers)) for it in kept):
-                continue
-            if need := run.unmet_need(servers):
-                print(f"{run.name}: not run, since it needs {need}")
+            earlier = kept.get(run.name, []) if options.resume_for else []
+            if time.monotonic() > deadline or any(it.conditions.startswith(conditions_of(servers)) for it in earlier):
                 continue
             began = time.monotonic()
-            repeats = repeat(run, servers, options.bench_arg, columns[column])
-            made[run.name] = columns[column][run.name] = repeats
-            results.save(files[column], columns[column])
+            repeats = repeat(run, servers, options.bench_arg, kept)
+            made[run.name] = kept[run.name] = repeats
+            results.save(options.results, kept)
             took_s = time.monotonic() - began
             print(f"{run.name}, in {took_s:.0f} s: {page.describe(repeats, keys_of(run))}", flush=True)
-            verdicts = {it.verdict({run.name: repeats}, columns["baseline"]) for it in goals_of(run)}
-            verdicts |= {it.verdict(made, columns["baseline"]) for it in goals_of(run) if it.compared_with}
-            is_any_missed |= bool(verdicts & {Verdict.MISSED, Verdict.STALLED})
+            is_any_missed |= any(it.verdict(made) in (Verdict.MISSED, Verdict.STALLED) for it in goals_of(run))
     finally:
         old_page = options.page.read_text() if options.page.exists() else ""
-        options.page.write_text(page.render(old_page, SECTIONS, columns["baseline"], columns["newest"]))
+        options.page.write_text(page.render(old_page, SECTIONS, kept))
         shown = {name: keys_of(RUNS[name]) + [key for it in goals_of(RUNS[name]) for key in it.shown] for name in made}
         sys.stdout.writelines(f"{line}\n" for line in results.to_lines(made, shown))
     return is_any_missed
@@ -146,8 +137,7 @@ def parse_options() -> argparse.Namespace:
     add("--quick", action="store_true", help="make the runs that are marked as quick")
     either("--against", metavar="COMMIT", help="say which runs are worse than with that commit, and keep nothing")
     either("--server-binary", type=Path, metavar="FILE", help="the `meridian` that the servers run")
-    add("--baseline", action="store_true", help="keep the results as the first release's, and not as the newest")
-    add("--results", type=Path, metavar="DIR", default=HERE / "results", help="where the results are kept")
+    add("--results", type=Path, metavar="FILE", default=HERE / "results.json", help="where the results are kept")
     add("--page", type=Path, metavar="FILE", default=ROOT / "docs/testing/benchmarks.md", help="the page to write")
     add("--bench-arg", action="append", default=[], metavar="ARG", help="one more argument for each bench")
     add("--resume-for", type=int, metavar="SECONDS", help="begin runs for so long, and skip those made here today")
@@ -161,8 +151,6 @@ def parse_options() -> argparse.Namespace:
         parser.error(f"{options.server_binary} is no program")
     if options.from_log and not options.from_log.is_file():
         parser.error(f"{options.from_log} is no file")
-    if options.baseline and not (options.server_binary or options.from_log):
-        parser.error("--baseline needs --server-binary, with the first release's `meridian`")
     return options
 
 

@@ -26,20 +26,20 @@ class Goal:
     says: str
     runs: list[str] = field(default_factory=list)
     at_most: dict[str, float] = field(default_factory=dict)
-    of_baseline: dict[str, float] = field(default_factory=dict)
+    shares: dict[str, float] = field(default_factory=dict)
     compared_with: str = ""
     # More figures for the page.
     shown: list[str] = field(default_factory=list)
     unmeasured: str = ""
 
     def limited(self) -> list[str]:
-        return [*self.at_most, *self.of_baseline]
+        return [*self.at_most, *self.shares]
 
-    def verdict(self, results: Results, baseline: Results) -> Verdict:
+    def verdict(self, results: Results) -> Verdict:
         """
-        >>> def verdict(*repeats, runs=("a",), unmeasured="", baseline={"a": [Result({"cores": 10})]}):
-        ...     goal = Goal("", list(runs), {"pause": 600}, {"cores": 0.6}, unmeasured=unmeasured)
-        ...     return goal.verdict({"a": list(repeats)}, baseline).name
+        >>> def verdict(*repeats, runs=("a",), unmeasured="", others={"b": [Result({"cores": 10})]}):
+        ...     goal = Goal("", list(runs), {"pause": 600}, {"cores": 0.6}, "b", unmeasured=unmeasured)
+        ...     return goal.verdict({"a": list(repeats), **others}).name
         >>> good = {"pause": 600, "cores": 6}
         >>> verdict(Result(good)), verdict(Result(good | {"pause": 601})), verdict(Result(good | {"cores": 6.1}))
         ('MET', 'MISSED', 'MISSED')
@@ -47,29 +47,25 @@ class Goal:
         ('MISSED', 'STALLED')
         >>> verdict(), verdict(Result({"cores": 6})), verdict(Result(flaws=["no figures"]), unmeasured="some")
         ('UNMEASURED', 'MISSED', 'MISSED')
-        >>> {verdict(Result(good), **gap) for gap in ({"runs": "ab"}, {"unmeasured": "some"}, {"baseline": {}})}
+        >>> {verdict(Result(good), **gap) for gap in ({"runs": "ac"}, {"unmeasured": "some"}, {"others": {}})}
         {'PARTLY'}
-        >>> goal = Goal("", ["a"], of_baseline={"cores": 1.03}, compared_with="b")
-        >>> [goal.verdict({"a": [Result(good)], "b": [Result({"cores": it})]}, {}).name for it in (5, 6)]
-        ['MISSED', 'MET']
         """
-        if self.compared_with:
-            baseline = dict.fromkeys(self.runs, results.get(self.compared_with, []))
-        verdicts = {self.verdict_on(it, baseline.get(run)) for run in self.runs for it in results.get(run, [])}
+        other = results.get(self.compared_with)
+        verdicts = {self.verdict_on(it, other) for run in self.runs for it in results.get(run, [])}
         if not verdicts:
             return Verdict.UNMEASURED
         if self.unmeasured or not all(results.get(run) for run in self.runs):
             verdicts.add(Verdict.PARTLY)
         return next(verdict for verdict in Verdict if verdict in verdicts)
 
-    def verdict_on(self, result: Result, baseline: list[Result] | None) -> Verdict:
-        before = baseline[-1].figures if baseline else {}
-        limits = self.at_most | {key: share * before[key] for key, share in self.of_baseline.items() if key in before}
+    def verdict_on(self, result: Result, other: list[Result] | None) -> Verdict:
+        before = other[-1].figures if other else {}
+        limits = self.at_most | {key: share * before[key] for key, share in self.shares.items() if key in before}
         if any(result.figures.get(key, math.inf) > most for key, most in limits.items()):
             return Verdict.MISSED
         if result.flaws:
             return Verdict.STALLED if result.is_excusable else Verdict.MISSED
-        return Verdict.MET if self.of_baseline.keys() <= before.keys() else Verdict.PARTLY
+        return Verdict.MET if self.shares.keys() <= before.keys() else Verdict.PARTLY
 
 
 def load(runs: dict[str, Run]) -> dict[str, list[Goal]]:

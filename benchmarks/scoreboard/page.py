@@ -7,7 +7,6 @@ HEADING = "## The scoreboard\n"
 OPENING = f"""{HEADING}
 `scripts/scoreboard` writes the rest of this page, and [the guide](benchmarking.md#the-scoreboard) explains it.
 A run is *clean* if it was valid and broke no promise. Each result is one run on a fresh seed, unless it says otherwise.
-A goal such as "60% of the cores" is a share of the first release's figure.
 [Its folder](../../benchmarks/scoreboard) has each goal's runs, and their commands, figures and seeds.
 """
 
@@ -41,26 +40,24 @@ def findings(goal: Goal, results: Results) -> list[str]:
     return [f"`{run}`: " * (len(goal.runs) > 1) + describe(results[run], goal.limited() + goal.shown) for run in runs]
 
 
-def row(goal: Goal, baseline: Results, newest: Results) -> str:
+def row(goal: Goal, results: Results) -> str:
     says = goal.says + (f". *Not measured: {goal.unmeasured}*" if goal.unmeasured else "")
-    verdict = goal.verdict(newest, baseline).value
-    if missing := sum(run not in newest for run in goal.runs):
+    verdict = goal.verdict(results).value
+    if missing := sum(run not in results for run in goal.runs):
         verdict += f" ({len(goal.runs) - missing} of {len(goal.runs)} runs made)"
-    before = findings(goal, {run: baseline[run] for run in newest if run in baseline})
-    return f"| {says} | {'<br>'.join(before)} | {'<br>'.join([verdict, *findings(goal, newest)])} |"
+    return f"| {says} | {verdict} | {'<br>'.join(findings(goal, results))} |"
 
 
-def render(old_page: str, sections: dict[str, list[Goal]], baseline: Results, newest: Results) -> str:
+def render(old_page: str, sections: dict[str, list[Goal]], results: Results) -> str:
     """What the old page has above the scoreboard's heading is written by hand, and stays."""
     lines = [(old_page.partition(HEADING)[0] if HEADING in old_page else "# Benchmarks\n\n") + OPENING]
-    for title, results in ("The first release", baseline), ("The newest", newest):
-        conditions = sorted({result.conditions for repeats in results.values() for result in repeats})
-        lines.append(f"- **{title}**: {'; '.join(conditions) or 'not run yet'}.")
+    conditions = sorted({result.conditions for repeats in results.values() for result in repeats})
+    lines.append(f"These are runs of {'; and of '.join(conditions)}." if conditions else "No run has been made.")
     for heading, goals in sections.items():
-        rows = [row(goal, baseline, newest) for goal in goals if findings(goal, newest)]
+        rows = [row(goal, results) for goal in goals if findings(goal, results)]
         lines += ["", f"### {heading}"]
         if rows:
-            lines += ["", "| goal | the first release | the newest |", "| --- | --- | --- |", *rows]
-        if others := [f"- {goal.says}." for goal in goals if not findings(goal, newest)]:
+            lines += ["", "| goal | verdict | result |", "| --- | --- | --- |", *rows]
+        if others := [f"- {goal.says}." for goal in goals if not findings(goal, results)]:
             lines += ["", f"{Verdict.UNMEASURED.value}:", "", *others]
     return "\n".join(lines) + "\n"

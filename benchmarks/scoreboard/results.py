@@ -13,33 +13,19 @@ TOLERANCE = 1.05
 WORDING = {
     "violations": "{:,.0f} violations",
     "cores": "{:.1f} cores",
-    "host_cores": "{:.1f} cores in hosts and disks",
     "bot_cores": "{:.1f} cores of bots",
-    "memory": "{:,.0f} MB",
     "memory_growth": "{:.2f} times the memory",
-    "changes": "{:,.0f} changes a second",
     "age": "state age {:,.0f} ms at p99.9",
     "sight": "sight lag {:,.0f} ms at p99.9",
-    "answer": "answers in {:,.0f} ms at p99",
     "login": "the slowest login {:,.0f} ms",
-    "call": "calls answered in {:,.0f} ms at p99",
-    "failed_call": "failed calls told within {:,.0f} ms",
     "bytes": "{:.1f} bytes an update",
-    "viewer_bytes": "{:,.0f} bytes a second for each viewer",
-    "peer_packets": "{:,.0f} packets a second",
-    "peer_bytes": "{:,.0f} bytes a change",
-    "displaced": "{:,.0f} views moved",
+    "moves": "{:,.0f} moves a second",
     "helpers": "{:,.0f} helpers",
-    "thread": "the busiest thread {:.0%} busy",
-    "slow_thread": "{:.0%} on a slow server",
-    "host_thread": "the busiest host {:.0%} busy",
     "pause": "a pause of {:,.0f} ms",
     "recovery": "normal after {:,.0f} ms",
     "near_pause": "near objects paused for {:,.0f} ms",
     "slowdown": "time slowed {:.0f} times",
     "cost": "{:.0%} of Colyseus's CPU",
-    "index_time": "{:.2f} times the grid's time",
-    "seeds": "{:.0f} seeds",
 }
 
 
@@ -118,32 +104,18 @@ def judge(bench: dict[str, Any]) -> Result:
 
 
 def figures_of(bench: dict[str, Any]) -> dict[str, float | None]:
-    threads, costs, calls = bench["busy_shares"], bench["fault_costs"], bench.get("calls")
-    hosts, disks = (list(threads.get(name, {}).values()) for name in ("host", "disk"))
-    shares = [(bench["uneven"] and int(it) % 3 == 2, share) for of in threads.values() for it, share in of.items()]
+    costs = bench["fault_costs"]
     return {
         "violations": sum(bench["violations"].values()),
         "cores": bench["server_cores"],
-        "host_cores": sum(hosts + disks),
         "bot_cores": bench["bot_cores"],
-        "memory": bench["server_rss_mb"],
         "memory_growth": costs and costs["peak_rss_mb"] / costs["usual_rss_mb"],
-        "changes": bench["changes_per_s"],
         "age": bench["state_age_ms"]["p999"],
         "sight": bench["sight_lag_ms"]["p999"],
-        "answer": bench["ack_ms"]["p99"],
         "login": bench["login_ms"]["max"],
-        "call": calls and calls["answered_ms"]["p99"],
-        "failed_call": calls and calls["failed_ms"]["max"],
         "bytes": bench["bytes_per_update"],
-        "viewer_bytes": bench["viewer_bytes_per_s"],
-        "peer_packets": bench["peer_packets_per_s"],
-        "peer_bytes": bench["peer_bytes_per_change"],
-        "displaced": bench["views_displaced"],
+        "moves": bench["moves_per_s"],
         "helpers": bench["helpers_added"],
-        "thread": max((share for is_slow, share in shares if not is_slow), default=None),
-        "slow_thread": max((share for is_slow, share in shares if is_slow), default=None),
-        "host_thread": max(hosts, default=None),
         "pause": bench["longest_pause_ms"],
         "recovery": bench["recovery_ms"],
         "near_pause": bench["nearest_pause_ms"],

@@ -20,27 +20,11 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 OUTPUTS = ROOT / "target/scoreboard"
 MERIDIAN = "target/release/meridian"
-YARDSTICKS = "target/release/meridian-benchmarks"
 CORES = len(os.sched_getaffinity(0))
 
 
 class NoFiguresError(Exception):
     """A run ended without a verdict."""
-
-
-@dataclass
-class Servers:
-    """What is measured."""
-
-    binary: Path
-    # Where its source is, if that is known.
-    tree: Path | None
-
-    @staticmethod
-    def at(binary: Path) -> "Servers":
-        """A program that is still where it was built has its source above it."""
-        trees = [it for it in binary.parents if it / MERIDIAN == binary and (it / YARDSTICKS).exists()]
-        return Servers(binary, trees[0] if trees else None)
 
 
 @dataclass
@@ -68,30 +52,12 @@ class Run:
         words = self.arguments.format(plans=(HERE / "plans").relative_to(ROOT)).split()
         return words + ["--slow-time", str(self.slowdown(cores))] * (self.slowdown(cores) > 1)
 
-    def unmet_need(self, servers: Servers) -> str | None:
-        """What it needs and doesn't have here."""
-        if self.tool in ("cargo", "index", "seeds") and not servers.tree:
-            return "the servers' source"
-        if self.tool == "index" and "avx512f" not in Path("/proc/cpuinfo").read_text():
-            return "AVX-512, without which the point grid has no vector code and is no fair rival"
-        return None
-
-    def measure(self, servers: Servers, seed: int, label: str, bench_arguments: list[str]) -> Result:
-        """Makes the run once, and leaves its files under `label`. A failure is a result too."""
+    def measure(self, servers: Path, seed: int, label: str, bench_arguments: list[str]) -> Result:
+        """Makes the run once with that program as its `servers`, and leaves its files under `label`. A failure is a result too."""
         words, limit_s = [*self.words(CORES), "--seed", str(seed)], self.limit_s * self.slowdown(CORES)
-        more = ["--server-binary", str(servers.binary), *bench_arguments]
+        more = ["--server-binary", str(servers), *bench_arguments]
         try:
-            match self.tool, servers.tree:
-                case "seeds", Path() as tree:
-                    return count_known_failures(tree / self.arguments)
-                case "cargo", Path() as tree:
-                    return run_cargo(tree, self.arguments.format(seed=seed).split(), label, limit_s)
-                case "index", Path() as tree:
-                    return race_indexes(tree, words, label, limit_s)
-                case "colyseus", _:
-                    return compare_with_colyseus(words, more, label, limit_s)
-                case _:
-                    return bench(words + more, label, limit_s)
+            return (compare_with_colyseus if self.tool == "colyseus" else bench)(words, more, label, limit_s)
         except NoFiguresError as error:
             return Result(flaws=[f"no figures: {error}".replace("|", "/").replace(f"{ROOT}/", "")])
 
@@ -131,12 +97,12 @@ def scratch_in_memory() -> tempfile.TemporaryDirectory[str]:
     return scratch("/dev/shm" if is_roomy else tempfile.gettempdir())
 
 
-def bench(arguments: list[str], label: str, limit_s: int) -> Result:
+def bench(recipe: list[str], bench_arguments: list[str], label: str, limit_s: int) -> Result:
     figures = OUTPUTS / f"{label}.json"
     figures.unlink(missing_ok=True)
     with scratch_in_memory() as history, scratch("/var/tmp") as data:
         files = [f"--json={figures}", f"--report={OUTPUTS / label}.html", f"--record={history}", f"--data={data}"]
-        said = output_of([MERIDIAN, "bench", *arguments, *files], label, limit_s)
+        said = output_of([MERIDIAN, "bench", *recipe, *bench_arguments, *files], label, limit_s)
     if not figures.exists():
         errors = re.findall(r"^error: (.*)|panicked at (.*)", said, re.MULTILINE)
         raise NoFiguresError("".join(errors[-1])[:200] if errors else "the bench ended early")
@@ -155,29 +121,9 @@ def compare_with_colyseus(recipe: list[str], bench_arguments: list[str], label: 
         if not (line := re.search(r"^\{.*server_cores.*\}$", said, re.MULTILINE)):
             raise NoFiguresError("Colyseus gave none")
         checked = output_of([MERIDIAN, "check", history], f"{label}-check", limit_s)
-        result = bench(["--script", script, "--servers", "3", *bench_arguments], label, limit_s)
+        result = bench(["--script", script, "--servers", "3"], bench_arguments, label, limit_s)
     theirs = json.loads(line[0])
     result.figures["cost"] = round(result.figures["cores"] / theirs["server_cores"], 4)
     if "No promise was broken" not in checked or theirs["bot_lateness_p99_ms"] > 20:
         result.remark = "Colyseus or its bots were late"
     return result
-
-
-def race_indexes(tree: Path, arguments: list[str], label: str, limit_s: int) -> Result:
-    said = output_of([tree / YARDSTICKS, "index", *arguments], label, limit_s)
-    if "all agree" not in said:
-        raise NoFiguresError(said.strip().rpartition("\n")[2][:200])
-    ms_a_tick = dict(re.findall(r"^(edge|setless-grid) +([\d.]+)", said, re.MULTILINE))
-    return Result({"index_time": round(float(ms_a_tick["edge"]) / float(ms_a_tick["setless-grid"]), 3)})
-
-
-def run_cargo(tree: Path, arguments: list[str], label: str, limit_s: int) -> Result:
-    said = output_of(["sh", "-c", 'cargo "$@" && echo passed', "cargo", *arguments], label, limit_s, tree)
-    if arguments[0] == "test" and not re.search(r"^running [1-9]", said, re.MULTILINE):
-        raise NoFiguresError("no test ran")
-    return Result(flaws=[] if said.endswith("passed\n") else ["it failed"])
-
-
-def count_known_failures(file: Path) -> Result:
-    lines = [line.strip() for line in file.read_text().splitlines()]
-    return Result({"seeds": sum(1 for line in lines if line and not line.startswith("#"))})
