@@ -191,6 +191,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Fuzzing](fuzzing.md) | A peer's commands are checked as they arrive. | argued; the choice is measured |
 | [Mutants](mutants.md) | Types that carry the proof of a write, and tests where mutants survived. | measured, on a sample |
 | [The independent check](independent-check.md) | The truth comes from the writers' side. | argued |
+| [The manual](the-manual.md) | It is shortened by saying each fact once, and not by compressing sentences. | argued |
 
 ## Records
 
