@@ -86,7 +86,7 @@ pub fn probe(mut all: Vec<Volunteer>, length: Duration) -> Vec<(Volunteer, Fitne
 /// For each duty, given the cores that it needs, the number of its machine. There must be enough.
 ///
 /// The neediest chooses first: a machine that has passed, with enough cores or else the most, and
-/// of the smallest such size the best.
+/// of those the least robbed. Only then does it prefer a small one, and a quick one.
 pub fn choose(needs: &[f64], machines: &[Fitness]) -> Vec<usize> {
     let mut duties = Vec::from_iter(0..needs.len());
     duties.sort_by(|&one, &other| needs[other].total_cmp(&needs[one]));
@@ -95,7 +95,8 @@ pub fn choose(needs: &[f64], machines: &[Fitness]) -> Vec<usize> {
         let wanted = needs[duty].ceil() as usize;
         let preference = |&position: &usize| {
             let it = machines[free[position]];
-            (!it.has_passed(), Reverse(it.cores.min(wanted)), it.cores, it.rank())
+            let enough = Reverse(it.cores.min(wanted));
+            (!it.has_passed(), enough, it.theft(), it.cores, Reverse(it.speed as u64))
         };
         let best = (0..free.len()).min_by_key(preference).expect("there are enough");
         chosen[duty] = free.remove(best);
@@ -116,6 +117,11 @@ mod tests {
     fn the_busiest_server_gets_the_best_machine_of_its_size_and_the_worst_is_left_out() {
         let machines = [(4, 90.0, 0.0), (8, 80.0, 0.0), (4, 120.0, 0.09), (4, 100.0, 0.01)];
         check(&[3.1, 7.5, 3.9], &machines, &[0, 1, 3]);
+    }
+
+    #[test]
+    fn a_larger_machine_than_is_needed_goes_before_one_that_loses_cpu() {
+        check(&[3.0], &[(4, 100.0, 0.15), (6, 100.0, 0.0)], &[1]);
     }
 
     #[test]

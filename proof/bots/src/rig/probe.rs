@@ -51,9 +51,9 @@ impl Fitness {
         self.stolen_share < MUCH_STOLEN
     }
 
-    /// The best of a size sort first: by their stolen time if it matters, and then by their speed.
-    pub fn rank(&self) -> impl Ord + use<> {
-        ((self.stolen_share / STOLEN_ALIKE) as u32, -(self.speed as i64))
+    /// Its stolen share, in steps that are large enough to matter.
+    pub fn theft(&self) -> u32 {
+        (self.stolen_share / STOLEN_ALIKE) as u32
     }
 }
 

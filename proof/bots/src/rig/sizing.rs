@@ -40,8 +40,9 @@ const FANS_SHARE_OF_BYTES: f64 = 2.0 / 3.0;
 /// Each way: frames or moves, and acknowledgements.
 const PACKETS_PER_S_A_VIEWER: f64 = 25.0;
 const PEER_PACKETS_PER_S: f64 = 6000.0;
-/// About one shared machine in so many loses CPU to its neighbours.
-const SPARE_FOR_EACH: usize = 6;
+/// About one shared machine in four loses a tenth of its CPU in the probe. Those are most of the
+/// ones that then spoil a run.
+const SPARE_FOR_EACH: usize = 3;
 /// What the checker keeps of each change, on disk and in memory, and of each object.
 const DISK_BYTES_A_CHANGE: f64 = 25.0;
 const MEMORY_BYTES_A_CHANGE: f64 = 20.0;
