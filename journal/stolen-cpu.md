@@ -113,4 +113,4 @@ On a machine with a load average of 70, `squeezetwo60` paused for 35 s, since th
 - With two or three of nine simulated servers robbed at once, the last was found after 1.7 to 4.7 s.
 - A robbed server comes back after 30 s whether or not its machine is well, and a relapse costs its viewers another 2 s.
 - Of the 200 seeds from `14200000 --overload`, none paused near objects for over 4.9 s, but two failed. In 14200045 and 14200146 a third of the servers are throttled for 1 to 3 s, and one to five states are a few milliseconds late over 5 s afterwards.
-  **Both pass at 27aba636.** We haven't traced them, and the planner has changed since then too.
+  Both pass at 27aba636. That was [D203](bugs/d203-a-stand-in-gets-no-help.md).

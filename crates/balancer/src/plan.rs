@@ -50,12 +50,21 @@ pub(crate) struct Planner {
     recovers_until: Moment,
 }
 
+/// How much more than its seats a decider can bear.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Slack {
+    /// It stands in for a slow server, and has run out of time.
+    None,
+    Usual,
+    /// Its machine has cores beyond those that its seats stand for.
+    SpareCores,
+}
+
 /// The counts that one plan is made from.
 pub(crate) struct Census<'a> {
     pub region: RegionId,
     pub decider: ServerId,
-    /// Whether the decider's machine has cores beyond those that its seats stand for.
-    pub has_spare_cores: bool,
+    pub slack: Slack,
     /// How many viewers an operator expects.
     pub booked: u32,
     pub heard: &'a Heard,
@@ -117,7 +126,11 @@ impl Census<'_> {
 
     /// A helper will have about the decider's mirror, whether or not it has loaded that yet.
     fn offer(&self, server: ServerId) -> f32 {
-        self.account(server).offer(self.heard[&self.decider].occupancy.mirror.count())
+        let account = self.account(server);
+        if server == self.decider && self.slack == Slack::None {
+            return account.free();
+        }
+        account.offer(self.heard[&self.decider].occupancy.mirror.count())
     }
 
     fn supply(&self, helpers: &[ServerId]) -> f32 {
@@ -127,8 +140,11 @@ impl Census<'_> {
     /// The best outsiders, as many as it takes to meet the `demand`.
     fn recruits(&self, helpers: &[ServerId], demand: f32) -> Vec<ServerId> {
         let (mut supply, seats) = (self.supply(helpers), self.account(self.decider).all);
-        let bears_more = helpers.is_empty() && self.has_spare_cores;
-        let least_lack = if bears_more { LEAST_LACK_WITH_SPARE_CORES } else { LEAST_LACK };
+        let least_lack = match (helpers, self.slack) {
+            ([], Slack::None) => 0.0,
+            ([], Slack::SpareCores) => LEAST_LACK_WITH_SPARE_CORES,
+            _ => LEAST_LACK,
+        };
         if demand <= supply + (least_lack * seats).max(LEAST_STEP * supply) {
             return Vec::new();
         }

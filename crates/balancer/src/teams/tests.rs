@@ -14,7 +14,7 @@ struct Stage {
     heard: Heard,
     now: Moment,
     bookings: BTreeMap<RegionId, u32>,
-    has_spare_cores: bool,
+    slack: Slack,
 }
 
 impl Stage {
@@ -29,7 +29,7 @@ impl Stage {
             heard,
             now: Moment(0),
             bookings: BTreeMap::new(),
-            has_spare_cores: false,
+            slack: Slack::Usual,
         };
         stage.set_fans(fans);
         stage
@@ -60,7 +60,7 @@ impl Stage {
             self.teams.decide(
                 self.now,
                 (DECIDER, &[Some(DECIDER)]),
-                self.has_spare_cores,
+                self.slack,
                 &self.bookings,
                 &self.heard,
             );
@@ -120,8 +120,18 @@ fn a_crowd_that_comes_back_after_a_restart_gets_its_whole_team_at_once_and_no_mo
 
 #[test]
 fn a_server_with_cores_to_spare_bears_more_before_it_founds_a_team() {
-    let helpers = |fans| Stage { has_spare_cores: true, ..Stage::new(fans, 0) }.review(20).len();
+    let helpers = |fans| Stage { slack: Slack::SpareCores, ..Stage::new(fans, 0) }.review(20).len();
     assert_eq!([1550, 1650].map(helpers), [0, 1]);
+}
+
+#[test]
+fn a_stand_in_that_has_run_out_of_time_is_helped_though_none_of_its_regions_is_large() {
+    let helpers = [Slack::Usual, Slack::None].map(|slack| {
+        let mut stage = Stage { slack, ..Stage::new(200, 500) };
+        stage.heard.get_mut(&DECIDER).unwrap().occupancy.views = Seats::from_count(1300.0);
+        stage.review(20).len()
+    });
+    assert_eq!(helpers, [0, 1]);
 }
 
 #[test]
