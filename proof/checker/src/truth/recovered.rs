@@ -50,7 +50,7 @@ pub fn check_recovered(
     }
     for (id, changes) in &changed {
         findings.changes += changes.len() as u64;
-        let lost_at = reports.rollbacks_of(*id).and_then(|it| it.lost_at.first().copied());
+        let lost_at = reports.rollbacks_of(*id).map_or(&[][..], |it| &it.lost_at);
         check_answers(*id, changes, &truth, (forced.end, lost_at), &history.run, &mut findings);
         check_changes(*id, changes, &truth, forced.end, objects.get(id), &mut findings);
         let track = tracks::track(*id, &reports, changes, stored.get(*id), &forced);
@@ -75,14 +75,20 @@ fn check_answers(
     id: ObjectId,
     changes: &[Submission],
     truth: &Truth,
-    (forced_at, lost_at): (Time, Option<Time>),
+    (forced_at, lost_at): (Time, &[Time]),
     run: &Run,
     findings: &mut Findings,
 ) {
-    // An id that has been lost is at version 0 again, which a private change is told as 1.
-    let finds_it_unused = |it: &Submission| {
-        (it.verb, it.answer) == (Verb::Private, Answer::Accepted(1))
-            && lost_at.is_some_and(|at| at <= it.answered)
+    // An id that has been lost is at version 0 until it is used again, and a private change is told that as 1.
+    let finds_it_unused = |private: &Submission| {
+        let has_used_it = |it: &Submission, lost_at: Time| {
+            let is_earlier = it.answered < private.scheduled
+                || it.writer == private.writer && it.sequence < private.sequence;
+            it.version().is_some() && it.scheduled >= lost_at && is_earlier
+        };
+        let last_loss = lost_at.iter().rfind(|&&at| at <= private.answered);
+        (private.verb, private.answer) == (Verb::Private, Answer::Accepted(1))
+            && last_loss.is_some_and(|&at| !changes.iter().any(|it| has_used_it(it, at)))
     };
     for (change, [before, _]) in bounded(changes) {
         let (promise, what) = match change.answer {

@@ -269,10 +269,23 @@ impl Request<'_> {
         let may_be_lost = |it: &Submission| {
             forced.is_some_and(|forced| {
                 it.scheduled <= forced.end && self.change.answered >= forced.start
-            })
+            }) && !it.version().is_some_and(|made| self.has_outlived_recoveries(made))
         };
         self.change.needs_no_login()
             && self.changes.iter().any(|it| (logs_in(it) || saves_one(it)) && !may_be_lost(it))
+    }
+
+    /// Whether no recovery lost the id, and each that came after the version `made` restored a live avatar from then or later.
+    fn has_outlived_recoveries(&self, made: u64) -> bool {
+        let track = self.track;
+        // A restored version keeps its lower half.
+        let count = |version| track.skips.open(version) as u32;
+        let keeps_it = |&restored: &u64| {
+            restored < track.untraced_from
+                && count(restored) >= count(made)
+                && !track.may_be_absent(restored)
+        };
+        track.lost_at.is_empty() && track.restorations.range(made..).all(keeps_it)
     }
 
     /// Whether the history goes back to the world's founding, and nothing in it can have given the id a place yet.

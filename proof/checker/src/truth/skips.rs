@@ -92,16 +92,22 @@ impl Skips {
             let may_follow = |it: &Submission| {
                 it.needs_no_login() && report.body.is_some() && open().any(is_creation)
             };
-            // A place that was saved for an avatar takes a version, and may go unreported.
-            let may_follow_a_saved_place = |login: &Submission| {
+            // A saved place or a grant takes a version, which goes unreported if it shares the login's entry.
+            // It is then answered after that commit.
+            let may_share_an_entry = |login: &Submission| {
+                let may_be_first = |it: &Submission| {
+                    (it.writer != login.writer || it.sequence < login.sequence) && it.answered >= at
+                };
                 login.verb == Verb::Login
-                    && open().any(|it| it.answer == Answer::Leapt && it.needs_no_login())
+                    && open().any(|it| {
+                        it.answer == Answer::Leapt && it.needs_no_login() && may_be_first(it)
+                    })
             };
             match first.filter(|(it, _)| *it <= version) {
                 Some((first, change))
                     if is_creation(change)
                         && !may_follow(change)
-                        && !may_follow_a_saved_place(change) =>
+                        && !may_share_an_entry(change) =>
                 {
                     skips.gaps.push([before, first])
                 }

@@ -6,8 +6,8 @@ use meridian_checker::{
     Scope,
 };
 use meridian_world::{
-    ControlChange, Edit, Emission, ExtrasPatch, Layer, Object, ObjectId, Offset, Pose, Refusal,
-    Version,
+    Access, ControlChange, Edit, Emission, ExtrasPatch, Layer, Movement, Object, ObjectId, Offset,
+    Patch, Pose, Refusal, RulesPatch, Version,
 };
 
 use crate::story::*;
@@ -504,7 +504,7 @@ fn a_restored_record_with_no_object_loses_only_an_avatar_that_was_logged_in() {
     const PLAYER: u64 = 9;
     for (has_logged_out, broken) in [(false, &[][..]), (true, &[Refused])] {
         let mut story = street();
-        let access = Some(meridian_world::Access::Revoke(Layer(7)));
+        let access = Some(Access::Revoke(Layer(7)));
         story.save(400, PLAYER, ExtrasPatch { access, ..ExtrasPatch::default() });
         story.write(500, PLAYER, login(250_000));
         if has_logged_out {
@@ -515,6 +515,52 @@ fn a_restored_record_with_no_object_loses_only_an_avatar_that_was_logged_in() {
         story.commits.push((4100, id, version, None));
         story.rollbacks.push((4100, id, Some(version)));
         story.turned_away.push((PLAYER, 13_000));
+        check(&story, broken);
+    }
+}
+
+#[test]
+fn a_private_change_is_told_version_1_only_until_its_lost_id_is_used_again() {
+    const PLAYER: u64 = 9;
+    for (is_used_again, broken) in [(false, &[][..]), (true, &[Replayed])] {
+        let (mut story, id) = (street(), ObjectId(PLAYER));
+        let grant = ExtrasPatch { access: Some(Access::Grant(Layer(7))), ..ExtrasPatch::default() };
+        [400, 500].into_iter().for_each(|at_ms| story.save(at_ms, PLAYER, grant.clone()));
+        story.rollbacks.push((4100, id, None));
+        if is_used_again {
+            let version = Version(LEAP + 1);
+            story.submit(5000, PLAYER, Edit::Update(grant.into()), Some(Ok(version))).session = 0;
+            story.commits.push((5010, id, version, None));
+        }
+        let mut payment = Patch::of_private([(0, "10")]);
+        payment.extras.get_or_insert_default().rules.is_for_avatar = true;
+        story.submit(6000, PLAYER, Edit::Update(payment), Some(Ok(Version(1)))).session = 0;
+        check(&story.serve(), broken);
+    }
+}
+
+/// The chosen copy has the avatar's record as a revocation left it, or as its login did.
+#[test]
+fn a_halt_is_refused_as_unknown_only_if_the_recovery_undid_the_login() {
+    const PLAYER: u64 = 9;
+    for (restored, broken) in [(1, &[][..]), (2, &[Refused])] {
+        let (mut story, id) = (street(), ObjectId(PLAYER));
+        let access = Some(Access::Revoke(Layer(7)));
+        story.save(400, PLAYER, ExtrasPatch { access, ..ExtrasPatch::default() });
+        story.write(500, PLAYER, login(250_000));
+        let (mut story, version) = (story.serve(), Version(LEAP + restored));
+        let avatar = (restored == 2).then(|| Object { version, ..story.version(PLAYER, 2) });
+        story.stored.retain(|(_, it)| it.id != id);
+        story.rollbacks.push((4100, id, Some(version)));
+        story.commits.push((4100, id, version, avatar.clone()));
+        if avatar.is_some() {
+            story.submit(5000, PLAYER, Edit::Delete, Some(Ok(version.next())));
+            story.commits.push((5010, id, version.next(), None));
+        }
+        let movement = Some(Movement { top_speed_mm_per_s: Some(0), forbids_teleports: false });
+        let rules = RulesPatch { is_for_avatar: true, movement, ..RulesPatch::default() };
+        let halt = Edit::Update(ExtrasPatch { rules, ..ExtrasPatch::default() }.into());
+        story.submit(6000, PLAYER, halt, Some(Err(Refusal::UnknownId))).session = 0;
         check(&story, broken);
     }
 }

@@ -60,7 +60,7 @@ impl Story {
     }
 
     #[track_caller]
-    fn check_with_commits(mut self, broken: &[Promise]) {
+    pub fn check_with_commits(mut self, broken: &[Promise]) {
         self.report_commits();
         self.serve().check(broken);
     }

@@ -59,8 +59,13 @@ pub(in crate::truth) const OF_THE_GAME: &[Rule] = &[
             it.change.pins.is_some() && (it.was_refused || !it.may_be_pinned_to(at, PUBLIC));
         is_pinned && it.named().is_some_and(|to| at.group_layer(to) == Some(PUBLIC))
     }),
-    (Refusal::Forbidden, "its pin ended while it created something", |it, _| {
-        it.was_refused && it.change.pins.as_ref().is_some_and(|pins| pins.len() > 1)
+    (Refusal::Forbidden, "its pin ended while it created something", |it, at| {
+        let player =
+            it.change.player.as_ref().filter(|_| it.was_refused && it.change.pins.is_some());
+        let under_way = it.change.scheduled..it.change.answered + 1;
+        player
+            .and_then(|player| at.truth.track(player.avatar))
+            .is_some_and(|avatar| avatar.may_lose_a_pin(&under_way, at.truth))
     }),
     (Refusal::OnParcel, "it brought a thing onto a parcel of another layer", |it, at| {
         it.may_bring_onto_a_parcel(at)

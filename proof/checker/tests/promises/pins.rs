@@ -1,0 +1,84 @@
+//! Pins, and parcels on one layer. Ada plays out of the witness's sight.
+
+use meridian_checker::Promise::*;
+use meridian_world::{Access, Area, Edit, ExtrasPatch, Layer, Parcel, Refusal, Ruling};
+
+use crate::{
+    groups::put_on,
+    rules::{ADA, PACK, with_a_pack},
+    story::*,
+};
+
+const STOOL: u64 = PACK + 1;
+const HOME: u32 = 7;
+
+impl Story {
+    fn pin(&mut self, at_ms: u64, layer: u32) {
+        let access = Some(Access::Pin(Layer(layer)));
+        let mut edit = Edit::Update(ExtrasPatch { access, ..ExtrasPatch::default() }.into());
+        edit.spell_out_pin();
+        self.write(at_ms, ADA, edit).session = 100;
+    }
+
+    /// She names no layer for a stool, and the servers make it on this one.
+    fn build(&mut self, at_ms: u64, layer: u32) {
+        let Edit::Create(pose, mut data) = create(202_000) else { unreachable!() };
+        data.edit_extras(|it| it.layer = Layer(layer));
+        let version = self.happen(at_ms, STOOL, &Edit::Create(pose, data));
+        self.submit(at_ms, STOOL, create(202_000), Some(Ok(version))).session = ADA;
+    }
+}
+
+#[test]
+fn what_a_pinned_player_creates_is_on_its_layer() {
+    for (layer, is_right) in [(HOME, true), (0, false), (HOME + 1, false)] {
+        let mut story = with_a_pack();
+        story.pin(2000, HOME);
+        story.build(3000, layer);
+        story.check_with_commits(if is_right { &[] } else { &[Lost, WrongState] });
+    }
+}
+
+#[test]
+fn a_pinned_player_cannot_leave_its_layer_and_no_other_is_held_back() {
+    for is_pinned in [true, false] {
+        let mut story = with_a_pack();
+        story.pin(2000, HOME);
+        if !is_pinned {
+            story.pin(2500, 0);
+        }
+        let mut refused = story.clone();
+        refused.submit(3000, ADA, put_on(0), Some(Err(Refusal::Reserved)));
+        refused.check_with_commits(if is_pinned { &[] } else { &[Refused] });
+        story.write(3000, ADA, put_on(0));
+        story.check_with_commits(if is_pinned { &[Exceeded] } else { &[] });
+    }
+}
+
+#[test]
+fn a_creation_may_be_forbidden_as_a_pin_ends_but_not_as_one_begins() {
+    for (before, after, broken) in [(HOME, 0, &[][..]), (HOME, 8, &[]), (0, HOME, &[Refused])] {
+        let mut story = with_a_pack();
+        story.pin(2000, before);
+        story.pin(3000, after);
+        story.submit(3000, STOOL, create(202_000), Some(Err(Refusal::Forbidden))).session = ADA;
+        story.check_with_commits(broken);
+    }
+}
+
+#[test]
+fn a_parcel_on_one_layer_binds_there_and_nowhere_else() {
+    for (layer, is_closed) in [(0, true), (HOME, false)] {
+        let mut story = with_a_pack();
+        story.rulings.push(Ruling::Parcel(Parcel {
+            area: Area { min: [201_500, 0], max: [203_000, 9000] },
+            accounts: Some(Vec::new()),
+            only_layer: Some(Layer(layer)),
+        }));
+        let mut refused = story.clone();
+        refused.submit(3000, STOOL, create(202_000), Some(Err(Refusal::OnParcel))).session = ADA;
+        refused.check_with_commits(if is_closed { &[] } else { &[Refused] });
+        story.build(3000, 0);
+        story.check_with_commits(if is_closed { &[Exceeded] } else { &[] });
+    }
+}
