@@ -1414,3 +1414,22 @@ A model tester that had written none of these read the changes, and what c9aa277
 ## A secret with CRLF
 
 `the_directory_serves_only_those_who_hold_the_secret` wanted a copy of the secret with CRLF to be refused, which was H206. It now wants that copy to be let in. Another secret, and none, are refused as before. A second reader found it as strict, since the rule was changed on purpose.
+
+## Pins, the journal of edits, and three wide excuses
+
+A model tester that had written none of these read them at 6eda687e. Where it narrowed a rule, it is that change's writer, and its test fails with the rule as it was.
+
+| rule | verdict |
+| --- | --- |
+| A private change to a lost id is told version 1 | **Narrowed.** It is believed only until a change has used the id again. It was also too narrow in one case: an id that is used again in the entry which ends the census has no `lost` line, and `8800063 --rules --economy --instances` was a false alarm for that |
+| A halt is refused as `UNKNOWN_ID` after a recovery | **Narrowed.** It is no longer believed if each recovery restored the avatar live, from its login or later. It still is for an avatar that was restored as logged out, since no history says whether that record has a last place |
+| A leapt answer before a login puts the gap in doubt | **No wider than its cause**, which is not only a saved place. A grant takes a version too, and goes unreported in the same way if it shares the login's entry. The rule now asks for what that takes: the answer came after the login's commit, and the same writer didn't send it later. It still has no test but its seed |
+| A creation is `FORBIDDEN` while its player's pin changes (9f7a3083) | **Narrowed** to a pin that ends or is replaced. It had also excused a pin that began, and any creation by a player who was ever pinned in a run with a forced recovery |
+| The other rules for pins (9f7a3083) | Stricter: they add promises. They had no test that spoils a history, and `pins.rs` now has three |
+| Parcels on one layer (9f7a3083) | Parcels on all layers are judged as before. **Two gaps remain.** Nothing demands that a thing be put back from a layer's parcel, or refused as it is carried onto one from another layer. And any closed parcel of the new layer, wherever it lies, excuses `ON_PARCEL` for a change of layer |
+| The journal's check (72394df6) | Stricter: it is new, and changes no other check. It had no test and no planted bug, and `journal.rs` now spoils a record in nine ways. **It doesn't judge an entry's author**, and after a forced recovery it judges only that a gap is told. The check of 0.3.0 judges authors on real processes |
+| An object's *state* leaves out its private properties | As strict. c9aa2778 had none, so every state that it promised is still promised, and `revealed` forbids sending them. A private change takes no version, so `order` and `two_owners` say nothing of their values. The checker holds each as a register instead, and reports a missing one as `lost` |
+| The story of the faster tick (56df49df) | **It asks less**, as the last reading found, and the guide was changed to match. The feature is new, so no released promise was eased. No test holds a service's object to any rate above the usual ten |
+
+With these rules, the 28 seeds of `--rules` and `--hostile` that had failed once pass. So do 1,825 of 1,826 others, of which 1,360 were fresh.
+The one is `8810677 --rules --economy --instances`, which also fails with the rules as they were. It is a false alarm, and has been left. A recovery lost a child whose id was soon used again, so the checker dates that loss late, and counts the child towards its avatar's load.

@@ -50,8 +50,8 @@ pub fn check_recovered(
     }
     for (id, changes) in &changed {
         findings.changes += changes.len() as u64;
-        let lost_at = reports.rollbacks_of(*id).map_or(&[][..], |it| &it.lost_at);
-        check_answers(*id, changes, &truth, (forced.end, lost_at), &history.run, &mut findings);
+        let lost_at = reports.rollbacks_of(*id).map_or(Vec::new(), |it| it.losses(reports.of(*id)));
+        check_answers(*id, changes, &truth, (forced.end, &lost_at), &history.run, &mut findings);
         check_changes(*id, changes, &truth, forced.end, objects.get(id), &mut findings);
         let track = tracks::track(*id, &reports, changes, stored.get(*id), &forced);
         if track.end == End::Unknown {

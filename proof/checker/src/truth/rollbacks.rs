@@ -72,6 +72,12 @@ impl Rollbacks {
         woven
     }
 
+    /// When the id was lost, in order. One that is used again at once has no `lost` line.
+    pub fn losses(&self, commits: &Versions) -> Vec<Time> {
+        let woven = self.woven_into(commits).into_values();
+        woven.filter(|it| it.origin == Origin::Loss).filter_map(|it| it.committed).collect()
+    }
+
     pub fn note_fork(&mut self, version: u64) {
         self.forked_from = Some(self.forked_from.map_or(version, |it| it.min(version)));
     }
