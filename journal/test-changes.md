@@ -1431,5 +1431,5 @@ A model tester that had written none of these read them at 6eda687e. Where it na
 | An object's *state* leaves out its private properties | As strict. c9aa2778 had none, so every state that it promised is still promised, and `revealed` forbids sending them. A private change takes no version, so `order` and `two_owners` say nothing of their values. The checker holds each as a register instead, and reports a missing one as `lost` |
 | The story of the faster tick (56df49df) | **It asks less**, as the last reading found, and the guide was changed to match. The feature is new, so no released promise was eased. No test holds a service's object to any rate above the usual ten |
 
-With these rules, the 28 seeds of `--rules` and `--hostile` that had failed once pass. So do 1,825 of 1,826 others, of which 1,360 were fresh.
+With these rules, the 28 seeds of `--rules` and `--hostile` that had failed once pass. So do 1,825 of 1,826 others, of which 1,360 were fresh, and 766 ran before the change for `8800063`.
 The one is `8810677 --rules --economy --instances`, which also fails with the rules as they were. It is a false alarm, and has been left. A recovery lost a child whose id was soon used again, so the checker dates that loss late, and counts the child towards its avatar's load.
