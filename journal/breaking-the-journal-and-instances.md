@@ -2,7 +2,7 @@
 
 A model tester that had written none of the code used them from the guides, through the TypeScript SDK, on real processes with TLS and tokens. Its four cores were shared with builds, so it judged answers, and not deadlines.
 
-**No edit was lost or listed twice, no player could make a pinned one public, and no find missed an object.** It found four faults, which need an operator or a service to act. The last two remain.
+**No edit was lost or listed twice, no player could make a pinned one public, and no find missed an object.** It found four faults, which need an operator or a service to act.
 
 Most runs were of b8660559. Three early runs of the journal and three of rollbacks used earlier builds of their branches. The last runs had b8b3960b, with 56df49df, 5e0aaed7 and 86accf87 merged.
 
@@ -31,5 +31,5 @@ The other three SDKs, etcd, full disks and the manifests were not tried.
 
 1. **A rollback deleted what the file had elsewhere.** Ada's sword was in her hand at the export, and she later put it down in the area. `--replace` deleted it for good, though the file had that very object. Since 612c4c28 it is left alone and named, and ten more random rollbacks deleted nothing that their files had. A file of one area still can't tell.
 2. **A rollback takes groups apart without saying so.** A part that is spared, or that fails the filter, is put down if its parent is put back. It stays where the griefer had carried the parent, and on that layer. So `--owner ada` restores her house without a door that has no owner. *Fixed since:* the command and its dry run name each such part, which `rollback.rs` tests. It is still put down. Hanging it on the restored parent would move an object that the operator asked to leave as it is, or that somebody has bought.
-3. **A service can make a pinned player public**, by naming layer 0 for its avatar or for its vehicle. The pin stays, and holds again at the next login. The guide doesn't say so.
-4. **A pin is a 65th layer** for a token that names 64 others, so that login is refused.
+3. **A service can make a pinned player public**, by naming layer 0 for its avatar or for its vehicle. The pin stays, and holds again at the next login. The guide doesn't say so. *Fixed since:* [S202](bugs/s202-a-service-reveals-a-pinned-player.md).
+4. **A pin is a 65th layer** for a token that names 64 others, so that login is refused. *Fixed since:* [W234](bugs/w234-a-pin-is-one-layer-too-many.md).

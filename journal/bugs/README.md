@@ -154,6 +154,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [W231](w231-a-payment-gives-an-id-a-version.md) | A private value took an unused id away from version 0. | fixed | `region` |
 | [W232](w232-a-failed-condition-waits-for-a-child.md) | A change whose condition had failed was refused as `UNAVAILABLE`. | fixed | `region` |
 | [W233](w233-an-event-from-three-frames-ago.md) | An event came from out of range after a run of frames. | fixed | `view` |
+| [W234](w234-a-pin-is-one-layer-too-many.md) | A pinned player whose token names 64 layers can't log in. | fixed | `region`, `world` |
 | **Security** | | | |
 | [S1](s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed | `node`, `view`, `world` |
 | [S2](s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed | `node`, `view-server` |
@@ -182,6 +183,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [S120](s120-forgotten-takeover-frees-old-session.md) | A takeover that the region has forgotten frees the old session's changes. | fixed | `node`, `region`, `session` |
 | [S200](s200-proxy-on-loopback.md) | Behind a proxy, a server with no key lets anybody in. | fixed | `socket` |
 | [S201](s201-unsafe-defaults.md) | Five unsafe defaults. | fixed | `access`, `cli` |
+| [S202](s202-a-service-reveals-a-pinned-player.md) | A service takes a pinned player into public view. | fixed | `region` |
 | **Crashes and hangs** | | | |
 | [H1](h1-large-entry-sets-off-elections.md) | One large entry sets off elections without end. | fixed | `gateway`, `host` |
 | [H2](h2-snapshot-is-one-packet.md) | A snapshot is one packet, and one write. | fixed | `replication` |

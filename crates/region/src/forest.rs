@@ -18,6 +18,7 @@ use crate::{
     anchor::Anchor,
     group::{self, Group},
     horizon::Horizon,
+    pins,
     record::{Body, Record},
     record_table::{RecordTable, Records},
     rights,
@@ -237,6 +238,11 @@ impl Forest {
         layers.filter(|&it| it != Layer::CAMERA).last().unwrap_or(Layer::CAMERA)
     }
 
+    /// The same for an object that would hang from `parent`, and have this layer of its `own`.
+    pub fn group_layer_under(&self, parent: Option<ObjectId>, own: Layer) -> Layer {
+        parent.map(|it| self.group_layer(it)).filter(|&it| it != Layer::CAMERA).unwrap_or(own)
+    }
+
     /// Whether a player that puts `top` on another `layer` may take all its descendants there.
     pub fn may_follow(&self, top: ObjectId, layer: Layer, player: Option<&Player>) -> bool {
         self.downward(top).skip(1).all(|it| self.may_take_along(it.id, top, layer, player))
@@ -432,6 +438,7 @@ impl Forest {
             rights::note_fall(id, self);
         }
         let (parent, layer) = (self[id].parent(), self.layer_once_detached(id, None, None));
+        pins::riders_revealed(id, layer, self).into_iter().for_each(|it| self.let_off(it, ground));
         self[id].put_down(at.place(ground.land), at.rotation(), layer);
         self.relink(id, parent, None);
     }

@@ -78,6 +78,7 @@ mod pages;
 mod passage;
 mod pauses;
 mod permit;
+mod pins;
 mod placement;
 mod plan;
 mod pledge;

@@ -9,6 +9,7 @@ use crate::{
     expiry::{Silence, Uptime},
     forest::Forest,
     gait::{self, Limit},
+    pins,
     plan::{self, Plan, State},
     pledge,
     record::{Body, Links, Login, Record},
@@ -48,6 +49,7 @@ impl<'a> Permit<'a> {
         let charges = match (rights, &mut plan) {
             (Some(rights), Plan::Put(state)) => rights.check_effects(state)?,
             (None, Plan::Put(state)) => {
+                pins::keep_hidden(attempt, state, forest)?;
                 trespass::follow_service(attempt, state, forest, site);
                 Charges::new()
             }

@@ -1,8 +1,8 @@
 //! What a change would do, worked out in full before anything is altered.
 
 use meridian_world::{
-    Control, Data, Edit, Land, Layer, MAX_LAYERS, ObjectId, Patch, Pose, Properties, Refusal,
-    SavedAvatar, Stamp, Version,
+    Control, Data, Edit, Land, Layer, ObjectId, Patch, Pose, Properties, Refusal, SavedAvatar,
+    Stamp, Version,
 };
 
 use crate::{
@@ -106,7 +106,7 @@ impl Plan {
             }
             (Edit::Create(pose, data) | Edit::Login(pose, data), _) => {
                 saved = Some(saved_after_birth(attempt, forest, land)?);
-                (*pose, Some(first_data(attempt, data, record)?))
+                (*pose, Some(first_data(attempt, data, record)))
             }
         };
         let version = version_after(record, attempt);
@@ -153,18 +153,19 @@ fn inheritance_after(
 }
 
 /// The `data` of a creation or a login, as its object is to have it.
-fn first_data(attempt: Attempt, data: &Data, record: &Record) -> Result<Data, Refusal> {
+fn first_data(attempt: Attempt, data: &Data, record: &Record) -> Data {
     let mut data = data.clone();
     data.edit_extras(|extras| {
         extras.is_avatar = matches!(attempt.edit(), Edit::Login(..));
-        if attempt.player().is_some() && extras.layer != Layer::CAMERA {
+        // A service may name another private layer.
+        if extras.layer == Layer::PUBLIC || attempt.player().is_some() && extras.layer.is_private()
+        {
             extras.layer = record.saved.pin().unwrap_or(extras.layer);
         }
         extras.settings.layers = record.saved.spare(&extras.settings.layers);
         extras.rules.edit(|rules| rules.private = Properties::NONE);
     });
-    data.extras().settings.layers.validate(MAX_LAYERS)?;
-    Ok(data)
+    data
 }
 
 /// What stays saved once an object has been created, or an avatar has logged in.

@@ -228,8 +228,7 @@ impl Rights<'_> {
             _ => state.parent.is_some() || edit.layer().is_some(),
         };
         if let Some(data) = state.data.as_ref().filter(|_| chooses_layer && record.body.is_some()) {
-            let above = state.parent.map(|it| self.forest.group_layer(it));
-            let layer = above.filter(|&it| it != Layer::CAMERA).unwrap_or(data.extras().layer);
+            let layer = self.forest.group_layer_under(state.parent, data.extras().layer);
             state.left_behind.extend(self.check_layer(layer)?);
         }
         let Self { player, attempt, forest, site } = *self;

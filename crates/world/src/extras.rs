@@ -3,8 +3,9 @@
 mod stored;
 
 use crate::{
-    Access, Account, Area, Attachment, Control, ControlChange, Layer, MAX_LAYERS, ObjectId, Outfit,
-    Properties, Refusal, Reserved, RulesPatch, SharedRules, Threshold, Version, ViewSettings,
+    Access, Account, Area, Attachment, Control, ControlChange, Layer, MAX_LAYERS, MAX_SEEN_LAYERS,
+    ObjectId, Outfit, Properties, Refusal, Reserved, RulesPatch, SharedRules, Threshold, Version,
+    ViewSettings,
 };
 
 /// All that an object has besides its pose and its opaque bytes.
@@ -53,8 +54,13 @@ impl Extras {
 
     /// Checks that an object may have them.
     pub fn validate(&self) -> Result<(), Refusal> {
+        self.validate_with_layers(MAX_SEEN_LAYERS)
+    }
+
+    /// The same, for a viewer that may see only so many layers.
+    fn validate_with_layers(&self, most: usize) -> Result<(), Refusal> {
         self.properties.validate()?;
-        self.settings.layers.validate(MAX_LAYERS)?;
+        self.settings.layers.validate(most)?;
         self.outfit.validate()?;
         self.rules.owner.iter().try_for_each(Account::validate)?;
         self.rules.private.validate()?;
@@ -76,7 +82,7 @@ impl Extras {
             true if !self.rules.private.is_empty() => Err(Refusal::WrongKind),
             false if self.acknowledges_moves || !self.outfit.is_empty() => Err(Refusal::WrongKind),
             false if self.layer == Layer::CAMERA => Err(Refusal::BadLayer),
-            _ => self.validate(),
+            _ => self.validate_with_layers(MAX_LAYERS),
         }
     }
 
@@ -173,6 +179,8 @@ impl ExtrasPatch {
         extras.layer = self.layer.unwrap_or(extras.layer);
         extras.area = self.area.or(extras.area);
         extras.settings.threshold = self.threshold.unwrap_or(extras.settings.threshold);
+        let is_granted_more =
+            matches!(self.access, Some(Access::Grant(it)) if !extras.settings.layers.contains(it));
         if let Some(access) = self.access.filter(|&it| it != Access::Pin(Layer::PUBLIC)) {
             let is_seen = matches!(access, Access::Grant(_) | Access::Pin(_));
             extras.settings.layers.set(access.layer(), is_seen);
@@ -187,7 +195,7 @@ impl ExtrasPatch {
         });
         let bytes_before = extras.properties.bytes();
         extras.properties.apply(&self.properties);
-        extras.validate()?;
+        extras.validate_with_layers(if is_granted_more { MAX_LAYERS } else { MAX_SEEN_LAYERS })?;
         let allowed = self.max_property_bytes.map(|most| bytes_before.max(most as usize));
         if allowed.is_some_and(|allowed| extras.properties.bytes() > allowed) {
             return Err(Refusal::OverLimit);

@@ -7,8 +7,10 @@ use triomphe::ThinArc;
 
 use crate::{Refusal, number};
 
-/// The most layers that one viewer may see, besides the public one.
+/// The most layers that a login and grants may give one viewer, besides the public one.
 pub const MAX_LAYERS: usize = 64;
+/// The most that it may see: a [pin](Access::Pin) is never refused for want of room.
+pub const MAX_SEEN_LAYERS: usize = MAX_LAYERS + 1;
 /// The most revocations that are saved for one avatar.
 pub const MAX_REVOCATIONS: usize = 256;
 

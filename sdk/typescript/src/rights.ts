@@ -75,7 +75,8 @@ export function readSettings(content: Reader): ViewSettings {
   const [threshold, layers] = [content.string(), [] as number[]];
   while (!content.isDone) layers.push(content.varint());
   if (threshold && !isThreshold(threshold)) throw new MalformedError("a threshold is no decimal");
-  if (layers.length > MAX_LAYERS) throw new MalformedError("a frame names too many layers");
+  // A pin may add one.
+  if (layers.length > MAX_LAYERS + 1) throw new MalformedError("a frame names too many layers");
   return threshold ? { threshold, layers } : { layers };
 }
 

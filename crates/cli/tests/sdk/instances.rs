@@ -2,7 +2,9 @@
 
 use futures_util::future::try_join_all;
 use meridian_client::{Client, Config, Error, Filter, ObjectId, Patch, Place, Refusal};
-use meridian_world::{Access, Area, Change, Data, Edit, Extras, ExtrasPatch, Layer, RulesPatch};
+use meridian_world::{
+    Access, Area, Change, Data, Edit, Extras, ExtrasPatch, Layer, MAX_LAYERS, RulesPatch,
+};
 
 use crate::town::*;
 
@@ -72,6 +74,22 @@ async fn a_pinned_player_creates_and_logs_in_on_its_layer_from_the_moment_of_the
     ada.create(ObjectId(106), person(HERE), b"").await.unwrap();
     until_leave(&mut news, ObjectId(105)).await;
     assert_eq!([layer_of(&service, 100).await, layer_of(&service, 106).await], [Layer::PUBLIC; 2]);
+}
+
+#[tokio::test]
+async fn a_pinned_player_whose_token_names_all_the_layers_that_it_may_is_sent_frames() {
+    let town = Town::start(1);
+    let service = town.connect().await;
+    service.pin(ADA, HOME).await.unwrap();
+    let layers = Vec::from_iter((100..).take(MAX_LAYERS));
+    let token = format!(r#"{{"sub":"ada","role":"player","avatar":{ADA},"layers":{layers:?}}}"#);
+    let (_ada, mut news) = town.log_in_with(Config { token, ..town.config() }, ADA, HERE).await;
+    for (id, layer) in [(1, HOME), (2, Layer(100)), (3, Layer(163))] {
+        service.create(ObjectId(id), person(FAR), b"").await.unwrap();
+        service.update(ObjectId(id), Patch { place: Some(HERE), ..put_on(layer) }).await.unwrap();
+        until_enter(&mut news, ObjectId(id)).await;
+    }
+    assert_eq!(service.update(ADA, put_on(Layer::PUBLIC)).await, refused(Refusal::Reserved));
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
 //! The extension that tells a viewer the threshold and the layers that a frame was made with.
 
-use meridian_world::{Layer, MAX_LAYERS, ViewSettings};
+use meridian_world::{Layer, MAX_SEEN_LAYERS, ViewSettings};
 use prost::encoding::encode_varint;
 
 use super::bytes::{Problem, Reader};
@@ -25,7 +25,7 @@ pub(super) fn decode(content: &[u8]) -> Result<ViewSettings, Problem> {
     let threshold = (length > 0).then(|| text.parse()).transpose().map_err(|_| BAD_THRESHOLD)?;
     let mut layers = Vec::new();
     while !reader.0.is_empty() {
-        if layers.len() == MAX_LAYERS {
+        if layers.len() == MAX_SEEN_LAYERS {
             return Err("a frame names too many layers");
         }
         layers.push(Layer(reader.varint32()?));

@@ -22,7 +22,8 @@ const RESTATEMENT: i64 = 3;
 const SETTINGS: i64 = 3;
 const EVENTS: i64 = 7;
 const TURNS: i64 = 8;
-const MAX_LAYERS: usize = 64;
+/// With that of a pin.
+const MAX_LAYERS: usize = 65;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Event {

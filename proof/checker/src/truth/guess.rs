@@ -14,7 +14,7 @@ use super::{
     groups::{Cause, Loss, Step},
     ledger::{Answer, Submission, Verb, Writer},
     properties::Properties,
-    rights::{CAMERA, Rights, SettingsTable, Tenure},
+    rights::{CAMERA, PUBLIC, Rights, SettingsTable, Tenure},
     rules::{Rules, garment_bytes},
 };
 use crate::{Terms, distance::Allowance, fingerprint, spans::Time};
@@ -203,11 +203,13 @@ impl Guess {
         }
     }
 
-    /// Puts a pinned player's login on its layer, and returns that.
+    /// Puts a pinned avatar's login on its layer, and returns that. A service may name another private one.
     fn obey_pin(&mut self, change: &Submission) -> Option<u32> {
-        let is_a_players_login = change.verb == Verb::Login && change.player.is_some();
-        self.rights.layer =
-            self.rights.pin.filter(|_| is_a_players_login && !change.asked().is_camera())?;
+        let obeys = match change.player {
+            Some(_) => !change.asked().is_camera(),
+            None => self.rights.layer == PUBLIC,
+        };
+        self.rights.layer = self.rights.pin.filter(|_| change.verb == Verb::Login && obeys)?;
         self.rights.pin
     }
 

@@ -61,6 +61,7 @@ pub(super) const OF_GROUPS: &[Rule] = &[
         })
     }),
     (Refusal::GroupTooLarge, "its group became too large", |it, at| it.is_too_large(at)),
+    (Refusal::Reserved, "it made a pinned avatar public", |it, at| it.reveals_a_pin(at)),
 ];
 
 /// The rules that hold for players only.

@@ -12,7 +12,7 @@ use super::{
     guess::flaws,
     ledger::{Submission, Verb, Writer},
     oracle::{self, Case},
-    rights::CAMERA,
+    rights::{CAMERA, PUBLIC},
     rulings::Certainty,
     skips::may_skip,
     values::Values,
@@ -128,7 +128,9 @@ impl Request<'_> {
             }
         } else if change.needs_no_login() && halts_in_place(change) && self.has_no_place() {
             return accepted(Promise::WrongState, "it halts a player who has no place");
-        } else if change.more().hanging == Default::default() {
+        } else if change.more().hanging == Default::default()
+            && (change.asked().layer() != Some(PUBLIC) || self.truth.pinned.is_empty())
+        {
             return None;
         }
         let before = version.checked_sub(u64::from(change.verb != Verb::Emit))?;

@@ -164,6 +164,11 @@ impl Asked {
         self.access.filter(|it| it.0 == Access::Pin).map(|it| it.1)
     }
 
+    /// Whether it ends a pin to `layer`, or replaces it.
+    pub fn ends_pin(&self, layer: u32) -> bool {
+        self.access.is_some_and(|it| it.0 == Access::Pin || it.0 != Access::Grant && it.1 == layer)
+    }
+
     pub fn is_only_access(&self) -> bool {
         self.has_access()
             && !self.has_more()
@@ -250,9 +255,7 @@ impl Asked {
     /// Whether it would leave a viewer that `sees` these layers and has those `revoked` with too many.
     pub fn has_too_many_layers(&self, sees: &BTreeSet<u32>, revoked: &BTreeSet<u32>) -> bool {
         match self.access {
-            Some((Access::Grant | Access::Pin, layer)) => {
-                sees.len() >= MAX_LAYERS && !sees.contains(&layer)
-            }
+            Some((Access::Grant, layer)) => sees.len() >= MAX_LAYERS && !sees.contains(&layer),
             Some((Access::Revoke, layer)) => {
                 revoked.len() >= MAX_REVOCATIONS && !revoked.contains(&layer)
             }

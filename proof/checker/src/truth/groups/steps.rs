@@ -221,6 +221,7 @@ impl Version<'_> {
                     Cause::ParentDeleted => {
                         losses_above(before, id).iter().any(|loss| !takes_along(before, loss, id))
                             || is_left_behind(before, id)
+                            || is_kept_hidden(before, id)
                             || is_let_off(before, id)
                             || is_dropped_at_a_login(before, id)
                             || is_spared_a_shift(before, id)
@@ -402,6 +403,20 @@ fn is_left_behind(before: &mut Instant, id: ObjectId) -> bool {
             })
         })
     })
+}
+
+/// Whether `id` is pinned, and the next version of an ancestor would take it into public, now or once it comes off a camera.
+fn is_kept_hidden(before: &mut Instant, id: ObjectId) -> bool {
+    let is_open = |layer| [PUBLIC, CAMERA].contains(&layer);
+    before.ties(id).pin.is_some()
+        && before.upward(id).split_off(1).into_iter().any(|above| {
+            let next = before.ask(above, |version, _| version + 1);
+            let states = before.truth.track(above).map_or(&[][..], |it| it.possible(next));
+            states.iter().any(|after| match after.parent {
+                0 => after.unreported.layer || is_open(after.layer),
+                parent => before.group_layer(ObjectId(parent)).is_some_and(is_open),
+            })
+        })
 }
 
 /// Whether `id` has a lock on its place or its layer, and a player logs in again as an avatar that it hangs from.

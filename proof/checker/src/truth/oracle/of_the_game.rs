@@ -115,20 +115,44 @@ impl Case<'_> {
         }
     }
 
-    fn leaves_its_pin(&self, at: &mut Instant) -> bool {
+    /// Whether `is_against` holds of the pin that the object has.
+    fn has_pin(&self, at: &mut Instant, is_against: impl Fn(u32) -> bool) -> bool {
         let Some(track) = at.truth.track(self.id).filter(|it| !it.pins.is_empty()) else {
             return false;
         };
         let pins = track.pins_at(at.ask(self.id, |version, _| version));
+        let is_against = |&pin: &u32| pin != PUBLIC && is_against(pin);
+        if self.was_refused { pins.iter().any(is_against) } else { pins.iter().all(is_against) }
+    }
+
+    /// For a service's change. A pinned rider is no cause for a refusal, since it is left behind.
+    pub(super) fn reveals_a_pin(&self, at: &mut Instant) -> bool {
+        if self.player.is_some() || at.truth.pinned.is_empty() {
+            return false;
+        } else if let Some(rider) = self.descendant(at) {
+            return !self.was_refused
+                && self.change.verb == Verb::Update
+                && at.ties(rider).pin.is_some()
+                && self.layer_after(at) == Some(PUBLIC)
+                && at.group_layer(self.id) != Some(PUBLIC);
+        }
+        let asked = self.change.asked();
+        let names_it = self.change.verb == Verb::Update && asked.layer() == Some(PUBLIC);
+        (names_it || self.named().is_some_and(|to| at.group_layer(to) == Some(PUBLIC)))
+            && self.has_pin(at, |pin| !asked.ends_pin(pin))
+    }
+
+    fn leaves_its_pin(&self, at: &mut Instant) -> bool {
+        if !at.truth.pinned.contains_key(&self.id) {
+            return false;
+        }
         let named = self.change.asked().layer().filter(|_| self.change.verb == Verb::Update);
         // A service may have seated it on another layer.
         let parent = self
             .named()
             .filter(|&to| self.change.verb == Verb::Login || at.parent(self.id) != Some(to));
         let boarded = parent.and_then(|to| at.seen_layer(to));
-        let leaves =
-            |&pin: &u32| pin != PUBLIC && named.into_iter().chain(boarded).any(|it| it != pin);
-        if self.was_refused { pins.iter().any(leaves) } else { pins.iter().all(leaves) }
+        self.has_pin(at, |pin| named.into_iter().chain(boarded).any(|it| it != pin))
     }
 
     /// The layer on which the change leaves the object's group, if that can be told.
