@@ -12,7 +12,7 @@ use std::{
     ptr,
 };
 
-use meridian_world::{Ban, Extras, ObjectId, Parcel, RegionId, Ruling};
+use meridian_world::{Ban, Extras, ObjectId, RegionId, Ruling};
 
 use crate::{
     change::Change,
@@ -190,16 +190,7 @@ pub unsafe extern "C" fn meridian_set_parcel(
     account_count: usize,
     request: *mut u64,
 ) -> Status {
-    unsafe {
-        ask(client, request, |_| {
-            let accounts = Some(rules::accounts(accounts, account_count)?);
-            Ok(Request::Rule(Ruling::Parcel(Parcel {
-                area: (*one(area)?).into(),
-                accounts,
-                only_layer: None,
-            })))
-        })
-    }
+    unsafe { ask(client, request, |_| rules::parcel(area, Some((accounts, account_count)), None)) }
 }
 
 /// For a service: ends the parcel that has just this area.
@@ -209,15 +200,7 @@ pub unsafe extern "C" fn meridian_free_parcel(
     area: *const Area,
     request: *mut u64,
 ) -> Status {
-    unsafe {
-        ask(client, request, |_| {
-            Ok(Request::Rule(Ruling::Parcel(Parcel {
-                area: (*one(area)?).into(),
-                accounts: None,
-                only_layer: None,
-            })))
-        })
-    }
+    unsafe { ask(client, request, |_| rules::parcel(area, None, None)) }
 }
 
 /// For a service or an operator: keeps an account out until a time, in seconds since 1970. 0 lifts a ban.

@@ -4,7 +4,7 @@
 
 use std::ffi::c_char;
 
-use meridian_world::{self as world, Layer, ObjectId, Parcel, Ruling};
+use meridian_world::{self as world, Layer, ObjectId};
 
 use crate::{
     api::ask,
@@ -89,17 +89,8 @@ pub unsafe extern "C" fn meridian_set_parcel_on(
     account_count: usize,
     request: *mut u64,
 ) -> Status {
-    unsafe {
-        ask(client, request, |_| {
-            let (area, accounts) =
-                ((*one(area)?).into(), Some(rules::accounts(accounts, account_count)?));
-            Ok(Request::Rule(Ruling::Parcel(Parcel {
-                area,
-                accounts,
-                only_layer: Some(Layer(layer)),
-            })))
-        })
-    }
+    let accounts = Some((accounts, account_count));
+    unsafe { ask(client, request, |_| rules::parcel(area, accounts, Some(Layer(layer)))) }
 }
 
 /// Ends such a parcel.
@@ -110,14 +101,5 @@ pub unsafe extern "C" fn meridian_free_parcel_on(
     area: *const Area,
     request: *mut u64,
 ) -> Status {
-    unsafe {
-        ask(client, request, |_| {
-            let area = (*one(area)?).into();
-            Ok(Request::Rule(Ruling::Parcel(Parcel {
-                area,
-                accounts: None,
-                only_layer: Some(Layer(layer)),
-            })))
-        })
-    }
+    unsafe { ask(client, request, |_| rules::parcel(area, None, Some(Layer(layer)))) }
 }

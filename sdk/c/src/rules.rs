@@ -2,12 +2,13 @@
 
 use std::ffi::c_char;
 
-use meridian_world::{self as world, Account, Outfit};
+use meridian_world::{self as world, Account, Layer, Outfit, Parcel, Ruling};
 
 use crate::{
-    pointers::{many, text},
+    network::Request,
+    pointers::{many, one, text},
     status::Problem,
-    values::{Bytes, Place, Rotation, mask},
+    values::{Area, Bytes, Place, Rotation, mask},
 };
 
 /// One thing that an avatar wears. In a change, one that has nothing but its slot takes off what is there.
@@ -88,11 +89,23 @@ pub unsafe fn outfit(garments: *const Garment, count: usize) -> Result<Outfit, P
     unsafe { many(garments, count) }?.iter().map(copy).collect()
 }
 
+/// The request that sets a parcel for so many `accounts`, or frees it if there is no list.
+///
 /// # Safety
-/// `names` is null or has `count` strings, which are null or valid.
-pub unsafe fn accounts(names: *const *const c_char, count: usize) -> Result<Vec<Account>, Problem> {
+/// `area` is null or valid. The list is null or has that many strings, which are null or valid.
+pub unsafe fn parcel(
+    area: *const Area,
+    accounts: Option<(*const *const c_char, usize)>,
+    only_layer: Option<Layer>,
+) -> Result<Request, Problem> {
     // SAFETY: the caller's promise.
-    unsafe { many(names, count)?.iter().map(|&name| text(name).map(Account::from)).collect() }
+    let read = |(names, count)| unsafe {
+        many(names, count)?.iter().map(|&name| text(name).map(Account::from)).collect()
+    };
+    let accounts = accounts.map(read).transpose()?;
+    // SAFETY: the same.
+    let area = (*unsafe { one(area) }?).into();
+    Ok(Request::Rule(Ruling::Parcel(Parcel { area, accounts, only_layer })))
 }
 
 impl From<(u8, &world::Garment)> for Garment {

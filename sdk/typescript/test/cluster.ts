@@ -9,7 +9,7 @@ import type { TestContext } from "node:test";
 
 import WebSocket from "ws";
 
-import type { Options, Socket } from "../src/node.js";
+import { Client, type Options, type Socket } from "../src/node.js";
 import { REPOSITORY } from "./files.js";
 
 export const MERIDIAN = process.env["MERIDIAN"] ?? join(REPOSITORY, "target/debug/meridian");
@@ -68,6 +68,14 @@ export async function startCluster(
     }
   }
   throw new Error(`${MERIDIAN} up ended before it was ready`);
+}
+
+/** A client that is connected until the test ends. */
+export async function connectTo(t: TestContext, { servers }: Cluster, options: Partial<Options>) {
+  const client = new Client({ servers, ...options });
+  t.after(() => client.close());
+  await client.connect();
+  return client;
 }
 
 /** The options of a client that gets one connection, to `url`. Any other that it dials never opens. */

@@ -4,8 +4,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Client } from "../src/node.js";
-import { startCluster } from "./cluster.js";
+import { connectTo, startCluster } from "./cluster.js";
 
 const PATIENCE = { timeout: 180_000 };
 const [ADA, BOB, SWORD, GOLD] = [1, 2, 10, 63];
@@ -15,12 +14,7 @@ const refusal = (name: string) => ({ name: "RefusedError", refusal: name });
 
 async function openGame(t: TestContext, size: number) {
   const cluster = await startCluster(t, size);
-  const connect = async (options = {}) => {
-    const client = new Client({ servers: cluster.servers, ...options });
-    t.after(() => client.close());
-    await client.connect();
-    return client;
-  };
+  const connect = (options = {}) => connectTo(t, cluster, options);
   const logIn = (sub: string, id: number) => {
     const token = JSON.stringify({ sub, role: "player", avatar: id });
     return connect({ token, avatar: { id, place: HERE, sizeMm: 1800 } });

@@ -3,8 +3,8 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 
-import { Client, type JournalEdit } from "../src/node.js";
-import { startCluster } from "./cluster.js";
+import type { JournalEdit } from "../src/node.js";
+import { connectTo, startCluster } from "./cluster.js";
 
 const PATIENCE = { timeout: 180_000 };
 const [ADA, CUP, SIZE] = [1, 10, 1 << 20];
@@ -14,12 +14,7 @@ const refusal = (name: string) => ({ name: "RefusedError", refusal: name });
 
 async function openGame(t: TestContext, size: number) {
   const cluster = await startCluster(t, size);
-  const connect = async (options = {}) => {
-    const client = new Client({ servers: cluster.servers, ...options });
-    t.after(() => client.close());
-    await client.connect();
-    return client;
-  };
+  const connect = (options = {}) => connectTo(t, cluster, options);
   const token = JSON.stringify({ sub: "ada", role: "player", avatar: ADA });
   const ada = await connect({ token, avatar: { id: ADA, place: HERE, sizeMm: 1800 } });
   return { cluster, connect, ada, service: await connect() };
