@@ -14,7 +14,7 @@ use crate::{
     demand::{Taken, Trend},
     patches,
     routes::Heard,
-    seats::Account,
+    seats::{self, Account},
 };
 
 /// A team grows once it lacks this part of its decider's seats. A mirror costs more than a few views do.
@@ -125,12 +125,15 @@ impl Census<'_> {
     }
 
     /// A helper will have about the decider's mirror, whether or not it has loaded that yet.
+    fn joined(&self, server: ServerId) -> Account {
+        let (account, mirror) = (self.account(server), self.heard[&self.decider].occupancy.mirror);
+        Account { mirror: account.mirror.max(mirror.count()), ..account }
+    }
+
     fn offer(&self, server: ServerId) -> f32 {
-        let account = self.account(server);
-        if server == self.decider && self.slack == Slack::None {
-            return account.free();
-        }
-        account.offer(self.heard[&self.decider].occupancy.mirror.count())
+        let account = self.joined(server);
+        let has_no_slack = server == self.decider && self.slack == Slack::None;
+        if has_no_slack { account.free() } else { account.offer() }
     }
 
     fn supply(&self, helpers: &[ServerId]) -> f32 {
@@ -173,12 +176,19 @@ impl Census<'_> {
                 lot,
             )
         });
-        let is_needed = |it: &ServerId| {
-            let lacks = supply < demand;
-            supply += self.offer(*it);
-            lacks
+        let mut team =
+            Vec::from_iter(helpers.iter().chain([&self.decider]).map(|it| self.joined(*it)));
+        let is_needed = |&it: &ServerId| {
+            // One that is fuller than the team will be gets none of the crowd, and its own viewers would pay for the mirror.
+            let is_needed =
+                supply < demand && self.joined(it).fullness() < seats::level(&team, demand);
+            if is_needed {
+                supply += self.offer(it);
+                team.push(self.joined(it));
+            }
+            is_needed
         };
-        outsiders.into_iter().take_while(is_needed).collect()
+        outsiders.into_iter().filter(is_needed).collect()
     }
 
     /// Those of the `helpers` that the team could do without. The smallest go first, and all do if the decider has room.

@@ -228,6 +228,16 @@ fn servers_that_are_full_themselves_are_asked_only_for_a_crowd_of_five_times_the
 }
 
 #[test]
+fn a_server_that_would_get_none_of_the_crowd_is_not_asked() {
+    let mut stage = Stage::new(9000, 1200);
+    stage
+        .heard
+        .range_mut(ServerId(1)..ServerId(8))
+        .for_each(|(_, it)| it.occupancy.views = Seats(0));
+    assert_eq!(stage.review(20).len(), 7);
+}
+
+#[test]
 fn servers_that_are_behind_are_not_asked() {
     let mut stage = Stage::new(4000, 0);
     stage.heard.range_mut(ServerId(2)..).for_each(|(_, it)| it.load = Load::BEHIND);
