@@ -184,6 +184,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Why the full-size city moved its views](the-city-at-rest.md) | The coordinator moved regions onto small machines, which took that for a rush. A rush now goes by avatars, and the coordinator by seats. | inferred from one run, and simulated |
 | [The full size, again](the-full-size-again.md) | The city stays at rest. Nearly all of its misses go through machines that lose CPU to their hypervisors. | measured |
 | [Evening a team out](evening-a-team-out.md) | Moves that aren't pressing are paced by the size of their sets, so a returning server makes nobody late. | measured |
+| [Views that settle](views-that-settle.md) | Only a wrong patch is put right, and a team evens itself out as fast as its slack allows. | measured |
 | [The packets that are left](packets-that-are-left.md) | Half of a server's packets with its peers are worth about 3% of a core, and stay. Heartbeats to idle peers are spread and bounded. | estimated, and simulated |
 | [Where the time goes at full size](where-the-time-goes.md) | The city is late through a tail of slow machines, whose work moves too late. The concert is late throughout. Nothing was lost. | measured |
 | [A rig for machines that carry few packets](the-rig.md) | Bots' packets cross in batches with a fixed delay, crowds have machines of their own, and the bench seats the machines itself. | measured |

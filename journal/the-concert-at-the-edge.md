@@ -57,7 +57,7 @@ The fronts' threads are no longer full. Servers and bots together take 27 of the
 
 ### Against the first round
 
-**The concert has probably become worse.** These ran in turn on a third EPYC, with fresh seeds: the concert for 15 s, and `city --servers 16 --tls --wobble 20` for 10 s. The host withheld 5 core-seconds from the first pair's second run, and under 1 from the others.
+**The concert had become worse**, which is [since traced and mended](views-that-settle.md). These ran in turn on a third EPYC, with fresh seeds: the concert for 15 s, and `city --servers 16 --tls --wobble 20` for 10 s. The host withheld 5 core-seconds from the first pair's second run, and under 1 from the others.
 
 | | 3fb8a010 | c4d62f4c |
 | --- | --- | --- |
