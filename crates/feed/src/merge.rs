@@ -239,7 +239,11 @@ impl<K: Copy> Merge<K> {
     pub fn regions_behind(&self, stamp: Stamp) -> impl Iterator<Item = RegionId> {
         let is_behind = move |it: &Progress| it.passed < stamp && !it.told.is_empty();
         let tellers = self.regions.iter().zip(0..).filter(move |(it, _)| is_behind(it));
-        tellers.map(|(_, at)| RegionId(at)).chain(self.handoffs.targets_by(stamp))
+        tellers.map(|(_, at)| RegionId(at)).chain(self.targets_of_handoffs(stamp))
+    }
+
+    pub fn targets_of_handoffs(&self, by: Stamp) -> impl Iterator<Item = RegionId> {
+        self.handoffs.targets_by(by)
     }
 
     /// The region whose feed will tell of an object's next change, if any will.

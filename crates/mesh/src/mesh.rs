@@ -192,7 +192,7 @@ impl<M: Payload> Mesh<M> {
         let [idle_beats, gone_beats] =
             [(IDLE_PEERS_A_BEAT, MOST_IDLE_BEATS), (GONE_PEERS_A_BEAT, MOST_GONE_BEATS)]
                 .map(|(each, most)| (self.peers.len() / each).clamp(1, most) as u64);
-        let is_aloof = self.peers.len() > MANY_PEERS && self.beat.presence.teams.is_empty();
+        let is_aloof = self.is_aloof();
         let idle_beats = if is_aloof { MOST_IDLE_BEATS as u64 } else { idle_beats };
         let mut in_line = Vec::new();
         for peer in self.peers.values_mut() {
@@ -239,6 +239,7 @@ impl<M: Payload> Mesh<M> {
         for peer in self.peers.values_mut() {
             let load = self.beat.presence.load.max(peer.beat.presence.load);
             peer.review_backlog(now, load < Load::BEHIND);
+            peer.review_promise(now);
             peer.beat.presence.is_old =
                 !(peer.is_gone() || peer.round_trip.is_fresh(self.now.steady));
         }
@@ -412,9 +413,13 @@ impl<M: Payload> Mesh<M> {
                 continue;
             }
             self.try_next_relay(to);
+            let is_aloof = self.is_aloof() && !meridian_world::trial_off("streams");
             let peer = self.peers.get_mut(&to).expect("it is a peer");
-            let envelope =
-                peer.seal(self.now, (self.incarnation, clock), (self.beat_number, &self.beat));
+            // A host that is behind would break its promises, or be too late to notice that.
+            let may_promise =
+                is_aloof && self.beat.presence.load.max(peer.beat.presence.load) < Load::BEHIND;
+            let beat = (self.beat_number, &self.beat);
+            let envelope = peer.seal(self.now, (self.incarnation, clock), beat, may_promise);
             self.sent.add(envelope.kind());
             match self.path(to, &self.peers[&to]).filter(|&first_hop| first_hop != to) {
                 None => {
@@ -436,6 +441,11 @@ impl<M: Payload> Mesh<M> {
     /// The next packet that should take a way of its own to a congested peer.
     pub fn poll_express_packet(&mut self) -> Option<(ServerId, Bytes)> {
         self.express_packets.pop_front()
+    }
+
+    /// Whether it can do with old news of the peers that it doesn't work with.
+    fn is_aloof(&self) -> bool {
+        self.peers.len() > MANY_PEERS && self.beat.presence.teams.is_empty()
     }
 
     /// Makes a `change` to what is known of a peer, and draws the consequences.

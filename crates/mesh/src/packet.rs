@@ -76,6 +76,8 @@ pub(crate) struct Header {
     /// How well the sender hears on the direct link.
     pub reception: Reception,
     pub wants_answer: bool,
+    /// It is of a sparse stream, which the addressee is to watch.
+    pub promises_more: bool,
 }
 
 /// What a server says to all the others alike.

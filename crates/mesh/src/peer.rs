@@ -7,6 +7,7 @@
 //! An answer that travels alone is acknowledged by TCP in its turn, so two kinds of envelope ask for none. One is itself
 //! an answer, whose loss its addressee would notice. The other is part of a sparse *stream*, such as the ten moves a
 //! second of a distant ship. Each of those shows a loss of the one before, and one asks now and then.
+//! In a large cluster it is the addressee that watches a stream: each envelope promises another, and it asks if that is late.
 //!
 //! A host that has stopped answering isn't reading either. If it is short of CPU, each packet that piles
 //! up makes its next turn longer still. So all that it is sent is gathered into ever fewer packets.
@@ -32,6 +33,10 @@ const LONGEST_HOLD: Duration = Duration::from_millis(400);
 const STREAM_LENGTH: u8 = 3;
 const STREAM_GAP: Range<Duration> = timing::PARTNER_HEARTBEAT.saturating_add(timing::SLOT)
     ..timing::TICK.saturating_add(timing::PARTNER_HEARTBEAT);
+/// An envelope that promises another is followed by one within this time, if only by a question.
+const PROMISE: Duration = STREAM_GAP.end;
+/// The addressee allows for a late tick, and for the way.
+const PROMISE_PATIENCE: Duration = PROMISE.saturating_add(timing::PARTNER_HEARTBEAT);
 /// Ticks are not exactly a step apart, and what is due just after one must not wait for the next.
 const TICK_SLACK: Duration = Duration::from_millis(5);
 
@@ -68,6 +73,9 @@ pub(crate) struct Peer<M> {
     /// When an envelope last asked for an answer, and whether messages have left since whose loss would not yet show.
     asked_at: Moment,
     has_unasked_messages: bool,
+    /// Whether the last envelope promised another, and when its own last one came, if that did.
+    has_promised: bool,
+    promised_at: Option<Moment>,
     /// The numbers of the last envelope that was sent to it, and of the highest that came from it.
     last_sent: u64,
     received: u64,
@@ -110,6 +118,8 @@ impl<M: Payload> Peer<M> {
             stream: (Moment(0), 0),
             asked_at: Moment(0),
             has_unasked_messages: false,
+            has_promised: false,
+            promised_at: None,
             last_sent: 0,
             received: 0,
             sent_at: Moment(0),
@@ -154,6 +164,13 @@ impl<M: Payload> Peer<M> {
         self.reception = self.backlog.reception(now);
     }
 
+    /// Call it at every tick. It asks if an envelope that was promised is late.
+    pub fn review_promise(&mut self, now: Moment) {
+        if self.promised_at.take_if(|then| now - *then >= PROMISE_PATIENCE).is_some() {
+            self.ask();
+        }
+    }
+
     pub fn is_lossy(&self, now: Moment) -> bool {
         now < self.lossy_until
     }
@@ -189,9 +206,12 @@ impl<M: Payload> Peer<M> {
     /// Whether an envelope is due at this tick, though there may be nothing to put in it.
     pub fn is_due(&self, now: Moment) -> bool {
         let has_passed = |then: Moment| now - then + TICK_SLACK >= timing::PARTNER_HEARTBEAT;
+        let has_stream_ended = match self.has_promised {
+            true => now - self.sent_at + TICK_SLACK >= PROMISE,
+            false => now - self.asked_at >= timing::STREAM_QUESTION + STREAM_GAP.end,
+        };
         self.has_question
-            || (self.has_unasked_messages
-                && now - self.asked_at >= timing::STREAM_QUESTION + STREAM_GAP.end)
+            || (self.has_unasked_messages && has_stream_ended)
             || self.must_ask_again(now)
             || (self.is_watched() && has_passed(self.sent_at))
             || self.owed_since.is_some_and(has_passed)
@@ -218,30 +238,34 @@ impl<M: Payload> Peer<M> {
     }
 
     /// An envelope with messages leaves. Returns whether it is of a sparse stream, and needn't ask for an answer.
-    fn extend_stream(&mut self, now: Clocks) -> bool {
+    fn extend_stream(&mut self, now: Clocks, question_period: Duration) -> bool {
         let (last, length) = self.stream;
         let length =
             if STREAM_GAP.contains(&(now.steady - last)) { length.saturating_add(1) } else { 1 };
         self.stream = (now.steady, length);
         length >= STREAM_LENGTH
-            && now.attentive - self.asked_at < timing::STREAM_QUESTION
+            && now.attentive - self.asked_at < question_period
             && self.unanswered.is_none()
             && !self.is_lossy(now.attentive)
     }
 
     /// Takes all that is waiting for it. The heartbeat goes along if the peer hasn't had that `number`.
+    /// A stream is left to the peer to watch if it `may_promise`.
     pub fn seal(
         &mut self,
         now: Clocks,
         (incarnation, clock): (u64, Stamp),
         (number, beat): (u64, &Beat),
+        may_promise: bool,
     ) -> Envelope<M> {
         let messages = mem::take(&mut self.outbox);
         let has_question = mem::take(&mut self.has_question);
         let is_awaited = mem::take(&mut self.awaits_next_envelope);
         self.has_unasked_messages =
             !is_awaited && (self.has_unasked_messages || !messages.is_empty());
-        let is_of_stream = !messages.is_empty() && self.extend_stream(now);
+        let question_period =
+            if may_promise { timing::WATCHED_STREAM_QUESTION } else { timing::STREAM_QUESTION };
+        let is_of_stream = !messages.is_empty() && self.extend_stream(now, question_period);
         let wants_answer = has_question
             || (self.has_unasked_messages && !is_of_stream)
             || self.is_watched()
@@ -254,6 +278,7 @@ impl<M: Payload> Peer<M> {
             self.detector.note_question(now.attentive);
             self.backlog.note_question(now.attentive, self.last_sent);
         }
+        self.has_promised = may_promise && self.has_unasked_messages;
         let has_beat = mem::replace(&mut self.beat_told, number) != number || has_question;
         Envelope {
             header: Header {
@@ -268,9 +293,11 @@ impl<M: Payload> Peer<M> {
                     Reception::Nothing
                 },
                 wants_answer,
+                promises_more: self.has_promised,
             },
             number: self.last_sent,
-            beat: has_beat.then(|| (beat.clone(), self.round_trip.echo(now.steady))),
+            beat: has_beat
+                .then(|| (beat.clone(), self.round_trip.echo(now.steady, self.has_promised))),
             messages,
         }
     }
@@ -345,6 +372,7 @@ impl<M: Payload> Peer<M> {
             self.received = number;
             self.backlog.note_envelope(number);
             self.awaits_next_envelope |= header.wants_answer;
+            self.promised_at = header.promises_more.then_some(now.attentive);
             if header.addressee == Some(me) {
                 self.unanswered.take_if(|(asked, _)| *asked <= header.received);
                 self.backlog.note_answer(now.attentive, header.received);

@@ -34,9 +34,11 @@ pub(crate) struct RoundTrip {
 }
 
 impl RoundTrip {
-    pub fn echo(&self, now: Moment) -> Echo {
+    /// An envelope that `is_of_stream` returns no old time, or ten samples a second would all tell of one moment long ago.
+    pub fn echo(&self, now: Moment, is_of_stream: bool) -> Echo {
         let held = |then: Moment| (now - then).as_millis() as u16;
-        let returned_ms = self.to_return.map(|(sent_ms, then)| sent_ms.wrapping_add(held(then)));
+        let to_return = self.to_return.filter(|_| !is_of_stream || self.is_fresh(now));
+        let returned_ms = to_return.map(|(sent_ms, then)| sent_ms.wrapping_add(held(then)));
         Echo { sent_ms: millis(now), returned_ms }
     }
 

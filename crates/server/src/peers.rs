@@ -491,7 +491,7 @@ impl Peers {
         let Some(link) = self.links.get_mut(key).filter(|link| link.stream.is_readable()) else {
             return Ok(());
         };
-        let packets = link.receive(&mut self.buffer)?;
+        let packets = link.receive(now, &mut self.buffer)?;
         if link.stream.is_readable() {
             self.unread.push(key);
         }

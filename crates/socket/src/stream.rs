@@ -144,6 +144,13 @@ impl Stream {
         }
     }
 
+    /// Has the kernel keep its next acknowledgement back for a reply to carry. It does so until a reply is 40 ms late.
+    pub fn expect_to_reply(&self) {
+        // A connection that has failed says so at the next read.
+        #[cfg(target_os = "linux")]
+        let _ = SockRef::from(&self.wire.tcp).set_tcp_quickack(false);
+    }
+
     pub(crate) fn set_send_buffer(&self, bytes: usize) -> io::Result<()> {
         SockRef::from(&self.wire.tcp).set_send_buffer_size(bytes)
     }

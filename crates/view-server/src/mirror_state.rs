@@ -4,11 +4,11 @@ use meridian_feed::{Delivery, Mirror, Observation};
 use meridian_region::Answer;
 use meridian_relay::Clearance;
 use meridian_view::{
-    Bookmark, Config, DigestKey, FIRST_ENTERS, HeldSet, Key, Reading, Step, View, Viewer,
+    Bookmark, Config, DigestKey, FIRST_ENTERS, HeldSet, Key, Known, Reading, Step, View, Viewer,
 };
 use meridian_world::{
-    MAX_GROUP_RADIUS_MM, Moment, Object, ObjectId, Place, RegionId, ServerId, Stamp, TimeoutClock,
-    World, timing,
+    MAX_GROUP_RADIUS_MM, Moment, Object, ObjectId, Place, RegionId, ServerId, Stamp, Threshold,
+    TimeoutClock, World, timing,
 };
 
 use crate::{
@@ -24,6 +24,7 @@ pub(crate) struct MirrorState {
     pub view: View,
     pub coverage: Coverage,
     pub lookups: Lookups,
+    threshold: Threshold,
     /// Leases go by its steady reading.
     pub clock: TimeoutClock,
     /// What the feeds have brought since the last step.
@@ -50,6 +51,7 @@ impl MirrorState {
             view: View::new(world, config, digest_key),
             coverage: Coverage::new(world.land),
             lookups: Lookups::default(),
+            threshold: world.threshold,
             clock: TimeoutClock::new(now),
             deliveries: Vec::new(),
             has_changed: true,
@@ -179,10 +181,45 @@ impl MirrorState {
         self.mirror.confirm_around(moment, place, self.coverage.revision_covering(place))
     }
 
+    /// Asks the regions to pass the floor of a client that has come to `place`, and returns the distant ones that are spared.
+    ///
+    /// Each costs a round trip, and a large world has a hundred. So one is asked only if it has something in sight that
+    /// the floor would hold back. Should that guess be wrong, the viewer's turn asks, and the object enters a step late.
+    pub fn await_floor(&mut self, held: &HeldSet, place: Place) -> Vec<RegionId> {
+        if held.has_walked_to(place) {
+            // It holds the distant objects already.
+            self.mirror.await_stamp_nearby(held.floor);
+            return Vec::new();
+        }
+        self.mirror.await_stamp_where(held.floor, |id| {
+            if meridian_world::trial_off("asks") {
+                return true;
+            }
+            let Some(Observation { version, pose: Some(pose), .. }) = self.view.observe(id) else {
+                return true;
+            };
+            match held.objects.get(id) {
+                Some(Known::Observed { last, .. }) => last.pose.is_none() || last.version > version,
+                Some(Known::AtLeast(_)) => true,
+                None => {
+                    let gap_mm = pose.place.distance_squared(place).isqrt();
+                    let gap_mm = gap_mm.saturating_sub(HeldSet::LONGEST_WALK_MM);
+                    self.threshold.sight(pose.size_mm).reaches(gap_mm.pow(2))
+                }
+            }
+        })
+    }
+
     /// Whether a `floor` can hold back none of the nearest objects that an `avatar` sees from `place`. That is so once every
-    /// region has passed it, or the avatar sees enough that are nearer than all of the regions that have not.
-    pub fn has_the_nearest(&self, avatar: ObjectId, place: Place, floor: Stamp) -> bool {
-        let Some(gap_mm) = self.mirror.gap_to_lag_mm(place, floor) else { return true };
+    /// region but the `spared` has passed it, or the avatar sees enough that are nearer than all of the regions that have not.
+    pub fn has_the_nearest(
+        &self,
+        avatar: ObjectId,
+        place: Place,
+        floor: Stamp,
+        spared: &[RegionId],
+    ) -> bool {
+        let Some(gap_mm) = self.mirror.gap_to_lag_mm(place, floor, spared) else { return true };
         // A part of a group may be this far outside its root's region.
         let Some(clear_mm) = gap_mm.checked_sub(MAX_GROUP_RADIUS_MM.into()) else { return false };
         let is_clear = |it: &Object| {

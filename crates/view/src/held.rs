@@ -66,7 +66,7 @@ pub enum Known {
 
 impl HeldSet {
     /// A viewer that has come no farther since its last frame sees much the same distant objects.
-    const LONGEST_WALK_MM: u64 = 32_000;
+    pub const LONGEST_WALK_MM: u64 = 32_000;
 
     /// Whether its last frames are known to have been seen from near this `place`.
     pub fn has_walked_to(&self, place: Place) -> bool {

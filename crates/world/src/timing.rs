@@ -62,6 +62,8 @@ pub const SUSPECT_SILENCE: Duration = times(7, PARTNER_HEARTBEAT);
 pub const LINK_SILENCE: Duration = times(3, HEARTBEAT);
 /// A sparse stream of messages asks for an answer only this often.
 pub const STREAM_QUESTION: Duration = times(4, HEARTBEAT);
+/// One that its addressee watches asks this often, which is as often as an idle peer is asked.
+pub const WATCHED_STREAM_QUESTION: Duration = times(40, HEARTBEAT);
 /// A partner that is this quiet on every path is gone: its views and its clients are given up.
 pub const PARTNER_SILENCE: Duration = times(2, LEADER_SILENCE);
 /// A process can show that it lives for this long while its host takes no turn.

@@ -125,7 +125,7 @@ fn a_stamp_that_is_awaited_everywhere_is_asked_of_the_regions_that_lag_and_have_
     stage.tell(0, page(0, 5, Changes, &[present(7, 1)]));
     stage.tell(1, page(1, 20, Changes, &[present(8, 1)]));
     assert!(!stage.mirror.has_awaited_stamps());
-    stage.mirror.await_stamp_everywhere(Stamp(10));
+    stage.mirror.await_stamp_where(Stamp(10), |_| true);
     assert!(stage.mirror.has_awaited_stamps());
     assert_eq!(stage.questions_at(1), [(0, 10)]);
 }

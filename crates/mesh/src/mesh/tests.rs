@@ -27,6 +27,7 @@ struct Cluster {
     /// All to and from this server takes so much longer.
     delay: Option<(u32, u64)>,
     sends_twice: bool,
+    packets_between: BTreeMap<(u32, u32), usize>,
 }
 
 impl Cluster {
@@ -93,6 +94,7 @@ impl Cluster {
 
     fn carry(&mut self, from: u32, to: ServerId, packet: Bytes) {
         self.servers[from as usize].packets += 1;
+        *self.packets_between.entry((from, to.0)).or_default() += 1;
         let delay_ms = self.delay.filter(|it| [from, to.0].contains(&it.0)).map_or(0, |it| it.1);
         let copies =
             if self.cuts.contains(&(from, to.0)) { 0 } else { 1 + usize::from(self.sends_twice) };
@@ -376,6 +378,52 @@ fn a_link_that_fails_under_a_sparse_stream_is_bypassed_and_neither_end_is_given_
     stream(&mut cluster, 20);
     assert!(cluster.servers[20].messages >= 6 + 12, "{}", cluster.servers[20].messages);
     assert_eq!(cluster.silences(), 0);
+}
+
+#[test]
+fn a_stream_in_a_large_cluster_is_answered_only_as_often_as_an_idle_peer_unless_it_has_a_crowd() {
+    let answers = |teams: Vec<_>| {
+        let mut cluster = Cluster::of(40);
+        cluster.servers[0].presence.teams = teams;
+        stream(&mut cluster, 10);
+        let number = |it: &Cluster| it.packets_between[&(20, 0)];
+        let before = number(&cluster);
+        stream(&mut cluster, 80);
+        number(&cluster) - before
+    };
+    assert!(answers(Vec::new()) <= 4);
+    assert!(answers(vec![(meridian_world::RegionId(0), Vec::new())]) >= 16);
+}
+
+#[test]
+fn a_stream_gets_round_a_failed_link_as_soon_whenever_and_whichever_way_that_fails() {
+    for (length, cuts) in (5..12).flat_map(|length| [(length, 1), (length, 2)]) {
+        let mut cluster = Cluster::of(40);
+        stream(&mut cluster, length);
+        cluster.cuts = [(0, 20), (20, 0)][..cuts].to_vec();
+        stream(&mut cluster, 10);
+        let lost = length + 10 - cluster.servers[20].messages;
+        assert!(lost <= 6 && cluster.silences() == 0, "{lost} were lost after {length}");
+    }
+}
+
+#[test]
+fn a_stream_hides_no_freeze_at_either_end() {
+    let ms_until_all_know = |frozen, has_stream: bool| {
+        let mut cluster = Cluster::of(40);
+        stream(&mut cluster, 8 * usize::from(has_stream));
+        cluster.frozen = Some(frozen);
+        let knew = |it: &Cluster| it.reaching(frozen) == 0;
+        let mut is_known = || {
+            stream(&mut cluster, usize::from(has_stream));
+            cluster.run(if has_stream { 0 } else { 100 });
+            knew(&cluster)
+        };
+        100 * (1..100).find(|_| is_known()).expect("it is found out")
+    };
+    for frozen in [0, 20] {
+        assert!(ms_until_all_know(frozen, true) <= ms_until_all_know(frozen, false));
+    }
 }
 
 #[test]

@@ -167,6 +167,7 @@ impl Peers {
     pub(super) fn sweep(&mut self, now: Moment) {
         let (mut ended, mut waiting) = (Vec::new(), Vec::new());
         for (key, link) in &mut self.links {
+            link.prepare_for_question(now);
             match (link.stage, &link.greeting) {
                 (Stage::Opening { deadline, .. } | Stage::Probing { deadline, .. }, _)
                     if deadline < now =>

@@ -1,6 +1,9 @@
 //! One connection between two servers: packets with their lengths in front, under mutual TLS.
 
-use std::io::{self, IoSlice};
+use std::{
+    io::{self, IoSlice},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use meridian_socket::{Buffer, Ended, Stream, TlsChannel};
@@ -16,6 +19,8 @@ pub const MAX_PACKET_BYTES: usize = 1 << 30;
 const LONG_PACKET_BYTES: usize = 256 << 10;
 /// No more room is made for a packet than this, before its bytes have come.
 const MOST_ROOM_BYTES: usize = 16 << 20;
+/// Longer than the kernel waits for a reply, and than the gaps in a distant ship's deliveries.
+const QUIET_AFTER: Duration = Duration::from_millis(150);
 
 pub struct Link {
     pub stream: Stream,
@@ -34,6 +39,8 @@ pub struct Link {
     pub at_odds_since: Option<Moment>,
     /// Whether the last packet was empty, which announces a [`Control`].
     pub expects_control: bool,
+    /// When it was last read, unless it has since been found quiet.
+    read_at: Option<Moment>,
     /// The start of a packet whose end has yet to arrive.
     partial: Vec<u8>,
 }
@@ -70,6 +77,7 @@ impl Link {
             greeting: None,
             at_odds_since: None,
             expects_control: false,
+            read_at: None,
             partial: Vec::new(),
         })
     }
@@ -96,8 +104,19 @@ impl Link {
         matches!(self.stage, Stage::Opening { dialled, .. } if dialled == Some(id))
     }
 
+    /// What comes on a quiet link is a question, and the answer can carry TCP's acknowledgement. The kernel
+    /// forgets that whenever this end has asked, since it doesn't reply to the answer.
+    pub fn prepare_for_question(&mut self, now: Moment) {
+        if self.read_at.take_if(|then| now - *then >= QUIET_AFTER).is_some()
+            && !meridian_world::trial_off("acks")
+        {
+            self.stream.expect_to_reply();
+        }
+    }
+
     /// Reads once, and returns the packets that this completes.
-    pub fn receive(&mut self, buffer: &mut Buffer) -> Result<Vec<Bytes>, Ended> {
+    pub fn receive(&mut self, now: Moment, buffer: &mut Buffer) -> Result<Vec<Bytes>, Ended> {
+        self.read_at = Some(now);
         let bytes = self
             .stream
             .read(buffer)
@@ -166,5 +185,30 @@ impl Batch {
     pub fn parts(&self) -> Vec<IoSlice<'_>> {
         let parts = self.packets.iter().flat_map(|(length, packet)| [&length[..], &packet[..]]);
         parts.map(IoSlice::new).collect()
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use meridian_socket::Authority;
+    use socket2::SockRef;
+
+    use super::*;
+
+    #[test]
+    fn a_link_that_has_fallen_quiet_has_its_next_acknowledgement_wait_for_the_answer() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let tcp = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        tcp.set_nonblocking(true).unwrap();
+        let (tls, _) = Authority::derive(&[1; 32], "peers").unwrap().mutual().unwrap();
+        let (own, tls) = (tcp.try_clone().unwrap(), TlsChannel::accept(&tls).unwrap());
+        let stage = Stage::Open(ServerId(1));
+        let mut link = Link::new(TcpStream::from_std(own), tls, stage, &[]).unwrap();
+        link.receive(Moment(0), &mut Buffer::default()).unwrap();
+        let acknowledges_at_once = [timing::TICK, QUIET_AFTER].map(|quiet| {
+            link.prepare_for_question(Moment(0) + quiet);
+            SockRef::from(&tcp).tcp_quickack().unwrap()
+        });
+        assert_eq!(acknowledges_at_once, [true, false]);
     }
 }

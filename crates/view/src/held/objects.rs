@@ -4,6 +4,8 @@
 //! from one view to the next. A front only copies these bytes. The views pack and read them on their
 //! worker threads.
 
+use std::cmp::Ordering;
+
 use bytes::Bytes;
 use meridian_feed::Observation;
 use meridian_protocol::frame::Carry;
@@ -56,6 +58,20 @@ impl HeldObjects {
     /// Each id, with what is known of it.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (ObjectId, Known)> {
         self.ids().enumerate().map(|(position, id)| (id, self.known(position)))
+    }
+
+    /// What is known of an object, if it is held.
+    pub fn get(&self, id: ObjectId) -> Option<Known> {
+        let mut positions = 0..self.len();
+        while !positions.is_empty() {
+            let middle = positions.start.midpoint(positions.end);
+            match self.number(middle, 0).cmp(&id.0) {
+                Ordering::Less => positions.start = middle + 1,
+                Ordering::Greater => positions.end = middle,
+                Ordering::Equal => return Some(self.known(middle)),
+            }
+        }
+        None
     }
 
     /// What is known of the object at this position. Any bytes give a pose that is safe to judge.
@@ -223,6 +239,9 @@ mod tests {
             objects in btree_map(number().prop_map(ObjectId), known(), 0..8),
         ) {
             let packed = HeldObjects::from_iter(objects.clone().into_iter().rev());
+            for id in objects.keys().flat_map(|it| [*it, ObjectId(it.0 ^ 1)]) {
+                assert_eq!(packed.get(id), objects.get(&id).copied());
+            }
             assert!(packed.is_sound() && packed.iter().eq(objects));
         }
     }

@@ -1,4 +1,7 @@
 //! Counts the packets between servers as a network would see them, with TCP's own acknowledgements.
+//!
+//! Linux acknowledges at once, unless it expects a reply that can carry the acknowledgement. It expects one
+//! once a reply has been quick, and until one is late. It never leaves two packets unacknowledged.
 
 use std::time::Duration;
 
@@ -6,37 +9,86 @@ use meridian_world::{HashMap, Moment};
 
 use super::network::Lane;
 
-/// Linux sends a bare acknowledgement if it has had no data for one to ride on for this long.
+/// Linux waits so long for a reply.
 const DELAYED_ACK: Duration = Duration::from_millis(40);
+/// By the time that a link has been quiet for so long, its server has told Linux to expect a reply again.
+const QUIET: Duration = Duration::from_millis(400);
 
-/// Its counts are by lane.
 #[derive(Default)]
 pub(super) struct PacketMeter {
-    pub packets: [u64; 2],
-    pub bare_acks: [u64; 2],
-    /// By sender, receiver and lane: when the oldest packet that is not yet acknowledged left.
-    unacknowledged: HashMap<[usize; 3], Moment>,
+    /// By server, peer and lane.
+    ends: HashMap<[usize; 3], End>,
+}
+
+/// What was sent on some links.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Sent {
+    pub packets: u64,
+    pub bare_acks: u64,
+}
+
+/// One end of a connection.
+#[derive(Default)]
+struct End {
+    sent: Sent,
+    received_at: Option<Moment>,
+    expects_reply: bool,
+    owes_ack: bool,
 }
 
 impl PacketMeter {
     pub fn count(&mut self, now: Moment, sender: usize, receiver: usize, lane: Lane) {
-        let lane = lane as usize;
-        let is_overdue = |since: Moment| now - since >= DELAYED_ACK;
-        let answered = self.unacknowledged.remove(&[receiver, sender, lane]);
-        self.packets[lane] += 1;
-        self.bare_acks[lane] += u64::from(answered.is_some_and(is_overdue));
-        let oldest = self.unacknowledged.entry([sender, receiver, lane]).or_insert(now);
-        if is_overdue(*oldest) {
-            *oldest = now;
-            self.bare_acks[lane] += 1;
-        }
+        self.ends.entry([sender, receiver, lane as usize]).or_default().send(now);
+        self.ends.entry([receiver, sender, lane as usize]).or_default().receive(now);
     }
 
-    /// Counts the acknowledgements that have been sent by `now` on links that have been silent since.
-    pub fn finish(mut self, now: Moment) -> Self {
-        for ([.., lane], since) in self.unacknowledged.drain() {
-            self.bare_acks[lane] += u64::from(now - since >= DELAYED_ACK);
-        }
-        self
+    /// What each server has sent to each peer by `now`, on each lane.
+    pub fn finish(self, now: Moment) -> impl Iterator<Item = ([usize; 3], Sent)> {
+        self.ends.into_iter().map(move |(link, mut end)| {
+            end.pass_time(now);
+            (link, end.sent)
+        })
     }
+}
+
+impl End {
+    fn send(&mut self, now: Moment) {
+        self.pass_time(now);
+        self.expects_reply |= self.received_at.is_some_and(|then| now - then < DELAYED_ACK);
+        self.owes_ack = false;
+        self.sent.packets += 1;
+    }
+
+    fn receive(&mut self, now: Moment) {
+        self.pass_time(now);
+        self.owes_ack = self.expects_reply && !self.owes_ack;
+        self.sent.bare_acks += u64::from(!self.owes_ack);
+        self.received_at = Some(now);
+    }
+
+    fn pass_time(&mut self, now: Moment) {
+        let quiet = self.received_at.map_or(QUIET, |then| now - then);
+        if self.owes_ack && quiet >= DELAYED_ACK {
+            (self.owes_ack, self.expects_reply) = (false, false);
+            self.sent.bare_acks += 1;
+        }
+        self.expects_reply |= quiet >= QUIET && !meridian_world::trial_off("acks");
+    }
+}
+
+/// Each figure is what Linux sent over loopback, acknowledgements included.
+#[test]
+fn it_counts_as_linux_does() {
+    let packets = |period_ms: u64, senders: &[usize]| {
+        let mut meter = PacketMeter::default();
+        for round in 0..100 {
+            for (&sender, ms) in senders.iter().zip((0..).step_by(4)) {
+                let now = Moment(1000 * (round * period_ms + ms));
+                meter.count(now, sender, 1 - sender, Lane::Hosts);
+            }
+        }
+        meter.finish(Moment(100_000_000)).map(|(_, it)| it.packets + it.bare_acks).sum::<u64>()
+    };
+    assert_eq!([packets(100, &[0]), packets(20, &[0]), packets(450, &[0, 1])], [200, 150, 300]);
+    assert_eq!([packets(20, &[0, 0, 1]), packets(20, &[0, 0, 1, 1])], [401, 600]);
 }

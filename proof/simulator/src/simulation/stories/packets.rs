@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use meridian_workloads::{Kind, Recipe, Track, Workload};
 
 use super::*;
-use crate::simulation::packet_meter::PacketMeter;
+use crate::simulation::network::Lane;
 
 /// By then all have logged in, and their connections have followed their views.
 const COUNTED_FROM_MS: u32 = 3000;
@@ -57,6 +57,23 @@ fn skeleton((side, scale): (u32, f64), until_ms: u32) -> Scenario {
     city
 }
 
+/// What the ends of a link are to each other, given each region's copies.
+fn kin([one, other, lane]: [usize; 3], city: &Scenario, copies: &[Vec<usize>]) -> &'static str {
+    let land = city.world.land;
+    let regions = |server| land.regions().filter(move |it| copies[it.index()][0] == server);
+    let follows = |owner, server| regions(owner).any(|it| copies[it.index()].contains(&server));
+    let gap = |a| regions(other).map(|b| land.area_of(a).gap_squared(land.area_of(b))).min();
+    if lane == Lane::Fronts as usize {
+        "fronts"
+    } else if follows(one, other) || follows(other, one) {
+        "partners"
+    } else if regions(one).filter_map(gap).any(|it| it < u64::from(land.region_side_mm).pow(2)) {
+        "neighbours"
+    } else {
+        "distant"
+    }
+}
+
 /// Prints what a server sends in a second, and returns its packets in and out.
 fn packets_a_second(side: u32, seconds: u32) -> u64 {
     packets_at_scale((side, 1.0), seconds)
@@ -81,13 +98,14 @@ fn packets_at_scale((side, scale): (u32, f64), seconds: u32) -> u64 {
     });
     let rate = |count: u64| count / u64::from(seconds) / city.machines.len() as u64;
     let kinds = Vec::from_iter(after.iter().map(|(kind, sum)| (kind, rate(sum - before[kind]))));
-    let PacketMeter { packets, bare_acks, .. } =
-        simulation.network.meter.take().unwrap().finish(city.quiet);
-    let in_and_out = 2 * rate(packets.iter().chain(&bare_acks).sum());
-    let [packets, bare_acks] = [packets, bare_acks].map(|by_lane| by_lane.map(rate));
-    println!(
-        "side {side}: {in_and_out}; hosts and fronts send {packets:?}, and {bare_acks:?} bare acknowledgements; {kinds:?}"
-    );
+    let (mut by_kin, placement) = (BTreeMap::<_, [u64; 2]>::new(), city.placement());
+    for (link, sent) in simulation.network.meter.take().unwrap().finish(city.quiet) {
+        let sums = by_kin.entry(kin(link, &city, &placement)).or_default();
+        *sums = [sums[0] + sent.packets, sums[1] + sent.bare_acks];
+    }
+    let in_and_out = 2 * rate(by_kin.values().flatten().sum());
+    let by_kin = Vec::from_iter(by_kin.into_iter().map(|(kin, sums)| (kin, sums.map(rate))));
+    println!("side {side}: {in_and_out}; packets and bare acknowledgements {by_kin:?}; {kinds:?}");
     let verdict = simulation.finish();
     assert_kept(&verdict.history.unwrap(), &verdict.complaints, "the skeleton");
     in_and_out

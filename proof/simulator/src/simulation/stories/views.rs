@@ -234,6 +234,10 @@ fn the_first_frame_after_a_teleport_has_what_stands_beside_the_avatar() {
 /// How long the first frame after a teleport to so many `posts` takes, and whether it has a distant tower. The tower's
 /// server is so many milliseconds away.
 fn teleport_beside_a_tower(posts: usize, delay_ms: u64) -> (u64, bool) {
+    teleport_beside_a_tower_of(25_000, posts, delay_ms)
+}
+
+fn teleport_beside_a_tower_of(size_mm: u32, posts: usize, delay_ms: u64) -> (u64, bool) {
     let mut scenario = Scenario { most_fsync_us: 2000, ..Scenario::strip(12, 12, 0) };
     let (squares, distant) = ([0, 11].map(RegionId), RegionId(7));
     let [avatar, post] = squares.map(|it| scenario.ids_of(it).next().unwrap());
@@ -241,7 +245,7 @@ fn teleport_beside_a_tower(posts: usize, delay_ms: u64) -> (u64, bool) {
     let [here, there] = squares.map(|it| spot(it, 0));
     let (mut builder, mut ada) = (Role::default(), Role::viewer(OPENING, avatar, here));
     scenario.ids_of(squares[1]).take(posts).for_each(|id| builder.create(OPENING, id, there, 500));
-    builder.create(OPENING, tower, spot(distant, 0), 25_000);
+    builder.create(OPENING, tower, spot(distant, 0), size_mm);
     builder.create(OPENING, clock, here, 500);
     (50..150).for_each(|it| builder.move_to(after_opening(20 * it), clock, here));
     ada.move_to(after_opening(2000), avatar, there);
@@ -263,6 +267,14 @@ fn teleport_beside_a_tower(posts: usize, delay_ms: u64) -> (u64, bool) {
 fn a_teleport_into_a_busy_place_does_not_wait_for_the_slow_server_of_a_distant_tower() {
     let [usually, beside_slow] = [0, 80].map(|delay_ms| teleport_beside_a_tower(250, delay_ms).0);
     assert!(beside_slow <= usually + 10, "{beside_slow} ms, and usually {usually}");
+}
+
+/// It is seen from the edge of the region, so the mirror has it, and not from the middle.
+#[test]
+fn a_teleport_does_not_ask_after_a_tower_that_it_cannot_see() {
+    let size_mm = (4 * SIDE_MM - SIDE_MM / 2) / 50 + 1;
+    let [usually, beside_slow] = [0, 80].map(|ms| teleport_beside_a_tower_of(size_mm, 150, ms));
+    assert!(beside_slow.0 <= usually.0 + 10 && !beside_slow.1, "{beside_slow:?}, and {usually:?}");
 }
 
 #[test]
