@@ -3,6 +3,9 @@
 use meridian_world::Change;
 use smallvec::SmallVec;
 
+/// A client that has had room for more is a busy one, and will need that again.
+const FEW: usize = 64;
+
 /// A list in rising order. An answer leaves a gap, and gaps are closed once they are half of it.
 ///
 /// Answers come nearly in order, so this does without a tree's searching and shifting.
@@ -44,6 +47,13 @@ impl Unanswered {
         if self.slots.len() >= 2 * self.len {
             self.slots.retain(|(_, change)| change.is_some());
             self.oldest = 0;
+            // One slow answer must not leave a player's changes in memory of their own for good.
+            if self.slots.len() <= 1
+                && self.slots.capacity() <= FEW
+                && !meridian_world::trial_off("inline")
+            {
+                self.slots.shrink_to_fit();
+            }
         }
         self.oldest += self.slots[self.oldest..].iter().take_while(|slot| slot.1.is_none()).count();
         Some(change)

@@ -325,7 +325,8 @@ impl Clients {
                 for some in all.chunks_mut(LOOKAHEAD) {
                     front.prefetch(&self.ids(some.iter().map(|read| read.key)));
                     for read in some {
-                        keys.extend(self.pass_on(now, front, reads, read).then_some(read.key));
+                        let goes_on = self.pass_on(now, front, reads, read);
+                        keys.extend((goes_on && read.has_more).then_some(read.key));
                     }
                 }
                 reads.all = all;
@@ -399,7 +400,7 @@ impl Clients {
             check(front, message.len())?;
             front.handle_message(now, id, message);
         }
-        check(front, self.sockets.get_mut(read.key).map_or(0, |it| it.announced_bytes()))
+        check(front, read.announced_bytes)
     }
 
     /// Gives a client to the front, unless the front has it already.

@@ -10,13 +10,14 @@ mod end;
 mod framing;
 #[cfg(test)]
 mod fuzz;
+mod key_places;
 mod origins;
 mod socket;
 mod stream;
 mod tls;
 mod upgrade;
 
-pub use channel::TlsChannel;
+pub use channel::{Channel, TlsChannel};
 pub use framing::Inbox;
 pub use origins::{Origins, is_local_host};
 pub use socket::Socket;

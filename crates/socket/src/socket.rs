@@ -17,7 +17,7 @@ use tungstenite::{
 };
 
 use crate::{
-    ClientTls, Ended, Inbox, Origins, ServerTls, Stream, TlsChannel,
+    Channel, ClientTls, Ended, Inbox, Origins, ServerTls, Stream, TlsChannel,
     framing::{Decoder, apply_mask},
     upgrade::Upgrade,
 };
@@ -37,8 +37,8 @@ const MOST_JOINED_BYTES: usize = 1 << 10;
 const BYTES_A_MESSAGE: usize = 8 << 10;
 
 /// A WebSocket. Dropping it closes the connection.
-pub struct Socket {
-    stream: Stream,
+pub struct Socket<C = TlsChannel> {
+    stream: Stream<C>,
     upgrade: Option<Box<Upgrade>>,
     decoder: Decoder,
     is_closed: bool,
@@ -58,7 +58,19 @@ impl Socket {
         Self::connect_with(url, tls, TcpStream::connect)
     }
 
-    /// The same, over the connection that `dial` begins to the URL's address.
+    /// A hint that it will soon receive. The socket itself should be in the cache by now.
+    pub fn prefetch_for_receiving(&self) {
+        self.stream.keys().opening.prefetch();
+    }
+
+    /// The same for sending.
+    pub fn prefetch_for_sending(&self) {
+        self.stream.keys().sealing.prefetch();
+    }
+}
+
+impl<C: Channel + From<TlsChannel>> Socket<C> {
+    /// The same as [`Socket::connect`], over the connection that `dial` begins to the URL's address.
     pub fn connect_with(
         url: &str,
         tls: Option<&ClientTls>,
@@ -70,7 +82,7 @@ impl Socket {
         let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
         let (tls, usual_port) = match (uri.scheme_str(), tls) {
             (Some("ws"), _) => (None, 80),
-            (Some("wss"), Some(tls)) => (Some(TlsChannel::connect(tls, host)?), 443),
+            (Some("wss"), Some(tls)) => (Some(TlsChannel::connect(tls, host)?.into()), 443),
             (Some("wss"), None) => return Err(invalid("needs a certificate to trust")),
             _ => return Err(invalid("must begin with ws:// or wss://")),
         };
@@ -81,7 +93,7 @@ impl Socket {
         Ok(Self::new(stream, upgrade, Decoder::new(false, CLIENT_LIMIT_BYTES)))
     }
 
-    fn new(stream: Stream, upgrade: Upgrade, decoder: Decoder) -> Self {
+    fn new(stream: Stream<C>, upgrade: Upgrade, decoder: Decoder) -> Self {
         Self {
             stream,
             upgrade: Some(Box::new(upgrade)),

@@ -11,7 +11,7 @@ use meridian_index::prefetch;
 use mio::{Interest, Registry, Token, event::Event, net::TcpStream};
 use socket2::SockRef;
 
-use crate::{Ended, TlsChannel, channel::RECORD_BYTES};
+use crate::{Channel, Ended, TlsChannel, channel::RECORD_BYTES, key_places::KeyPlaces};
 
 const READ_BYTES: usize = 128 << 10;
 /// A read under TLS may also complete a record that an earlier one began.
@@ -34,18 +34,18 @@ impl Buffer {
 }
 
 /// A TCP connection, perhaps under TLS.
-pub struct Stream {
+pub struct Stream<C = TlsChannel> {
     wire: Wire,
-    tls: Option<TlsChannel>,
+    tls: Option<C>,
     /// Whether the kernel has more.
     is_readable: bool,
     /// The end of the stream is waiting behind whatever is unread.
     is_ending: bool,
 }
 
-impl Stream {
+impl<C: Channel> Stream<C> {
     /// Wraps a connection that was just accepted, or is still being made.
-    pub fn new(tcp: TcpStream, mut tls: Option<TlsChannel>) -> io::Result<Self> {
+    pub fn new(tcp: TcpStream, mut tls: Option<C>) -> io::Result<Self> {
         tcp.set_nodelay(true)?;
         let mut wire = Wire { tcp, unsent: BytesMut::new(), is_writable: false, failure: None };
         if let Some(tls) = &mut tls {
@@ -90,12 +90,12 @@ impl Stream {
 
     /// Whether a caller has hung up before its TLS handshake began, which would be wasted.
     fn is_abandoned(&self) -> bool {
-        self.is_ending && self.tls.as_ref().is_some_and(TlsChannel::awaits_hello)
+        self.is_ending && self.tls.as_ref().is_some_and(C::awaits_hello)
     }
 
     /// Reads once. The bytes may be none.
     pub fn read<'b>(&mut self, buffer: &'b mut Buffer) -> Result<&'b mut [u8], Ended> {
-        if self.is_abandoned() || self.tls.as_ref().is_some_and(TlsChannel::has_heard_goodbye) {
+        if self.is_abandoned() || self.tls.as_ref().is_some_and(C::has_heard_goodbye) {
             return Err(Ended::Closed);
         }
         let (data, records) = buffer.0.split_at_mut(DATA_BYTES);
@@ -114,7 +114,7 @@ impl Stream {
 
     /// How many short TLS records have been read since the last call.
     pub(crate) fn take_short_records(&mut self) -> usize {
-        self.tls.as_mut().map_or(0, TlsChannel::take_short_records)
+        self.tls.as_mut().map_or(0, C::take_short_records)
     }
 
     fn read_wire(&mut self, room: &mut [u8]) -> Result<usize, Ended> {
@@ -182,6 +182,12 @@ impl Stream {
             // It fails only if the connection has already ended.
             _ = self.wire.tcp.shutdown(Shutdown::Write);
         }
+    }
+}
+
+impl Stream {
+    pub(crate) fn keys(&self) -> KeyPlaces {
+        self.tls.as_ref().map(|it| it.keys).unwrap_or_default()
     }
 }
 

@@ -8,7 +8,7 @@ use tungstenite::{
     http::{StatusCode, Uri, header::SEC_WEBSOCKET_ACCEPT},
 };
 
-use crate::{Ended, Origins, Stream};
+use crate::{Channel, Ended, Origins, Stream};
 
 const MAX_HEAD_BYTES: usize = 16 << 10;
 
@@ -26,7 +26,7 @@ pub(crate) struct Upgrade {
 
 impl Upgrade {
     /// Begins a client's side.
-    pub fn request(url: Uri, stream: &mut Stream) -> io::Result<Self> {
+    pub fn request(url: Uri, stream: &mut Stream<impl Channel>) -> io::Result<Self> {
         let request = url.into_client_request().and_then(client::generate_request);
         let (request, key) = request.map_err(io::Error::other)?;
         stream.send(&[IoSlice::new(&request)]);
@@ -37,7 +37,7 @@ impl Upgrade {
     pub fn handle_bytes(
         &mut self,
         bytes: &[u8],
-        stream: &mut Stream,
+        stream: &mut Stream<impl Channel>,
     ) -> Result<Option<Vec<u8>>, Ended> {
         self.received.extend_from_slice(bytes);
         let head_bytes = match &self.accept_key {
@@ -96,7 +96,7 @@ impl From<tungstenite::Error> for Refusal {
 }
 
 impl Refusal {
-    fn send(self, stream: &mut Stream) -> Ended {
+    fn send(self, stream: &mut Stream<impl Channel>) -> Ended {
         let Self(status, why) = self;
         let response = format!(
             "HTTP/1.1 {status}\r\nContent-Type: text/plain\r\nContent-Length: {}\r\n\

@@ -7,7 +7,7 @@ use meridian_socket::{ClientTls, Inbox, Socket};
 use meridian_world::HashMap;
 use mio::{Events, Poll, Registry, Token};
 
-use super::by_line::ByLine;
+use super::{by_line::ByLine, records::Records};
 use crate::{narrow_links::NarrowLinks, rig::Crossing};
 
 /// As many as a process may have sockets, so that one round of reading leaves none waiting.
@@ -71,14 +71,14 @@ impl News<'_> {
 struct Line {
     url: String,
     /// None until it is dialled.
-    socket: Option<Socket>,
+    socket: Option<Socket<Records>>,
     is_distant: bool,
     /// Its socket isn't told that it can write, and so sends nothing.
     is_held: bool,
 }
 
 impl Line {
-    fn take(&mut self, socket: Socket, registry: &Registry, id: LineId) -> io::Result<()> {
+    fn take(&mut self, socket: Socket<Records>, registry: &Registry, id: LineId) -> io::Result<()> {
         let socket = self.socket.insert(socket);
         if self.is_distant {
             socket.leave_pings();
@@ -117,7 +117,7 @@ impl Lines {
             poll: Poll::new()?,
             events: Events::with_capacity(EVENTS_A_POLL),
             inbox: Inbox::default(),
-            tls: trusted_pem.map(|pem| ClientTls::from_pem(pem.as_bytes())).transpose()?,
+            tls: trusted_pem.map(Records::trusting).transpose()?,
             narrow_links: NarrowLinks::default(),
             lines: ByLine::default(),
             ready: Vec::new(),

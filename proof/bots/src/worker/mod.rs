@@ -7,6 +7,7 @@ mod by_line;
 mod eyes;
 mod lines;
 mod network;
+mod records;
 mod tape;
 
 use std::{fs, io::Read, net::UdpSocket, ops::Range, path::Path, thread, time::Duration};
