@@ -18,6 +18,7 @@ mod presence;
 mod round_trip;
 mod seating;
 mod server_set;
+mod stream;
 mod supply;
 
 pub use comparison::{Condition, Waiting};

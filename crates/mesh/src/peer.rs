@@ -12,16 +12,17 @@
 //! A host that has stopped answering isn't reading either. If it is short of CPU, each packet that piles
 //! up makes its next turn longer still. So all that it is sent is gathered into ever fewer packets.
 
-use std::{mem, ops::Range, time::Duration};
+use std::{mem, time::Duration};
 
 use meridian_world::{Moment, ServerId, Stamp, timing};
 
 use crate::{
-    Arrival, DuplicateFilter, Envelope, Payload, Presence,
+    Arrival, DuplicateFilter, Envelope, PacketKind, Payload, Presence,
     backlog::{Backlog, Reception},
     detector::{Detector, Liveness},
     packet::{Beat, Header},
     round_trip::RoundTrip,
+    stream::{self, Stream},
 };
 
 /// A loss is reported for this long, since what is sent again may be lost too.
@@ -29,12 +30,8 @@ const LOSS_MEMORY: Duration = timing::HEARTBEAT.saturating_mul(3);
 /// Messages for a host that isn't answering wait for up to one part in so many of its silence, and no longer than this.
 const SILENCE_PER_HOLD: u32 = 3;
 const LONGEST_HOLD: Duration = Duration::from_millis(400);
-/// Envelopes with messages are a sparse stream once so many in a row have been about a viewer's tick apart.
-const STREAM_LENGTH: u8 = 3;
-const STREAM_GAP: Range<Duration> = timing::PARTNER_HEARTBEAT.saturating_add(timing::SLOT)
-    ..timing::TICK.saturating_add(timing::PARTNER_HEARTBEAT);
 /// An envelope that promises another is followed by one within this time, if only by a question.
-const PROMISE: Duration = STREAM_GAP.end;
+const PROMISE: Duration = stream::GAP.end;
 /// The addressee allows for a late tick, and for the way.
 const PROMISE_PATIENCE: Duration = PROMISE.saturating_add(timing::PARTNER_HEARTBEAT);
 /// Ticks are not exactly a step apart, and what is due just after one must not wait for the next.
@@ -68,8 +65,7 @@ pub(crate) struct Peer<M> {
     outbox: Vec<M>,
     /// When it was last sent a message that couldn't wait, by the steady clock.
     pressed_at: Option<Moment>,
-    /// When the last envelope with messages left, by the steady clock, and how many in a row were of a sparse stream.
-    stream: (Moment, u8),
+    stream: Stream,
     /// When an envelope last asked for an answer, and whether messages have left since whose loss would not yet show.
     asked_at: Moment,
     has_unasked_messages: bool,
@@ -115,7 +111,7 @@ impl<M: Payload> Peer<M> {
             duplicates: DuplicateFilter::default(),
             outbox: Vec::new(),
             pressed_at: None,
-            stream: (Moment(0), 0),
+            stream: Stream::default(),
             asked_at: Moment(0),
             has_unasked_messages: false,
             has_promised: false,
@@ -208,7 +204,7 @@ impl<M: Payload> Peer<M> {
         let has_passed = |then: Moment| now - then + TICK_SLACK >= timing::PARTNER_HEARTBEAT;
         let has_stream_ended = match self.has_promised {
             true => now - self.sent_at + TICK_SLACK >= PROMISE,
-            false => now - self.asked_at >= timing::STREAM_QUESTION + STREAM_GAP.end,
+            false => now - self.asked_at >= timing::STREAM_QUESTION + stream::GAP.end,
         };
         self.has_question
             || (self.has_unasked_messages && has_stream_ended)
@@ -237,14 +233,15 @@ impl<M: Payload> Peer<M> {
         !self.is_gone() && self.unanswered.is_some_and(is_late)
     }
 
-    /// An envelope with messages leaves. Returns whether it is of a sparse stream, and needn't ask for an answer.
-    fn extend_stream(&mut self, now: Clocks, question_period: Duration) -> bool {
-        let (last, length) = self.stream;
-        let length =
-            if STREAM_GAP.contains(&(now.steady - last)) { length.saturating_add(1) } else { 1 };
-        self.stream = (now.steady, length);
-        length >= STREAM_LENGTH
-            && now.attentive - self.asked_at < question_period
+    /// An envelope with `messages` leaves. Returns whether it is of a sparse stream, and needn't ask for an answer.
+    fn extend_stream(&mut self, now: Clocks, messages: &[M], may_promise: bool) -> bool {
+        let is_of_feed = |it: &M| matches!(it.kind(), PacketKind::Feed | PacketKind::FeedRequest);
+        let question_period =
+            if may_promise { timing::WATCHED_STREAM_QUESTION } else { timing::STREAM_QUESTION };
+        self.stream.extend(
+            now.steady,
+            may_promise && !meridian_world::trial_off("gaps") && messages.iter().all(is_of_feed),
+        ) && now.attentive - self.asked_at < question_period
             && self.unanswered.is_none()
             && !self.is_lossy(now.attentive)
     }
@@ -263,9 +260,7 @@ impl<M: Payload> Peer<M> {
         let is_awaited = mem::take(&mut self.awaits_next_envelope);
         self.has_unasked_messages =
             !is_awaited && (self.has_unasked_messages || !messages.is_empty());
-        let question_period =
-            if may_promise { timing::WATCHED_STREAM_QUESTION } else { timing::STREAM_QUESTION };
-        let is_of_stream = !messages.is_empty() && self.extend_stream(now, question_period);
+        let is_of_stream = !messages.is_empty() && self.extend_stream(now, &messages, may_promise);
         let wants_answer = has_question
             || (self.has_unasked_messages && !is_of_stream)
             || self.is_watched()

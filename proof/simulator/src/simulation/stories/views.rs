@@ -272,7 +272,7 @@ fn a_teleport_into_a_busy_place_does_not_wait_for_the_slow_server_of_a_distant_t
 /// It is seen from the edge of the region, so the mirror has it, and not from the middle.
 #[test]
 fn a_teleport_does_not_ask_after_a_tower_that_it_cannot_see() {
-    let size_mm = (4 * SIDE_MM - SIDE_MM / 2) / 50 + 1;
+    let size_mm = (4 * super::SIDE_MM - super::SIDE_MM / 2) / 50 + 1;
     let [usually, beside_slow] = [0, 80].map(|ms| teleport_beside_a_tower_of(size_mm, 150, ms));
     assert!(beside_slow.0 <= usually.0 + 10 && !beside_slow.1, "{beside_slow:?}, and {usually:?}");
 }
