@@ -24,7 +24,7 @@ impl Timestamps {
         self.0.push((next_unsent, Timestamp::from_slice(timestamp)));
         let outdated = self.0[1..].iter().take_while(|(first, _)| *first <= oldest).count();
         self.0.drain(..outdated);
-        if self.0.len() < self.0.inline_size() && !meridian_world::trial_off("inline") {
+        if self.0.len() < self.0.inline_size() {
             self.0.shrink_to_fit();
         }
     }

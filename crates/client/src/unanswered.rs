@@ -48,10 +48,7 @@ impl Unanswered {
             self.slots.retain(|(_, change)| change.is_some());
             self.oldest = 0;
             // One slow answer must not leave a player's changes in memory of their own for good.
-            if self.slots.len() <= 1
-                && self.slots.capacity() <= FEW
-                && !meridian_world::trial_off("inline")
-            {
+            if self.slots.len() <= 1 && self.slots.capacity() <= FEW {
                 self.slots.shrink_to_fit();
             }
         }
@@ -84,6 +81,15 @@ mod tests {
     use rand::{RngExt, SeedableRng, rngs::StdRng};
 
     use super::*;
+
+    #[test]
+    fn a_player_that_was_once_kept_waiting_has_its_changes_in_place_again() {
+        let mut list = Unanswered::default();
+        let change = Change { id: ObjectId(1), edit: Edit::Delete, expected: None };
+        let sequences = [(); 5].map(|()| list.push(change.clone()));
+        assert!(list.slots.spilled());
+        assert!(sequences.iter().all(|&it| list.remove(it).is_some()) && !list.slots.spilled());
+    }
 
     #[test]
     fn it_agrees_with_a_map_and_a_change_that_is_never_answered_keeps_no_gaps_open() {

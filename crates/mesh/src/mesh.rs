@@ -413,7 +413,7 @@ impl<M: Payload> Mesh<M> {
                 continue;
             }
             self.try_next_relay(to);
-            let is_aloof = self.is_aloof() && !meridian_world::trial_off("streams");
+            let is_aloof = self.is_aloof();
             let peer = self.peers.get_mut(&to).expect("it is a peer");
             // A host that is behind would break its promises, or be too late to notice that.
             let may_promise =

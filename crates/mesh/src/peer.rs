@@ -238,10 +238,8 @@ impl<M: Payload> Peer<M> {
         let is_of_feed = |it: &M| matches!(it.kind(), PacketKind::Feed | PacketKind::FeedRequest);
         let question_period =
             if may_promise { timing::WATCHED_STREAM_QUESTION } else { timing::STREAM_QUESTION };
-        self.stream.extend(
-            now.steady,
-            may_promise && !meridian_world::trial_off("gaps") && messages.iter().all(is_of_feed),
-        ) && now.attentive - self.asked_at < question_period
+        self.stream.extend(now.steady, may_promise && messages.iter().all(is_of_feed))
+            && now.attentive - self.asked_at < question_period
             && self.unanswered.is_none()
             && !self.is_lossy(now.attentive)
     }

@@ -71,7 +71,7 @@ pub struct Read {
     pub has_a_part: bool,
     /// The least length of that message.
     pub announced_bytes: usize,
-    /// Whether the socket has more to read.
+    /// Whether the socket has more to read. It will have left the cache by the time that anyone could ask it.
     pub has_more: bool,
     pub ended: Option<Ended>,
     messages: Range<usize>,
@@ -121,12 +121,8 @@ impl Sockets {
             &mut self.readers,
             |_| SOCKETS_AT_A_TIME,
             |reader, sockets| {
-                let fetch = |socket: &Socket, _: &_| {
-                    if !meridian_world::trial_off("keys") {
-                        socket.prefetch_for_receiving()
-                    }
-                };
-                serve_in_turn(sockets, fetch, |socket, key| reader.read(*key, socket));
+                let fetch = |(socket, _): &(&mut Socket, _)| prefetch::<Socket>(socket);
+                one_ahead(sockets, fetch, |(socket, key)| reader.read(*key, socket));
             },
         );
         self.readers.iter_mut().map(|it| mem::take(&mut it.reads)).collect()
@@ -163,15 +159,13 @@ impl Sockets {
             &mut self.joined,
             |_| SOCKETS_AT_A_TIME * usize::from(has_time()),
             |joined, sockets| {
-                let fetch = |socket: &Socket, run: &Option<&[Outgoing]>| {
-                    if !meridian_world::trial_off("keys") {
-                        socket.prefetch_for_sending()
-                    };
+                let fetch = |(socket, run): &(&mut Socket, Option<&[Outgoing]>)| {
+                    prefetch::<Socket>(socket);
                     for Outgoing { frame, .. } in run.unwrap_or_default() {
                         prefetch(&frame[..frame.len().min(PREFETCHED_FRAME_BYTES)]);
                     }
                 };
-                serve_in_turn(sockets, fetch, |socket, run| {
+                one_ahead(sockets, fetch, |(socket, run)| {
                     send(socket, run.take().unwrap_or_default(), notices, joined);
                 });
             },
@@ -211,19 +205,12 @@ impl Reader {
     }
 }
 
-/// Has each socket fetched into the cache two system calls ahead, and what it points to one ahead.
-fn serve_in_turn<T>(
-    sockets: &mut [(&mut Socket, T)],
-    fetch: impl Fn(&Socket, &T),
-    mut serve: impl FnMut(&mut Socket, &mut T),
-) {
-    sockets.iter().take(2).for_each(|(socket, _)| prefetch::<Socket>(socket));
-    sockets.first().inspect(|(socket, work)| fetch(socket, work));
-    for at in 0..sockets.len() {
-        sockets.get(at + 1).inspect(|(socket, work)| fetch(socket, work));
-        sockets.get(at + 2).inspect(|(socket, _)| prefetch::<Socket>(socket));
-        let (socket, work) = &mut sockets[at];
-        serve(socket, work);
+/// Has each item fetched into the cache during the system call for the one before.
+fn one_ahead<T>(items: &mut [T], fetch: impl Fn(&T), mut serve: impl FnMut(&mut T)) {
+    items.first().inspect(|first| fetch(first));
+    for at in 0..items.len() {
+        items.get(at + 1).inspect(|next| fetch(next));
+        serve(&mut items[at]);
     }
 }
 

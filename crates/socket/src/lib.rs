@@ -10,7 +10,6 @@ mod end;
 mod framing;
 #[cfg(test)]
 mod fuzz;
-mod key_places;
 mod origins;
 mod socket;
 mod stream;

@@ -57,16 +57,6 @@ impl Socket {
     pub fn connect(url: &str, tls: Option<&ClientTls>) -> io::Result<Self> {
         Self::connect_with(url, tls, TcpStream::connect)
     }
-
-    /// A hint that it will soon receive. The socket itself should be in the cache by now.
-    pub fn prefetch_for_receiving(&self) {
-        self.stream.keys().opening.prefetch();
-    }
-
-    /// The same for sending.
-    pub fn prefetch_for_sending(&self) {
-        self.stream.keys().sealing.prefetch();
-    }
 }
 
 impl<C: Channel + From<TlsChannel>> Socket<C> {

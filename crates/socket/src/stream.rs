@@ -11,7 +11,7 @@ use meridian_index::prefetch;
 use mio::{Interest, Registry, Token, event::Event, net::TcpStream};
 use socket2::SockRef;
 
-use crate::{Channel, Ended, TlsChannel, channel::RECORD_BYTES, key_places::KeyPlaces};
+use crate::{Channel, Ended, TlsChannel, channel::RECORD_BYTES};
 
 const READ_BYTES: usize = 128 << 10;
 /// A read under TLS may also complete a record that an earlier one began.
@@ -182,12 +182,6 @@ impl<C: Channel> Stream<C> {
             // It fails only if the connection has already ended.
             _ = self.wire.tcp.shutdown(Shutdown::Write);
         }
-    }
-}
-
-impl Stream {
-    pub(crate) fn keys(&self) -> KeyPlaces {
-        self.tls.as_ref().map(|it| it.keys).unwrap_or_default()
     }
 }
 

@@ -192,9 +192,6 @@ impl MirrorState {
             return Vec::new();
         }
         self.mirror.await_stamp_where(held.floor, |id| {
-            if meridian_world::trial_off("asks") {
-                return true;
-            }
             let Some(Observation { version, pose: Some(pose), .. }) = self.view.observe(id) else {
                 return true;
             };

@@ -131,6 +131,19 @@ fn a_stamp_that_is_awaited_everywhere_is_asked_of_the_regions_that_lag_and_have_
 }
 
 #[test]
+fn a_stamp_that_is_awaited_while_an_earlier_question_is_on_its_way_is_asked_after_the_answer() {
+    let mut stage = Stage::new();
+    stage.mirror.await_stamp(RegionId(0), Stamp(10));
+    assert_eq!(stage.questions_at(1), [(0, 10)]);
+    stage.mirror.await_stamp(RegionId(0), Stamp(20));
+    assert_eq!(stage.questions_at(2), []);
+    stage.tell(0, page(0, 10, Changes, &[]));
+    assert_eq!(stage.questions_at(3), [(0, 20)]);
+    stage.tell(0, page(0, 20, Changes, &[]));
+    assert_eq!(stage.questions_at(100), []);
+}
+
+#[test]
 fn a_deposed_owner_is_not_listened_to() {
     let mut stage = Stage::new();
     stage.tell(1, page(0, 9, SNAPSHOT, &[]));

@@ -107,9 +107,7 @@ impl Link {
     /// What comes on a quiet link is a question, and the answer can carry TCP's acknowledgement. The kernel
     /// forgets that whenever this end has asked, since it doesn't reply to the answer.
     pub fn prepare_for_question(&mut self, now: Moment) {
-        if self.read_at.take_if(|then| now - *then >= QUIET_AFTER).is_some()
-            && !meridian_world::trial_off("acks")
-        {
+        if self.read_at.take_if(|then| now - *then >= QUIET_AFTER).is_some() {
             self.stream.expect_to_reply();
         }
     }

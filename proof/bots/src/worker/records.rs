@@ -66,8 +66,7 @@ impl Records {
     fn take_keys(&mut self) -> Result<(), Error> {
         let Self::Rustls(channel) = self else { return Ok(()) };
         let suite = channel.resting_client().and_then(|it| it.negotiated_cipher_suite());
-        if !meridian_world::trial_off("records")
-            && suite.is_some_and(|it| it.suite() == CipherSuite::TLS13_AES_128_GCM_SHA256)
+        if suite.is_some_and(|it| it.suite() == CipherSuite::TLS13_AES_128_GCM_SHA256)
             && let Self::Rustls(channel) = mem::replace(self, Self::Over)
             && let Some(client) = channel.into_client()
         {

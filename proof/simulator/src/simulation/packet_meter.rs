@@ -72,7 +72,7 @@ impl End {
             (self.owes_ack, self.expects_reply) = (false, false);
             self.sent.bare_acks += 1;
         }
-        self.expects_reply |= quiet >= QUIET && !meridian_world::trial_off("acks");
+        self.expects_reply |= quiet >= QUIET;
     }
 }
 
