@@ -1414,3 +1414,8 @@ A model tester that had written none of these read the changes, and what c9aa277
 ## A secret with CRLF
 
 `the_directory_serves_only_those_who_hold_the_secret` wanted a copy of the secret with CRLF to be refused, which was H206. It now wants that copy to be let in. Another secret, and none, are refused as before. A second reader found it as strict, since the rule was changed on purpose.
+
+## The meter of packets
+
+The simulator's meter [left out most of TCP's bare acknowledgements](distant-servers.md#what-linux-acknowledges). The same run of `a_server_of_a_small_city_exchanges_few_packets`, with the same 627 packets of data, counts 1,666 where it counted 1,320.
+Its limit went from 1,500 to 1,850, which is 11% above that run, where it was 14%. The limits for 64 and 256 servers stay as they were.

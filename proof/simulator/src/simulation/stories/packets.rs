@@ -113,7 +113,7 @@ fn packets_at_scale((side, scale): (u32, f64), seconds: u32) -> u64 {
 
 #[test]
 fn a_server_of_a_small_city_exchanges_few_packets() {
-    assert!(packets_a_second(6, 1) <= 1500);
+    assert!(packets_a_second(6, 1) <= 1850);
 }
 
 #[test]
