@@ -120,6 +120,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [What a crowded viewer costs](crowded-viewers.md) | A held set crosses fronts packed, and a crowded cell is served in few steps. A move costs half as much, and a frame a sixth less. | measured; five rivals built |
 | [The socket floor](socket-floor.md) | One thread on epoll, woken every 20 ms. | measured |
 | [Cheaper fronts and bots](cheaper-sockets.md) | A front with no slack shares short batches, and witnesses decode after the run. The kernel's part is at its floor. | measured |
+| [A bot's TLS records](a-bots-records.md) | Bots take their keys from rustls, and servers don't. | measured |
 | [The fronts' CPU](the-fronts-cpu.md) | rustls seals the records, though our own code was 4% cheaper. jemalloc saves memory. | measured |
 | [Sockets](sockets.md) | The kernel gives up on a link after 800 ms. | measured for links, argued for clients |
 | [Finding a server](finding-a-server.md) | A client races its attempts. | simulated |
@@ -185,6 +186,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The full size, again](the-full-size-again.md) | The city stays at rest. Nearly all of its misses go through machines that lose CPU to their hypervisors. | measured |
 | [Evening a team out](evening-a-team-out.md) | Moves that aren't pressing are paced by the size of their sets, so a returning server makes nobody late. | measured |
 | [The packets that are left](packets-that-are-left.md) | Half of a server's packets with its peers are worth about 3% of a core, and stay. Heartbeats to idle peers are spread and bounded. | estimated, and simulated |
+| [Fewer packets between distant servers](distant-servers.md) | A teleport asks only the regions that it needs, and the addressee watches a sparse stream. | simulated |
 | [Where the time goes at full size](where-the-time-goes.md) | The city is late through a tail of slow machines, whose work moves too late. The concert is late throughout. Nothing was lost. | measured |
 | [A rig for machines that carry few packets](the-rig.md) | Bots' packets cross in batches with a fixed delay, crowds have machines of their own, and the bench seats the machines itself. | measured |
 | [Cheaper bots](cheaper-bots.md) | They take about 80% of the CPU that they did, against a goal of 65%. Most of the rest is the kernel's. | measured |
