@@ -1419,6 +1419,7 @@ A model tester that had written none of these read the changes, and what c9aa277
 
 The simulator's meter [left out most of TCP's bare acknowledgements](distant-servers.md#what-linux-acknowledges). The same run of `a_server_of_a_small_city_exchanges_few_packets`, with the same 627 packets of data, counts 1,666 where it counted 1,320.
 Its limit went from 1,500 to 1,850, which is 11% above that run, where it was 14%. The limits for 64 and 256 servers stay as they were.
+A second reader found it as strict: the meter counts more for the same traffic, its rules are tested against what Linux sent, and the margin is smaller.
 
 ## Pins, the journal of edits, and three wide excuses
 
