@@ -32,3 +32,7 @@ Each brings a whole set, and is relayed until its client has followed. So helper
 
 Five servers were found slow, one of them twice, and each gave all of its views away. **None was among the machines that lost CPU to their hypervisors.** They had five cores, which they shared with their bots. On the three that still had work just before the kill, each thread waited for a core for a sixth to a third of the time.
 All other servers were in the team by then, so that left the rest fuller.
+
+## Again
+
+Since then only a patch that is wrong is put right, and a client follows its view to a busy server. **Do the views now settle on separate machines?** That decides whether the concert is worth another run at the full size. The rig is the same, with at least six cores for each server.
