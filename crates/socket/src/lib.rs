@@ -16,7 +16,7 @@ mod stream;
 mod tls;
 mod upgrade;
 
-pub use channel::TlsChannel;
+pub use channel::{Channel, TlsChannel};
 pub use framing::Inbox;
 pub use origins::{Origins, is_local_host};
 pub use socket::Socket;
