@@ -186,6 +186,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The full size, again](the-full-size-again.md) | The city stays at rest. Nearly all of its misses go through machines that lose CPU to their hypervisors. | measured |
 | [Evening a team out](evening-a-team-out.md) | Moves that aren't pressing are paced by the size of their sets, so a returning server makes nobody late. | measured |
 | [Views that settle](views-that-settle.md) | Only a wrong patch is put right, and a team evens itself out as fast as its slack allows. | measured |
+| [A crowd's failover](a-crowds-failover.md) | A busy server no longer hastens its crowd after a failure. | measured in single runs |
 | [The packets that are left](packets-that-are-left.md) | Half of a server's packets with its peers are worth about 3% of a core, and stay. Heartbeats to idle peers are spread and bounded. | estimated, and simulated |
 | [Fewer packets between distant servers](distant-servers.md) | A teleport asks only the regions that it needs, and the addressee watches a sparse stream. | simulated |
 | [Where the time goes at full size](where-the-time-goes.md) | The city is late through a tail of slow machines, whose work moves too late. The concert is late throughout. Nothing was lost. | measured |

@@ -63,6 +63,13 @@ So the regression is gone, and **the concert is still at its edge**. The clean r
 
 With these changes one story had four states that were under 1 ms late. A slow server with a busy city had been enlisted, and paid for the mirror, though it was too full to get any fan. Such a server is no longer asked.
 
+## On separate machines
+
+One run of 34cc793f on 28 servers opened 779 views a second, where df5e615c had opened 1,290, and relayed 12% of its bytes, for 20%. **It was still late**, with 8.5% of its enters.
+32 of its 50 machines lost a fifth of their CPU or more. Seven slow servers, a kill and a cut each took about 1,700 views away and back, which is nine tenths of the 34,000 that moved.
+
+It also had over a dozen small teams for regions of the city. A late stand-in counts itself overfull, and founded those though it had a thousand fans to give up. One that has another server's fans now founds none for that.
+
 ## Wrong guesses
 
 - **That the team chased noise in its counts.** A steady crowd was cut again a few times a minute, and moved only its strays.

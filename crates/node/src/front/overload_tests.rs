@@ -131,3 +131,20 @@ fn a_step_of_two_seconds_passes_for_a_pause_only_if_the_cluster_keeps_up() {
         assert_eq!(town.fronts[0].outlet_mut(loader.line.1).is_some(), is_kept);
     }
 }
+
+#[test]
+fn a_client_follows_its_view_to_a_server_that_is_a_little_late() {
+    let mut town = Town::new();
+    town.run(100);
+    let run_late = |town: &mut Town| {
+        for _ in 0..150 {
+            let took = Duration::from_millis(26);
+            town.fronts.iter_mut().for_each(|it| it.handle_step_time(town.now, took, took));
+            town.step();
+        }
+        town.guests[1].lines.values().next_back().unwrap().server
+    };
+    let before = run_late(&mut town);
+    Town::travel(&mut town.guests[1].session);
+    assert_eq!([before, run_late(&mut town)], [0, 1]);
+}

@@ -234,3 +234,16 @@ fn members_that_leave_a_large_team_and_come_back_move_few_views_but_their_own() 
     // Their views go and come back. So do those that make room at the stand-ins, and fans go on straying.
     assert!(moves < 5 * own, "{moves} moves, and they had {own} views");
 }
+
+#[test]
+fn a_late_stand_in_gives_fans_up_and_founds_no_team_for_its_city() {
+    let mut concert = Concert::filled(28, 2800);
+    concert.moves_in(5);
+    for slow in concert.helpers().into_iter().take(2) {
+        concert.cluster.servers[slow].set_slow(true);
+    }
+    concert.load = 110.0;
+    concert.moves_in(10);
+    let teams = concert.cluster.servers[ARENA.index()].teams.iter();
+    assert_eq!(Vec::from_iter(teams.map(|(region, _)| region)), [ARENA]);
+}
