@@ -1439,3 +1439,10 @@ A model tester that had written none of these read them at 6eda687e. Where it na
 
 With these rules, the 28 seeds of `--rules` and `--hostile` that had failed once pass. So do 1,825 of 1,826 others, of which 1,360 were fresh, and 766 ran before the change for `8800063`.
 The one is `8810677 --rules --economy --instances`, which also fails with the rules as they were. It is a false alarm, and has been left. A recovery lost a child whose id was soon used again, so the checker dates that loss late, and counts the child towards its avatar's load.
+
+## A logged-out player on the layer of its pin
+
+`47000288 --rules --economy --instances` was reported as `exceeded`. A forced recovery had lost a player's avatar, and a service had pinned it. The player, which had yet to log in again, hung its own things on each other on that layer.
+The region allows that on purpose: a pin holds whether or not its player is logged in. The checker said so too, but applied it only to logins and creations.
+
+It now allows any change that layer, only at an instant when the avatar is logged out and pinned to it. `a_player_that_is_logged_out_may_use_the_layer_of_its_pin_and_no_other` fails with the rule as it was, and shows that another layer is still reported.

@@ -154,7 +154,12 @@ impl Case<'_> {
         };
         let Some(track) = at.truth.track(player.avatar) else { return true };
         // Even a player that is logged out may use the layer that it is pinned to.
-        if !self.was_refused && self.may_be_pinned_to(at, layer) {
+        let is_away_at_home =
+            |version, state: Option<_>| state.is_none() && track.pins_at(version).contains(&layer);
+        if !self.was_refused
+            && (self.may_be_pinned_to(at, layer)
+                || !track.pins.is_empty() && at.ask(player.avatar, is_away_at_home))
+        {
             return false;
         }
         if self.change.verb == Verb::Login {

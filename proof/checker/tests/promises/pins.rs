@@ -1,7 +1,7 @@
 //! Pins, and parcels on one layer. Ada plays out of the witness's sight.
 
 use meridian_checker::Promise::*;
-use meridian_world::{Access, Area, Edit, ExtrasPatch, Layer, Parcel, Refusal, Ruling};
+use meridian_world::{Access, Area, Edit, ExtrasPatch, Layer, Parcel, Patch, Refusal, Ruling};
 
 use crate::{
     groups::put_on,
@@ -52,6 +52,18 @@ fn a_pinned_player_cannot_leave_its_layer_and_no_other_is_held_back() {
         refused.check_with_commits(if is_pinned { &[] } else { &[Refused] });
         story.write(3000, ADA, put_on(0));
         story.check_with_commits(if is_pinned { &[Exceeded] } else { &[] });
+    }
+}
+
+#[test]
+fn a_player_that_is_logged_out_may_use_the_layer_of_its_pin_and_no_other() {
+    for (layer, broken) in [(HOME, &[][..]), (HOME + 1, &[Exceeded])] {
+        let mut story = with_a_pack();
+        story.write(1800, PACK, Edit::Update(Patch::detach())).session = ADA;
+        story.pin(2000, HOME);
+        story.write(2500, ADA, Edit::Delete);
+        story.write(4000, PACK, put_on(layer)).session = ADA;
+        story.check_with_commits(broken);
     }
 }
 
