@@ -36,3 +36,17 @@ All other servers were in the team by then, so that left the rest fuller.
 ## Again
 
 Since then only a patch that is wrong is put right, and a client follows its view to a busy server. **Do the views now settle on separate machines?** That decides whether the concert is worth another run at the full size. The rig is the same, with at least six cores for each server.
+
+This is one run of 34cc793f, with the seed 7711, on 64 machines of 4 to 8 cores. It cost 29 core-hours.
+
+| | df5e615c | 34cc793f |
+| --- | --- | --- |
+| verdict | valid, and late | **invalid, and late** |
+| machines that lost a fifth of their CPU for a time | 7 | **32 of 50** |
+| misses; without those machines | 1,670,532; 1,556,654 | 1,573,042; 871,449 |
+| late enters and leaves; late states | 9.4%; 2.6% | 8.5%; 2.6% |
+| views that opened, a second; frame bytes relayed | 1,290; 20% | 779; 12% |
+| each fault's own trouble, in s | 5.1; 5.0 | 6.1; 5.0 |
+
+**The run can't say whether the views settle**, since the hypervisors took so much. Six servers were found slow, and each gave about 1,700 views away. Members that lost nothing kept their counts within about a tenth from the first second to the last.
+Those had loads of 60 to 75, so a theft of a third tips any of them. And one that had lost half of its CPU stayed for 25 s at a load of 100 to 170, since its team didn't count as at ease. On such machines a crowd needs fewer seats a server.
