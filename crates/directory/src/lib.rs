@@ -3,6 +3,21 @@
 //! Every server writes a [`Report`] about itself each second, and watches the [`Ledger`]. One of
 //! them is elected coordinator, reads the reports, and edits the ledger when something has changed.
 //! Nothing on the way of a change asks the directory, so the world goes on while it is down.
+//!
+//! # Rules
+//!
+//! - **The coordinator goes by reports.** A server gets work once it hears all that its peers hear, and an
+//!   absence counts only while most servers are at work. (`reach.rs`)
+//! - **Servers that share a kernel are one failure domain**, unless they are given others. The domain keeps
+//!   its name through a reboot, so no copy moves. (`machines.rs`)
+//! - **A server on a new data folder is ready only once every region has all its copies**, since an
+//!   orchestrator then deletes an old server's disk. (`coordinator/newcomers.rs`)
+//! - **A new release writes nothing until its cluster has accepted it**, so the old one can still take over.
+//!   (`upgrade.rs`; `journal/upgrades.md`)
+//! - **A cluster has one identity, and only its directory judges a folder.** A restore, a move or a forced
+//!   recovery draws a new identity. A folder whose identity the directory never had halts alone, and only an
+//!   operator's command fills an empty directory. The ledger also says which folder has each server's name.
+//!   (`journal/identity.md`, `journal/bugs/l4-woken-server-evicts-replacement.md`)
 
 mod aftermath;
 mod cache;

@@ -11,6 +11,17 @@
 //!
 //! Any message here may be lost or repeated. A delivery that was lost lately is sent again, and the
 //! cure for every other doubt is a new snapshot.
+//!
+//! # Rules
+//!
+//! - **A snapshot comes in slices, as the mirror asks for them.** If it takes long, the surroundings of that
+//!   mirror's viewers come first. (`priority.rs`; `journal/feed-tree.md`)
+//! - **A player sees private layers only under a lease on its avatar's region**, since a revocation could
+//!   otherwise go unnoticed. An owner renews the lease only once a majority has confirmed that it still
+//!   leads. In an overload, frames are written first, and withheld until a lease covers them.
+//!   (`journal/feed-leases.md`)
+//! - **An event carries the state in which it was emitted**: its emitter's, its ancestors', and who rode
+//!   within range. So any view can judge who should hear it. (`journal/bugs/w9-lost-events.md`)
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 

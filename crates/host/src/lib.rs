@@ -3,6 +3,25 @@
 //!
 //! It knows nothing of clients or viewers. Its server's front talks to it by [`ToHost`], and is
 //! answered by [`ToFront`].
+//!
+//! # Rules
+//!
+//! - **Only what is committed is published or acknowledged**, so no viewer is shown a state that a failover
+//!   could undo.
+//! - **A stamp is never a time of day.** Tokens, bans and caps go by [`Host::day_clock`].
+//! - **An export is one instant, by no clock.** All owners put a mark in their regions' logs, and apply
+//!   nothing for one round trip. A marked region saves each record before it changes. (`cuts.rs`;
+//!   `journal/one-instant.md`)
+//! - **An owner says what a change costs**, in work and in room on the way to the next region. It sends a
+//!   batch that is too dear back with quotes, by which the gateway fills the next. (`drafts.rs`, `lanes.rs`)
+//! - **Large data waits at its source, and never in front of a heartbeat.** Batches and handoffs go a window
+//!   of bytes at a time. If a link is congested all the same, heartbeats and votes take a connection of their
+//!   own. (`journal/bugs/h1-large-entry-sets-off-elections.md`)
+//! - **A server has one verdict on its health.** If its CPU, disk or network is far slower than its peers',
+//!   they take its work. (`verdict.rs`; `journal/one-verdict.md`)
+//! - **A host measures the CPU that it is denied**, to tell a busy neighbour or hypervisor from its own work.
+//!   (`cpu_watch.rs`; `journal/stolen-cpu.md`)
+//! - **One module chooses a region's leader**, by how busy its replicas' hosts are. (`leaders.rs`)
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 

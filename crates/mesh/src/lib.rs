@@ -1,4 +1,10 @@
 //! Links between servers, and which of them are alive.
+//!
+//! # Rules
+//!
+//! - **Every queue is bounded, so any packet between servers may be lost.** Its sender repeats only what is
+//!   known to be lost. (`journal/known-losses.md`)
+//! - **A message that has time to spare waits, and shares a packet.** (`journal/packets-by-kind.md`)
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 

@@ -20,6 +20,41 @@
 //! all dealings with other regions. The `rulebook` has parcels and bans, and the `journal` lists edits.
 //! A region that an earlier release stored is replayed by `meridian-old-formats`, and taken over by `upgrade`.
 //! This crate knows nothing of Raft, servers' sockets or viewers.
+//!
+//! # Rules
+//!
+//! - **A group of attached objects is owned as one thing**, so a border can't split a bus from its riders.
+//!   The region under the root hands the group off whole, and publishes it whole. An object that is attached
+//!   to a parent in another region travels there with the request, and its old parent keeps room for it until
+//!   the outcome is known. (`excursion.rs`; `journal/attachments.md`)
+//! - **A player causes only what it could do directly.** A change can reach other objects through a group, so
+//!   its whole effect is judged at the commit. For example, a player who holds a public cup can't take it
+//!   onto a private layer. (`rights.rs`; `journal/rights.md`)
+//! - **A game's rules are judged at the commit too.** An object's own rules are in its record, each region
+//!   keeps the parcels within 500 m of it, and three regions keep the bans. One region decides each parcel
+//!   and ban, and the other keepers copy it. (`rulebook.rs`; `journal/a-games-rules.md`)
+//! - **What a player holds or drives remembers where it was last clear**, and goes back there if it is left
+//!   on another's parcel. (`passage.rs`)
+//! - **A pinned avatar is never seen in public**, whoever moves it or its vehicle. (`pins.rs`, `locks.rs`)
+//! - **A private property is no part of an object's state.** It is kept beside the object, and its change
+//!   takes no version, so no frame can betray it. (`saved.rs`; `journal/private-properties.md`)
+//! - **An outfit is a value of its avatar**, so garments have no records or handoffs of their own.
+//!   (`journal/outfits.md`)
+//! - **An import undoes nothing that came after it read the world.** Each of its changes has a *proviso*,
+//!   which the region judges. (`proviso.rs`)
+//! - **A find misses nothing that moves.** It is opened in every region before any is walked, and an open
+//!   find notes what leaves. (`finding.rs`; `journal/instances.md`)
+//! - **No rule has to report its edits to the journal.** The table notes each record's state before a step
+//!   first touches it, and the entries are the differences. (`touched.rs`, `journal.rs`; `journal/edits.md`)
+//! - **A snapshot doesn't stop its region.** Records are encoded a part at a time, and one that is about to
+//!   change is encoded first. (`snapshot.rs`)
+//! - **Regions that were put back to different moments find that out.** Two regions compare a *tally* of
+//!   their handoffs whenever either has a new owner. If one has forgotten what the other remembers, all
+//!   regions stop until recovery is forced. (`tally.rs`;
+//!   `journal/bugs/l20-regions-restored-to-different-moments.md`)
+//! - **After a forced recovery, the regions compare their records.** The recovered region may have forgotten
+//!   a handoff. So each home takes a *census* of its ids, and no handoff that began before the recovery ends
+//!   after it. (`census.rs`; `journal/forced-recovery.md`)
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 

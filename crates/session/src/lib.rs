@@ -3,6 +3,14 @@
 //! Any server can hold any session. A session sends its changes through the gateway, and passes on
 //! the frames of a view that may run on any server. It never mirrors anything, so nothing that a
 //! client says or does can make a mirror larger.
+//!
+//! # Rules
+//!
+//! - **A slow client is sent what it can take.** It reports the frames that its game has taken, and its
+//!   budget follows what gets through. Nothing queues for it. (`pacer.rs`; `journal/pacing.md`)
+//! - **A player sees only its token's layers**, unless the avatar's last login was its own session's.
+//! - **Each of a player's creations waits for a read of its avatar**, since only that record knows the
+//!   player's pin. (`held_changes.rs`; `journal/instances.md`)
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 

@@ -8,6 +8,26 @@
 //! object, so a slow client costs no more memory than a quick one.
 //!
 //! `turn.rs` has the order of the work. `seating` says who shares it, `ration` how much each may have, and `updates` how that is sent.
+//!
+//! # Rules
+//!
+//! - **An object leaves a set only on evidence**, which is a deletion or a state that is out of sight. A
+//!   mirror that merely lacks the object asks for it by id. (`admission.rs`)
+//! - **A child is placed only when it names its parent, and the parent lists it.** A region tells of a
+//!   group's changes in one page, so two states that agree were once true together. (`groups.rs`;
+//!   `journal/parents-and-children.md`)
+//! - **A parent that has parted with a held child waits for that child's news.** Otherwise the client would
+//!   draw the child where it has never been. If a fault keeps the news away for 3 s, the child is *lost*, and
+//!   leaves without evidence. (`admission/former_parents.rs`, `admission/lost_children.rs`)
+//! - **A subscriber may be shown an older state of a parent**, for an event's sake. A short log says which
+//!   children the parent had then. (`parting_log.rs`)
+//! - **A new life is no move.** Each state comes with the version of its object's creation, and a viewer that
+//!   holds an earlier life gets a leave and an enter. (`life.rs`; `journal/respawns.md`)
+//! - **A shared encoding remembers nothing from a layer that its viewer could not see.** A predictor begins
+//!   again on a new layer. (`clearance.rs`)
+//! - **Featured objects count among a rationed viewer's nearest.** A viewer that asks for less detail is
+//!   rationed too, and is sent the rest twice a second. (`journal/less-detail.md`)
+//! - **A heavy set enters in portions**, the nearest first. (`portions.rs`)
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
