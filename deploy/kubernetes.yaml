@@ -77,7 +77,7 @@ spec:
         seccompProfile: { type: RuntimeDefault }
       containers:
         - name: server
-          image: registry.example.com/meridian:latest
+          image: registry.example.com/meridian:0.3.0
           args:
             - serve
             - --peers=0.0.0.0:6400

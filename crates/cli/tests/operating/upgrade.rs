@@ -240,6 +240,20 @@ fn the_version_names_the_formats_just_as_the_guide_does() {
 }
 
 #[test]
+fn the_packages_the_manifests_and_the_changelog_name_this_version() {
+    let (top, version) = (Path::new(env!("CARGO_MANIFEST_DIR")), env!("CARGO_PKG_VERSION"));
+    for (file, words) in [
+        ("sdk/typescript/package.json", format!(r#""version": "{version}""#)),
+        ("sdk/csharp/package.json", format!(r#""version": "{version}""#)),
+        ("deploy/kubernetes.yaml", format!("/meridian:{version}\n")),
+        ("CHANGELOG.md", format!("\n## {version}\n")),
+    ] {
+        let text = fs::read_to_string(top.join("../..").join(file)).unwrap();
+        assert!(text.contains(&words), "{file} lacks {words:?}");
+    }
+}
+
+#[test]
 fn the_guides_copy_saves_the_data_though_systemd_makes_the_folder_a_link() {
     let folder = Fixture::new(7, "plain").unpack();
     std::os::unix::fs::symlink("server-0", folder.path().join("meridian")).unwrap();
