@@ -32,6 +32,22 @@ Two runs of `concert --side 2 --scale 0.2 --fans 3000 --servers 1 --tls --wobble
 
 The two smaller changes were not timed alone. The lists had about 1.5% of the bots' profile, and the second look at a socket 1% of a front's.
 
+Then `concert --servers 8 --tls --wobble 20 --seconds 15` ran in turn on 32 threads of an EPYC, with fresh seeds. All were valid, and **none was clean**.
+
+| | 02b25462 | 35e22c60 |
+| --- | --- | --- |
+| the bots' cores | 8.47; 8.57; 8.53 | **7.87; 7.78; 7.83** |
+| the servers' cores | 18.45; 18.60; 18.54 | 19.00; 18.86; 18.76 |
+| millions of updates a second | 179; 180; 184 | 185; 189; 186 |
+| misses, in thousands | 1,336; 805; 550 | 615; 231; 655 |
+| core-seconds that the host withheld | 5; 6; 2 | 6; 1; 14 |
+
+So the bots gave up 0.7 cores. The servers took half of that, and sent 3% more. The fronts are no cheaper to speak of.
+
+## What is left
+
+The kernel has 4.7 cores of the bots and 4.8 of the fronts, which is [its floor](cheaper-sockets.md#the-kernels-part) for a connection each. A bot and its socket take 3.6 kB, and fetching them twice a tick is 6% of the bots. No other function outside the kernel has 3%.
+
 ## Wrong guess
 
 **That a front's waits for memory could be fetched away.** On these virtual machines a fetch ahead itself waits, we think for the page tables.
