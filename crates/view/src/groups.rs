@@ -117,8 +117,13 @@ impl Groups {
     }
 
     /// Whether the mirror has this `child` tied to this `parent`. A list may still have one that is away.
-    pub fn carries(&self, parent: ObjectId, child: ObjectId) -> bool {
-        self.children.get(&parent).into_iter().flatten().any(|it| it.id == child && it.is_tied)
+    pub fn carries(&self, parent: Key, child: Key, objects: &Objects, index: &Index) -> bool {
+        // One that is placed is tied, which spares a search.
+        index.place_of(child).is_some() && index.upward(child).nth(1) == Some(parent) || {
+            let mut children =
+                self.children.get(&objects.entry(parent).object.id).into_iter().flatten();
+            children.any(|it| it.key == child && it.is_tied)
+        }
     }
 
     /// Whether the last list of a `parent` has this `child`.
@@ -240,7 +245,10 @@ impl Groups {
     /// A child has been tied to its parent, or untied.
     fn place_again(&mut self, key: Key, now: Step, objects: &Objects, index: &mut Index) {
         let Object { id, ref data, .. } = objects.entry(key).object;
-        self.reparented.push_back((now, key, data.parent()));
+        // Nobody holds one that has only just come, and every viewer would go through all that a crowd brings.
+        if objects.born(key) < now {
+            self.reparented.push_back((now, key, data.parent()));
+        }
         self.note_changed_parent(id, now);
         self.place(key, objects, index);
     }

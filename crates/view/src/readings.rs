@@ -31,6 +31,10 @@ impl Readings {
         self.0.insert(id, Kept { reading, until: keep_until });
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// A reading that began after step `since`, and so is no older than what was held then.
     pub fn after(&self, id: ObjectId, since: Step) -> Option<Reading> {
         self.0.get(&id).map(|it| it.reading).filter(|reading| reading.asked > since)

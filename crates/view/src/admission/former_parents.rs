@@ -8,16 +8,15 @@
 use std::collections::BTreeSet;
 
 use meridian_protocol::frame::Carry;
-use meridian_world::{HashSet, Layer, ObjectId};
+use meridian_world::{HashSet, Layer, Stamp};
 
-use super::{Admission, Gate, MustReopen, lack};
-use crate::{Key, Known, Step, key_set::Handles};
+use super::{Admission, Brought, Gate, Held, Link, MustReopen, lack, links_of};
+use crate::{HeldObjects, Key, Known, Step, key_set::Handles};
 
 impl Admission {
     /// Undoes [`Self::hold_back_parents`].
     pub(super) fn release_parents(&mut self) {
-        let ids = self.unnamed_parents().flat_map(|(child, parent)| [child, parent]);
-        for at in Vec::from_iter(ids.filter_map(|id| self.position_of(id))) {
+        for at in links_of(&self.groups).iter().flat_map(|link| link.ends()).filter_map(Held::at) {
             (self.brought[at].is_outlived, self.brought[at].is_held_up) = (false, false);
         }
     }
@@ -25,25 +24,22 @@ impl Admission {
     /// Whether the mirror has no state of a brought child's parent that would show the child where it may never have been.
     pub(super) fn is_intact(
         &self,
-        (child, parent): (ObjectId, ObjectId),
+        Link { child, parent }: Link,
         looked: Step,
         gate: &Gate,
     ) -> bool {
+        let Some(parent_key) = self.key_of(parent, gate) else { return true };
         // Nothing may be learned of a hidden one, so it is waited for just as if it were deleted.
-        let is_secret = || gate.objects.find(child, None) != self.key_of(child, gate);
-        self.key_of(parent, gate).is_none_or(|key| {
-            !self.is_respawned((parent, key), looked, gate)
-                && gate.groups.carries(parent, child)
-                && !is_secret()
-                && !self.may_have_come_back(child, gate)
+        self.key_of(child, gate).is_some_and(|key| {
+            !self.is_respawned((parent, parent_key), looked, gate)
+                && gate.groups.carries(parent_key, key, gate.objects, gate.index)
+                && !self.may_have_come_back((child, key), gate)
         })
     }
 
     /// Whether the client may have a brought child from before the mirror's was last attached.
-    fn may_have_come_back(&self, child: ObjectId, gate: &Gate) -> bool {
-        let Some((at, key)) = self.position_of(child).zip(self.key_of(child, gate)) else {
-            return false;
-        };
+    fn may_have_come_back(&self, (child, key): (Held, Key), gate: &Gate) -> bool {
+        let Some(at) = child.at() else { return false };
         match self.held.known(self.brought[at].position as usize) {
             Known::Observed { lacks: Carry::StateAndData, .. } => true,
             Known::Observed { last, .. } => last.version < gate.objects.attached(key),
@@ -55,34 +51,29 @@ impl Admission {
         }
     }
 
-    pub(super) fn is_respawned(
-        &self,
-        (id, key): (ObjectId, Key),
-        looked: Step,
-        gate: &Gate,
-    ) -> bool {
-        match self.position_of(id) {
+    pub(super) fn is_respawned(&self, (held, key): (Held, Key), looked: Step, gate: &Gate) -> bool {
+        match held.at() {
             Some(at) => self.brought[at].has_new_life(key, &self.held, gate),
             None => gate.objects.respawned(key) > looked,
         }
     }
 
-    pub(super) fn key_of(&self, id: ObjectId, gate: &Gate) -> Option<Key> {
-        match self.position_of(id) {
+    pub(super) fn key_of(&self, held: Held, gate: &Gate) -> Option<Key> {
+        match held.at() {
             Some(at) => self.brought[at].find(gate),
-            None => gate.objects.find(id, None),
+            None => gate.objects.find(held.id, None),
         }
     }
 
     /// Whether a brought child's own news can be sent, which takes all that hangs from it to its new ancestors.
     pub(super) fn is_about_to_be_rebound(
         &self,
-        id: ObjectId,
+        child: Held,
         eye: &Handles,
         gate: &mut Gate,
     ) -> bool {
-        let is_settled = self.position_of(id).is_some_and(|at| self.brought[at].is_settled);
-        self.key_of(id, gate).filter(|_| is_settled).is_some_and(|key| {
+        let is_settled = child.at().is_some_and(|at| self.brought[at].is_settled);
+        self.key_of(child, gate).filter(|_| is_settled).is_some_and(|key| {
             gate.reasons_for(key).into_iter().any(|it| self.allows(it, eye, gate))
         })
     }
@@ -95,15 +86,13 @@ impl Admission {
         gate: &mut Gate,
     ) -> Result<(), MustReopen> {
         let (mut placed, mut waiting) = (Vec::new(), Vec::new());
-        for at in self.unnamed_children() {
+        for &link in links_of(&self.groups) {
+            let Some(at) = link.child.at() else { continue };
             let child = &mut self.brought[at];
-            let key = child.find(gate);
-            // The look would find so later, and then no longer go by the last view's word that it is gone.
-            child.is_in_view |= key.is_some_and(|key| !gate.reasons_for(key).is_empty());
-            if let Some(key) = key.filter(|_| child.is_settled) {
-                placed.push((at, key));
-            } else if child.gone_by(&self.held, self.floor, self.began, gate).is_none() {
-                waiting.push(child.id);
+            if let Some(key) = child.find(gate).filter(|_| child.is_settled) {
+                placed.push((link, at, key));
+            } else if child.must_wait(&self.held, (self.floor, self.began), gate) {
+                waiting.push(link);
             }
         }
         // A child that is held up needs its own former parent, which may have gone on too.
@@ -123,11 +112,11 @@ impl Admission {
             }
             let index = gate.index;
             let is_held_up = |key| index.upward(key).any(|it| held_back.contains(&it));
-            for (at, _) in placed.extract_if(.., |&mut (_, key)| is_held_up(key)) {
+            for (link, at, _) in placed.extract_if(.., |&mut (.., key)| is_held_up(key)) {
                 let child = &mut self.brought[at];
                 (child.is_settled, child.is_held_up) = (false, true);
-                if child.gone_by(&self.held, self.floor, self.began, gate).is_none() {
-                    waiting.push(child.id);
+                if child.must_wait(&self.held, (self.floor, self.began), gate) {
+                    waiting.push(link);
                 }
             }
         }
@@ -137,7 +126,7 @@ impl Admission {
     /// among the brought objects, and its key.
     fn bearers(
         &self,
-        waiting: &[ObjectId],
+        waiting: &[Link],
         eye: &Handles,
         looked: Step,
         gate: &mut Gate,
@@ -146,14 +135,13 @@ impl Admission {
             return Ok(BTreeSet::new());
         };
         for &first in waiting {
-            let (mut child, mut is_intact) = (first, true);
-            for parent in groups.above(first) {
-                is_intact &= self.is_intact((child, parent), looked, gate);
-                child = parent;
+            let mut is_intact = true;
+            for link @ Link { parent, .. } in groups.upward(first) {
+                is_intact &= self.is_intact(link, looked, gate);
                 let Some(key) = self.key_of(parent, gate) else { continue };
                 let objects = gate.objects;
                 let has_changed = |key| objects.entry(key).history.changed > looked;
-                match self.position_of(parent) {
+                match parent.at() {
                     Some(_) if is_intact && self.is_about_to_be_rebound(parent, eye, gate) => break,
                     Some(at) if !is_intact && self.lacks_state_of(at, key, gate) => {
                         bearers.insert((at, key));
@@ -171,6 +159,20 @@ impl Admission {
     fn lacks_state_of(&self, at: usize, key: Key, gate: &Gate) -> bool {
         let known = self.brought[at].known(&self.held);
         lack(known, gate.objects.entry(key), || gate.index.layer(key)) != Carry::Nothing
+    }
+}
+
+impl Brought {
+    /// Whether a child that can't be sent can't be dropped either.
+    fn must_wait(
+        &mut self,
+        held: &HeldObjects,
+        (floor, began): (Stamp, Step),
+        gate: &mut Gate,
+    ) -> bool {
+        // The look would find so later, and then no longer go by the last view's word that it is gone.
+        self.is_in_view |= self.find(gate).is_some_and(|key| !gate.reasons_for(key).is_empty());
+        self.gone_by(held, floor, began, gate).is_none()
     }
 }
 

@@ -2,20 +2,37 @@
 //!
 //! A brought child stays as it is until there is news of it, and so it goes on needing its parent.
 //! That parent is *pinned*: it stays until the child has news, or is [lost](super::lost_children).
+//!
+//! A set in a dressed crowd has ten thousand children. So each link knows where its two ends are among the
+//! brought objects, and judging it takes no search.
 
 use std::iter::successors;
 
 use meridian_world::{HashMap, HashSet, MAX_GROUP_DEPTH, ObjectId};
 
-use crate::{HeldSet, Step};
+use super::{Brought, Held};
+use crate::{HeldSet, Step, radix};
+
+/// A child that no frame has named yet, and the parent that the client has for it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Link {
+    pub child: Held,
+    pub parent: Held,
+}
+
+impl Link {
+    pub fn ends(self) -> [Held; 2] {
+        [self.child, self.parent]
+    }
+}
 
 #[derive(Debug, Default)]
 pub(super) struct HeldGroups {
-    /// As the client has them, for the children that no frame has named yet.
-    parents: HashMap<ObjectId, ObjectId>,
-    /// How long some of those had waited in earlier views.
+    /// Once they have been [located](Self::locate), they are in order of child.
+    links: Vec<Link>,
+    /// How long some of the children had waited in earlier views.
     waits: HashMap<ObjectId, Step>,
-    /// When a read last found each of those in sight.
+    /// When a read last found each of them in sight.
     pub found_at: HashMap<ObjectId, Step>,
     /// When a read of each of their parents was first answered.
     pub answered_at: HashMap<ObjectId, Step>,
@@ -23,59 +40,77 @@ pub(super) struct HeldGroups {
 
 impl HeldGroups {
     pub fn new(held: &HeldSet) -> Option<Box<Self>> {
-        let parents = HashMap::from_iter(held.parents.iter().copied());
+        let unlisted = |id| Held { id, at: None };
+        let link = |&(child, parent): &_| Link { child: unlisted(child), parent: unlisted(parent) };
+        let links = Vec::from_iter(held.parents.iter().map(link));
         let waits = HashMap::from_iter(held.waits.iter().copied());
-        (!parents.is_empty()).then(|| Box::new(Self { parents, waits, ..Self::default() }))
+        (!links.is_empty()).then(|| Box::new(Self { links, waits, ..Self::default() }))
     }
 
-    /// Each child, with its parent.
-    pub fn parents(&self) -> impl Iterator<Item = (ObjectId, ObjectId)> {
-        self.parents.iter().map(|(&child, &parent)| (child, parent))
+    pub fn links(&self) -> &[Link] {
+        &self.links
     }
 
-    fn parent_of(&self, child: ObjectId) -> Option<ObjectId> {
-        self.parents.get(&child).copied()
+    /// Finds the links' ends among the `brought` objects. Call it whenever those have changed.
+    pub fn locate(&mut self, brought: &[Brought]) {
+        radix::sort(&mut self.links, |link| link.child.id.0);
+        let (mut rest, mut last_parent) = (brought.iter().zip(0..).peekable(), None::<Held>);
+        for Link { child, parent } in &mut self.links {
+            while rest.next_if(|(it, _)| it.id < child.id).is_some() {}
+            child.at = rest.peek().filter(|(it, _)| it.id == child.id).map(|&(_, at)| at);
+            let known = last_parent.filter(|it| it.id == parent.id);
+            *parent = *last_parent.insert(known.unwrap_or_else(|| Held::find(parent.id, brought)));
+        }
     }
 
-    /// A child's ancestors, up to the first that a frame has named.
-    pub fn above(&self, child: ObjectId) -> impl Iterator<Item = ObjectId> {
-        successors(self.parent_of(child), |&it| self.parent_of(it)).take(MAX_GROUP_DEPTH)
+    fn link_of(&self, child: Held) -> Option<Link> {
+        let at = self.links.binary_search_by_key(&child.id, |link| link.child.id).ok()?;
+        Some(self.links[at])
+    }
+
+    /// A link and those above it, up to the first ancestor that a frame has named.
+    pub fn upward(&self, first: Link) -> impl Iterator<Item = Link> {
+        successors(Some(first), |below| self.link_of(below.parent)).take(MAX_GROUP_DEPTH)
     }
 
     pub fn earlier_wait(&self, child: ObjectId) -> Step {
         self.waits.get(&child).copied().unwrap_or(0)
     }
 
+    pub fn longest_earlier_wait(&self) -> Step {
+        self.waits.values().copied().max().unwrap_or(0)
+    }
+
     /// All that the `waiting` children hang from. The line ends at a parent that `is_rebound`, since
     /// the index keeps the ancestors of that one.
     pub fn pinned_by(
         &self,
-        waiting: impl IntoIterator<Item = ObjectId>,
-        is_rebound: impl Fn(ObjectId) -> bool,
+        waiting: &[Link],
+        is_rebound: impl Fn(Held) -> bool,
     ) -> HashSet<ObjectId> {
         let mut pinned = HashSet::default();
-        for mut child in waiting {
-            while let Some(&parent) = self.parents.get(&child)
-                && pinned.insert(parent)
+        for &first in waiting {
+            let mut next = Some(first);
+            while let Some(Link { parent, .. }) = next
+                && pinned.insert(parent.id)
                 && !is_rebound(parent)
             {
-                child = parent;
+                next = self.link_of(parent);
             }
         }
         pinned
     }
 
-    /// Forgets the children that a frame has named, and returns each with its parent.
-    pub fn forget(&mut self, is_named: impl Fn(ObjectId) -> bool) -> Vec<(ObjectId, ObjectId)> {
-        self.parents.extract_if(|&child, _| is_named(child)).collect()
+    /// Forgets the children that are no longer among the `brought` objects, and adds each to the `named`, with its parent.
+    pub fn forget_named(&mut self, brought: &[Brought], named: &mut Vec<(ObjectId, ObjectId)>) {
+        self.locate(brought);
+        let gone = self.links.extract_if(.., |link| link.child.at.is_none());
+        named.extend(gone.map(|link| (link.child.id, link.parent.id)));
     }
 
-    /// The children that hang from something that `is_meant`.
-    pub fn hanging_from(&self, is_meant: impl Fn(ObjectId) -> bool) -> Vec<ObjectId> {
-        self.parents.keys().copied().filter(|&child| self.above(child).any(&is_meant)).collect()
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.parents.is_empty()
+    /// The children that hang from something that a frame has named.
+    pub fn carried(&self) -> impl Iterator<Item = Held> {
+        let is_carried = |&&first: &&Link| self.upward(first).any(|it| it.parent.at.is_none());
+        self.links.iter().filter(is_carried).map(|link| link.child)
     }
 }
