@@ -214,6 +214,11 @@ impl Viewer {
         self.admission.has_unnamed(id)
     }
 
+    /// How often an id has been sought in the set that it brought, which is a measure of work.
+    pub fn searches(&self) -> u64 {
+        self.admission.searches().into()
+    }
+
     /// Whether its set still has objects from a `Watch` that no frame has named.
     pub fn is_replayable(&self) -> bool {
         self.admission.is_replayable()

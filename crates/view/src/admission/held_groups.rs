@@ -52,14 +52,14 @@ impl HeldGroups {
     }
 
     /// Finds the links' ends among the `brought` objects. Call it whenever those have changed.
-    pub fn locate(&mut self, brought: &[Brought]) {
+    pub fn locate(&mut self, brought: &[Brought], search: impl Fn(ObjectId) -> Held) {
         radix::sort(&mut self.links, |link| link.child.id.0);
         let (mut rest, mut last_parent) = (brought.iter().zip(0..).peekable(), None::<Held>);
         for Link { child, parent } in &mut self.links {
             while rest.next_if(|(it, _)| it.id < child.id).is_some() {}
             child.at = rest.peek().filter(|(it, _)| it.id == child.id).map(|&(_, at)| at);
             let known = last_parent.filter(|it| it.id == parent.id);
-            *parent = *last_parent.insert(known.unwrap_or_else(|| Held::find(parent.id, brought)));
+            *parent = *last_parent.insert(known.unwrap_or_else(|| search(parent.id)));
         }
     }
 
@@ -101,9 +101,8 @@ impl HeldGroups {
         pinned
     }
 
-    /// Forgets the children that are no longer among the `brought` objects, and adds each to the `named`, with its parent.
-    pub fn forget_named(&mut self, brought: &[Brought], named: &mut Vec<(ObjectId, ObjectId)>) {
-        self.locate(brought);
+    /// Forgets the children that are no longer among the brought objects, and adds each to the `named`, with its parent.
+    pub fn forget_named(&mut self, named: &mut Vec<(ObjectId, ObjectId)>) {
         let gone = self.links.extract_if(.., |link| link.child.at.is_none());
         named.extend(gone.map(|link| (link.child.id, link.parent.id)));
     }

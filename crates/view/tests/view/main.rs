@@ -2,6 +2,7 @@
 
 mod arrivals;
 mod bursts;
+mod dressed_crowds;
 mod early_turns;
 mod events;
 mod exactness;
