@@ -48,6 +48,8 @@ pub trait Scene {
     fn insert(&mut self, object: Object, source: Source) -> Self::Key;
     /// A hint that it is about to be updated.
     fn expect(&self, _key: Self::Key) {}
+    /// A later hint of the same, by when all that the first has sent for is there.
+    fn expect_soon(&self, _key: Self::Key) {}
     /// It has the same version or a newer one. Without `data`, that is unchanged.
     fn update(
         &mut self,
@@ -309,8 +311,13 @@ impl<K: Copy> Merge<K> {
                 return true;
             }
             for at in 0..ready.len().max(next.len()) {
-                if let Some(event) = next.get(at) {
-                    self.expect(event, scene);
+                if let Some(key) = next.get(at).and_then(|event| self.key_of(event)) {
+                    scene.expect(key);
+                }
+                let ahead = at + LOOKAHEAD / 2;
+                let soon = ready.get(ahead).or_else(|| next.get(ahead.checked_sub(LOOKAHEAD)?));
+                if let Some(key) = soon.and_then(|event| self.key_of(event)) {
+                    scene.expect_soon(key);
                 }
                 if let Some(event) = ready.get(at) {
                     self.take_event(now, page, event, scene);
@@ -322,9 +329,8 @@ impl<K: Copy> Merge<K> {
     }
 
     #[inline]
-    fn expect(&self, event: &Event, scene: &impl Scene<Key = K>) {
-        let key = self.objects.get(event.id()).and_then(|known| known.key);
-        key.into_iter().for_each(|key| scene.expect(key));
+    fn key_of(&self, event: &Event) -> Option<K> {
+        self.objects.get(event.id())?.key
     }
 
     fn take_event(&mut self, now: Moment, page: &Page, e: &Event, scene: &mut impl Scene<Key = K>) {

@@ -198,9 +198,21 @@ impl Bodies {
     /// Hangs an object that is in its place from `parent`, or from nothing.
     #[inline(always)]
     pub fn hang(&mut self, key: Key, parent: Option<Key>) {
-        let outline = |key| (self.place(key), self.get(key).radius_mm);
+        let place = self.place(key);
+        self.hang_within(key, parent, |above| above.distance_squared(place));
+    }
+
+    /// The same, given how far it may be from a parent that is at some place.
+    #[inline(always)]
+    pub fn hang_within(
+        &mut self,
+        key: Key,
+        parent: Option<Key>,
+        gap_squared: impl Fn(Place) -> u64,
+    ) {
+        let radii = |above| [above, key].map(|it| self.get(it).radius_mm);
         let above = parent.filter(|&it| (it as usize) < self.len());
-        let is_exposed = !above.is_some_and(|above| shelters(outline(above), outline(key)));
+        let is_exposed = !above.is_some_and(|it| shelters(radii(it), gap_squared(self.place(it))));
         if self.link(key).is_none_or(|&(mut link)| link.set_parent(parent, is_exposed)) {
             self.touch(key).set_parent(parent, is_exposed);
         }
@@ -249,6 +261,15 @@ impl Bodies {
         let sight = self.threshold.sight(size_mm);
         (body.size_mm, body.radius_mm, spot.sight) = (size_mm, sight.radius_mm(), sight.0 as f32);
         None
+    }
+
+    /// Gives an object that is in the index another place, and returns its old one.
+    #[inline(always)]
+    pub fn shift(&mut self, key: Key, place: Place) -> Place {
+        let spot = &mut self.spots[key as usize];
+        let old = spot.place();
+        spot.coordinates = [place.x, place.y, place.z];
+        old
     }
 
     pub fn set_reach(&mut self, key: Key, reach: Reach) {

@@ -8,7 +8,7 @@
 
 use std::collections::VecDeque;
 
-use meridian_world::{HashMap, Place};
+use meridian_world::HashMap;
 
 use crate::{
     Key, Mask, Masks, Round, Slot,
@@ -23,12 +23,11 @@ const AHEAD: usize = 8;
 /// A child is sheltered for any eye whose threshold is under so many times the world's.
 pub(crate) const SHELTER: u64 = 8;
 
-/// Whether that is so of a child, given its parent's place and radius of sight, and its own.
+/// Whether that is so of a child, given its parent's radius of sight and its own, and the gap between the two.
 #[inline(always)]
-pub(crate) fn shelters(parent: (Place, u32), child: (Place, u32)) -> bool {
+pub(crate) fn shelters([parent_mm, child_mm]: [u32; 2], gap_squared: u64) -> bool {
     // Radii are rounded down. A coarser threshold shrinks them, and not the gap between the two.
-    let spare_mm = u64::from(parent.1).checked_sub(u64::from(child.1) + 1);
-    let gap_squared = parent.0.distance_squared(child.0);
+    let spare_mm = u64::from(parent_mm).checked_sub(u64::from(child_mm) + 1);
     spare_mm.is_some_and(|it| gap_squared.saturating_mul(SHELTER.pow(2)) <= it * it)
 }
 

@@ -66,6 +66,25 @@ impl Index {
         self.bodies.hang(key, parent);
     }
 
+    /// Says that a child which has been carried stays within `gap_mm` of its `parent`, until it is next carried.
+    pub fn tether(&mut self, key: Key, parent: Key, gap_mm: u32) {
+        self.bodies.hang_within(key, Some(parent), |_| u64::from(gap_mm).pow(2));
+    }
+
+    /// Does for a [tethered](Index::tether) child what [`Index::carry`] would, while neither it nor its parent has another size.
+    #[inline(always)]
+    pub fn shift(&mut self, key: Key, place: Place) {
+        if !self.grid.share_a_tile(self.bodies.shift(key, place), place) {
+            self.register(key);
+        }
+    }
+
+    /// A hint that an object's place is about to be read or shifted.
+    #[inline(always)]
+    pub fn expect_place(&self, key: Key) {
+        self.bodies.spots().get(key as usize).into_iter().for_each(crate::prefetch);
+    }
+
     /// Says from how far away anything that hangs from an object may be seen: 0 if nothing does.
     pub fn set_cover(&mut self, key: Key, cover_mm: u32) {
         if self.bodies.link(key).is_none_or(|link| link.cover_mm != cover_mm) {

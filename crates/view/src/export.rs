@@ -26,18 +26,20 @@ impl View {
         let mut waits = Vec::from_iter(admission.waits(self.now));
         let (old_parents, oldest) = (self.groups.parents_at(*looked), viewer.ration.oldest());
         let mut are_owed = eye.seen().iter().map(|slot| owed.contains(slot));
-        let named = keys.iter().zip(self.objects.entries_with_lives(&keys)).map(|(&key, entry)| {
-            // The next view may drop it for this news, and must then not show it as it was before.
-            floor = floor.max(entry.source.stamp);
-            let parent = old_parents.get(&key).copied().unwrap_or(entry.object.data.parent());
-            parents.extend(parent.map(|parent| (entry.object.id, parent)));
-            if let Some(since) = parent.and_then(|_| self.groups.awaited_since(key)) {
-                waits.push((entry.object.id, self.now.saturating_sub(since)));
-            }
-            let is_owed = are_owed.next() == Some(true);
-            let since = if is_owed { viewer.reveals.current_at(key, oldest) } else { *looked };
-            (entry.object.id, self.known((key, entry), [*looked, since], is_owed))
-        });
+        let named = keys.iter().zip(self.objects.entries_with_lives(&keys, &self.index)).map(
+            |(&key, entry)| {
+                // The next view may drop it for this news, and must then not show it as it was before.
+                floor = floor.max(entry.source.stamp);
+                let parent = old_parents.get(&key).copied().unwrap_or(entry.object.data.parent());
+                parents.extend(parent.map(|parent| (entry.object.id, parent)));
+                if let Some(since) = parent.and_then(|_| self.groups.awaited_since(key)) {
+                    waits.push((entry.object.id, self.now.saturating_sub(since)));
+                }
+                let is_owed = are_owed.next() == Some(true);
+                let since = if is_owed { viewer.reveals.current_at(key, oldest) } else { *looked };
+                (entry.object.id, self.known((key, entry), [*looked, since], is_owed))
+            },
+        );
         let objects = admission.unnamed().chain(named).collect();
         let is_replayable = admission.is_replayable();
         let heard = Some(viewer.hearing.export(&self.events));

@@ -1,9 +1,9 @@
 //! The order in which objects enter a set that is being filled, and where its frames may be cut.
 
 use meridian_index::Index;
-use meridian_world::{HashMap, HashSet, Place, limits};
+use meridian_world::{Place, limits};
 
-use crate::{Key, admission::Moves, objects::Objects, radix};
+use crate::{Key, admission::Moves, key_set::mask_of, objects::Objects, radix};
 
 /// What is needed to put enters in order.
 #[derive(Clone, Copy)]
@@ -22,31 +22,31 @@ impl Filling<'_> {
             let place = self.index.place_of(key).unwrap_or_default();
             ((place.distance_squared(from) as f32).to_bits() >> 9) + u32::from(key != avatar)
         };
-        let enters = &mut moves.enters;
-        let mut ranked = Vec::from_iter(enters.iter().map(|&key| (rank(key), key)));
+        let mut ranked = Vec::from_iter(moves.enters.iter().map(|&key| (rank(key), key)));
+        let urgent =
+            if self.index.has_groups() { self.gather_groups(&mut ranked, moves) } else { 0 };
         radix::sort(&mut ranked, |&(rank, _)| rank.into());
-        enters.iter_mut().zip(ranked).for_each(|(key, (_, ranked))| *key = ranked);
-        if self.index.has_groups() { self.gather_groups(moves) } else { 0 }
+        moves.enters.iter_mut().zip(ranked).for_each(|(key, (_, ranked))| *key = ranked);
+        urgent
     }
 
-    /// No frame may have half a group. So each enters with its nearest object, or at once if the
-    /// client has some of it already.
-    fn gather_groups(
-        self,
-        Moves { enters, rebinds, restated, respawned, .. }: &mut Moves,
-    ) -> usize {
-        let entering = HashSet::from_iter(enters.iter().copied());
-        let held = rebinds
-            .iter()
-            .map(|&(_, key, _)| key)
-            .chain(restated.iter().chain(&*respawned).copied());
-        let mut turns = HashMap::from_iter(held.map(|key| (self.root_of(key), 0)));
-        for (&key, turn) in enters.iter().zip(1..) {
-            let root = self.root_of(key);
-            turns.entry(root).or_insert(if entering.contains(&root) { turn } else { 0 });
+    /// No frame may have half a group. So each is put together, and has the rank of its nearest object. It comes
+    /// before all others if the client has some of it already. Returns how many objects are in those.
+    fn gather_groups(self, ranked: &mut Vec<(u32, Key)>, moves: &Moves) -> usize {
+        let Moves { rebinds, restated, respawned, .. } = moves;
+        let held = rebinds.iter().map(|(_, key, _)| key).chain(restated).chain(respawned);
+        let begun = mask_of(held.map(|&key| self.root_of(key)));
+        let mut rooted = Vec::from_iter(ranked.drain(..).map(|it| (self.root_of(it.1), it)));
+        radix::sort(&mut rooted, |&(root, _)| root.into());
+        let mut urgent = 0;
+        for group in rooted.chunk_by(|one, next| one.0 == next.0) {
+            let (root, members) = (group[0].0, || group.iter().map(|&(_, it)| it));
+            let is_urgent = begun.contains(root as usize) || members().all(|(_, key)| key != root);
+            let nearest = members().map(|(rank, _)| rank).min().unwrap_or_default();
+            ranked.extend(members().map(|(_, key)| (if is_urgent { 0 } else { 1 + nearest }, key)));
+            urgent += if is_urgent { group.len() } else { 0 };
         }
-        enters.sort_by_cached_key(|&key| turns[&self.root_of(key)]);
-        enters.partition_point(|&key| turns[&self.root_of(key)] == 0)
+        urgent
     }
 
     /// How many of `enters` a frame takes that should have about `count`.
@@ -67,7 +67,7 @@ impl Filling<'_> {
         enters.iter().take(count).take_while(has_room).count()
     }
 
-    fn root_of(self, key: Key) -> Key {
+    pub fn root_of(self, key: Key) -> Key {
         self.index.upward(key).last().unwrap_or(key)
     }
 }

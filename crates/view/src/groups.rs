@@ -19,6 +19,7 @@ use meridian_world::{
 
 use crate::{
     Key, Step,
+    loads::{self, Loads, Thing},
     objects::{LINGER, Objects},
 };
 
@@ -31,6 +32,7 @@ pub(crate) struct Groups {
     threshold: Threshold,
     /// By the parent that they name, which need not be in the mirror.
     children: HashMap<ObjectId, Vec<Child>>,
+    loads: Loads,
     /// The children that each object lists, in rising order.
     listed: HashMap<ObjectId, Box<[ObjectId]>>,
     /// Of each child that is away.
@@ -67,8 +69,8 @@ struct Child {
 
 impl Groups {
     pub fn new(land: Land, threshold: Threshold) -> Self {
-        let (children, listed, trips, reparented) = Default::default();
-        Self { land, threshold, children, listed, trips, reparented, longest_ride: 0 }
+        let (children, loads, listed, trips, reparented) = Default::default();
+        Self { land, threshold, children, loads, listed, trips, reparented, longest_ride: 0 }
     }
 
     /// Whether an object's changes need [`Groups::place`].
@@ -257,6 +259,7 @@ impl Groups {
     pub fn remove(&mut self, key: Key, now: Step, objects: &Objects, index: &mut Index) {
         let Object { id, ref data, .. } = objects.entry(key).object;
         self.trips.remove(&key);
+        self.loads.forget(key);
         self.set_children(id, &[], now, objects, index);
         if !self.includes(&objects.entry(key).object) {
             return index.remove(key);
@@ -349,16 +352,62 @@ impl Groups {
         }
     }
 
-    /// A hint that a root which has been placed with children is about to move.
+    /// A hint that an object will soon move.
     #[inline]
-    pub fn expect_move(&self, id: ObjectId) {
-        self.children.get(&id).into_iter().for_each(|children| prefetch(children.as_slice()));
+    pub fn expect_move(&self, key: Key) {
+        self.loads.expect(key);
     }
 
-    /// Does what [`Groups::place`] would for such a root, which is still one.
+    /// A later hint of the same, once its entry and its place in the index have been sent for.
+    #[inline]
+    pub fn expect_load(&self, key: Key, objects: &Objects) {
+        match self.loads.of(key) {
+            None => {}
+            Some([]) => {
+                let children = self.children.get(&objects.entry(key).object.id);
+                children.into_iter().for_each(|children| prefetch(children.as_slice()));
+            }
+            Some(things) => prefetch(things),
+        }
+    }
+
+    /// Does what [`Groups::place`] would for a root that has been placed with children, and has only moved or turned.
+    #[inline]
     pub fn move_root(&mut self, key: Key, id: ObjectId, pose: &Pose, index: &mut Index) {
         index.carry(key, None, pose.place, pose.size_mm);
-        self.carry_descendants((key, id), &Transform::of_root(pose), MAX_GROUP_DEPTH, index);
+        if self.loads.of(key).is_none() {
+            self.note_load(key, id, index);
+        }
+        match self.loads.of(key) {
+            Some(things @ [_, ..]) => loads::carry(things, pose, &self.land, index),
+            _ => {
+                self.carry_descendants((key, id), &Transform::of_root(pose), MAX_GROUP_DEPTH, index)
+            }
+        }
+    }
+
+    #[cold]
+    fn note_load(&mut self, key: Key, id: ObjectId, index: &mut Index) {
+        let things = self.things_of(id);
+        for thing in &things {
+            index.tether(thing.key, key, thing.offset.length_mm() + ROUNDING_MM);
+        }
+        self.loads.set(key, things);
+    }
+
+    /// A root's children if they are all things, and otherwise none.
+    fn things_of(&self, id: ObjectId) -> Box<[Thing]> {
+        let thing = |it: &Child| {
+            (it.is_tied && !it.has_children && !it.is_avatar)
+                .then(|| Thing { key: it.key, offset: it.pose.place.into() })
+        };
+        self.children
+            .get(&id)
+            .into_iter()
+            .flatten()
+            .map(thing)
+            .collect::<Option<_>>()
+            .unwrap_or_default()
     }
 
     /// Places all that hangs from an object with this `transform`, below which there is `room` for so many levels.
@@ -437,6 +486,7 @@ impl Groups {
     fn list(&mut self, mut key: Key, objects: &Objects, index: &mut Index) {
         for _ in 0..=MAX_GROUP_DEPTH {
             let Object { id, pose, ref data, .. } = objects.entry(key).object;
+            self.loads.forget(key);
             let below = self.children.get(&id).and_then(|it| it.iter().map(|it| it.cover_mm).max());
             index.set_cover(key, below.unwrap_or(0));
             let Some(parent) = data.parent() else { return };
@@ -492,6 +542,8 @@ impl Groups {
             };
             let Some(parent) = data.parent() else {
                 assert_eq!(index.place_of(key), Some(pose.place), "{id} is where it says");
+                let load = self.loads.of(key);
+                assert!(load.is_none_or(|it| *it == *self.things_of(id)), "{id} has its load");
                 continue;
             };
             let is_tied = self.is_tied(key, id, parent);

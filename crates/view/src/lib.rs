@@ -29,6 +29,7 @@ mod inspection;
 mod key_set;
 mod last_states;
 mod life;
+mod loads;
 mod objects;
 mod parting_log;
 mod portions;

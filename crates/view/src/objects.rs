@@ -183,6 +183,12 @@ impl Objects {
         prefetch(data.extras());
     }
 
+    /// Sends for what says whether an object has a parent. This reads its entry.
+    #[inline]
+    pub fn prefetch_parent(&self, key: Key) {
+        prefetch(&self.entry(key).object.data.extras().parent);
+    }
+
     /// The entries of `items`, all but the first few fetched ahead of their use.
     #[inline]
     pub fn entries<T>(
@@ -196,13 +202,19 @@ impl Objects {
         })
     }
 
-    /// The same, with what is known of their lives fetched too.
+    /// The same, with their lives, their parents and their places fetched too.
     #[inline]
-    pub fn entries_with_lives(&self, keys: &[Key]) -> impl ExactSizeIterator<Item = &Entry> {
+    pub fn entries_with_lives(
+        &self,
+        keys: &[Key],
+        index: &Index,
+    ) -> impl ExactSizeIterator<Item = &Entry> {
         keys.iter().enumerate().map(move |(at, &key)| {
             if let Some(&later) = keys.get(at + AHEAD / 2) {
                 self.prefetch_with_life(later);
+                index.expect_place(later);
             }
+            keys.get(at + AHEAD / 4).into_iter().for_each(|&next| self.prefetch_parent(next));
             self.entry(key)
         })
     }

@@ -5,10 +5,12 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use meridian_index::{Eye, Look};
-use meridian_world::{HashSet, Place};
+use meridian_index::{Eye, Look, Mask};
+use meridian_world::Place;
 
-use crate::{Key, View, Viewer, admission::Moves, filling::Filling, frame::FIRST_ENTERS};
+use crate::{
+    Key, View, Viewer, admission::Moves, filling::Filling, frame::FIRST_ENTERS, key_set::mask_of,
+};
 
 /// The portions of one step have about this much together, which is more than it has time to write.
 const BYTES_A_STEP: usize = 32 << 20;
@@ -56,8 +58,8 @@ impl View {
         let fits = |key: &&Key| room.checked_sub(size(key)).map(|left| room = left).is_some();
         let count = moves.enters.iter().take_while(fits).count().max(fewest);
         let later = self.able_to_wait(&moves.enters[count..], &viewer.eye);
-        moves.enters.retain(|key| !later.contains(key));
-        for &(slot, _) in look.entered_slots().iter().filter(|(_, key)| later.contains(key)) {
+        moves.enters.retain(|&key| !later.contains(key as usize));
+        for &(slot, _) in look.entered_slots().iter().filter(|it| later.contains(it.1 as usize)) {
             viewer.eye.forget(slot);
             viewer.admission.note_holding_back();
             viewer.has_more_to_enter = true;
@@ -65,13 +67,16 @@ impl View {
     }
 
     /// Those of these `enters` that can wait. A group waits whole, and not if that would lose an event.
-    fn able_to_wait(&self, enters: &[Key], eye: &Eye) -> HashSet<Key> {
-        let root_of = |key| self.index.upward(key).last().unwrap_or(key);
-        let is_silent = |&key: &Key| !self.events.has_any_of(self.objects.entry(key).object.id);
-        let mut later = HashSet::from_iter(enters.iter().copied().filter(is_silent));
-        let sent = eye.seen().iter().map(|slot| eye.key(slot)).filter(|key| !later.contains(key));
-        let begun = HashSet::from_iter(sent.map(root_of));
-        later.retain(|&key| !begun.contains(&root_of(key)));
-        later
+    fn able_to_wait(&self, enters: &[Key], eye: &Eye) -> Mask {
+        let filling = Filling { objects: &self.objects, index: &self.index };
+        let is_silent = |&key: &Key| {
+            self.events.is_empty() || !self.events.has_any_of(self.objects.entry(key).object.id)
+        };
+        let silent = mask_of(enters.iter().copied().filter(is_silent));
+        let seen = eye.seen().iter().map(|slot| eye.key(slot));
+        let sent = seen.filter(|&key| !silent.contains(key as usize));
+        let begun = mask_of(sent.map(|key| filling.root_of(key)));
+        let silent = silent.iter().map(|key| key as Key);
+        mask_of(silent.filter(|&key| !begun.contains(filling.root_of(key) as usize)))
     }
 }
