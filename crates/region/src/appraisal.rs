@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 
 use meridian_world::{
     Bounds, Change, ControlChange, Edit, HashMap, MAX_GROUP_OBJECTS, MAX_GROUP_RADIUS_MM, ObjectId,
-    RegionId, ServerId, limits,
+    Patch, RegionId, ServerId, limits,
 };
 
 use crate::{
     Asker, Command, Entry, Operation, Region, Request, Submission, batch_reader::BatchReader,
-    forest::Forest, freight::freight_of, record::Record,
+    forest::Forest, freight::freight_of, light_records::Weight, record::Record,
 };
 
 /// Sending so many bytes to mirrors counts as one visit to a record.
@@ -131,15 +131,28 @@ impl Appraiser<'_> {
     #[inline(always)]
     fn is_free(&self, plain_move: &Submission) -> bool {
         let (land, change) = (self.region.land(), &plain_move.change);
-        change.edit.place().is_some_and(|it| land.region_at(it) == self.region.id())
-            && (self.newly_reaches.is_none() || self.forest.table().is_known_light(change.id))
+        let Some(patch @ &Patch { place: Some(place), .. }) = change.plain_move() else {
+            return false;
+        };
+        if land.region_at(place) != self.region.id() {
+            return false;
+        }
+        let Some(newly_reaches) = self.newly_reaches else { return true };
+        match self.forest.table().known_weight(change.id) {
+            Some(Weight::Light) => true,
+            Some(Weight::Heavy(old)) if !matches!(plain_move.asker, Asker::Player(_)) => {
+                let size_mm = old.size_mm.max(patch.size_mm.unwrap_or(0));
+                !newly_reaches([old, Bounds { place, size_mm, ..old }])
+            }
+            _ => false,
+        }
     }
 
     fn add(&mut self, requests: &[Request]) {
         if self.newly_reaches.is_some() {
             let ids = || requests.iter().filter_map(|it| it.operation.object());
             ids().for_each(|id| self.forest.prefetch_position(id));
-            let unknown = || ids().filter(|&id| !self.forest.table().is_known_light(id));
+            let unknown = || ids().filter(|&id| self.forest.table().known_weight(id).is_none());
             unknown().for_each(|id| self.forest.prefetch_record(id));
             unknown().for_each(|id| self.forest.prefetch_parts(id));
         }

@@ -12,7 +12,7 @@ use crate::{
     IdTable,
     cut::Mark,
     effort::Effort,
-    light_records::LightRecords,
+    light_records::{LightRecords, Weight},
     paged_list::PagedList,
     record::Record,
     snapshot::{PART_RECORDS, PartialSnapshot, Tail},
@@ -103,6 +103,7 @@ impl RecordTable {
         }
         self.records.shrink();
         self.positions.shrink();
+        self.light.shrink(self.records.len());
     }
 
     pub fn effort(&self) -> &Effort {
@@ -177,10 +178,20 @@ impl RecordTable {
         record.body.iter().for_each(|body| prefetch(body.data.extras()));
     }
 
-    /// Whether `id` was [noted](Self::note_light) as light, and hasn't been changed since. It reads no record.
+    /// What was noted of `id`, if it hasn't been changed since. It reads no record.
     #[inline]
-    pub fn is_known_light(&self, id: ObjectId) -> bool {
-        self.positions.get(id).is_some_and(|it| self.light.has(it.index()))
+    pub fn known_weight(&self, id: ObjectId) -> Option<Weight> {
+        self.light.get(self.positions.get(id)?.index())
+    }
+
+    /// Notes the bounds of an object that has no parent.
+    #[inline]
+    pub fn note_heavy(&mut self, id: ObjectId) {
+        let Some(at) = self.find(id) else { return };
+        let (_, record) = &self.records[at];
+        if let Some(bounds) = record.bounds().filter(|_| record.parent().is_none()) {
+            self.light.insert_heavy(at, bounds);
+        }
     }
 
     #[inline]

@@ -7,7 +7,9 @@ use crate::{
     Request, Submission, WriterId, absence, attaching,
     batch_reader::{BatchReader, Heading},
     commit::{Commit, Unpublished},
-    hold, proviso,
+    hold,
+    light_records::Weight,
+    proviso,
     record::Record,
     request::Attempt,
     rights,
@@ -92,11 +94,13 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         for request in requests {
             // A plain move leaves a record as light as it was.
             let moved = request.operation.plainly_moved().filter(|_| E::HEARD);
-            let light = moved.filter(|&id| self.commit.forest.table().is_known_light(id));
+            let moved = moved.map(|id| (id, self.commit.forest.table().known_weight(id)));
             let answer = self.answer(request);
             self.commit.write_journal();
-            if let Some(id) = light {
-                self.commit.forest.table().note_light(id);
+            match moved {
+                Some((id, Some(Weight::Light))) => self.commit.forest.table().note_light(id),
+                Some((id, _)) => self.commit.forest.table_mut().note_heavy(id),
+                None => {}
             }
             if E::HEARD {
                 self.answers.push(answer);

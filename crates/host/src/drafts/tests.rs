@@ -1,6 +1,9 @@
 use std::iter;
 
-use meridian_region::{Batch, Command, Entry, Operation, Request, Submission, Unheard, WriterId};
+use meridian_region::{
+    Admission, Batch, Command, Effects, Entry, Operation, Request, Submission, Transition, Unheard,
+    WriterId,
+};
 use meridian_world::*;
 
 use super::*;
@@ -137,6 +140,30 @@ fn objects_that_were_found_light_are_dear_again_once_they_have_grown() {
     region.apply(&Entry::encode(Stamp(2), &Command::Serve(growth).encode()), &mut Unheard);
     let are_free = quotes(&region).remove(0).2.into_iter().map(|it| it == Answer::Quote(0));
     assert!(are_free.eq((0..8000).map(|at| at % 1000 < 100)));
+}
+
+#[test]
+fn a_heavy_object_whose_bounds_are_remembered_is_dear_only_if_it_enters_a_mirror() {
+    struct Owner;
+    impl Effects for Owner {
+        fn changed(&mut self, _: Transition<'_>) {}
+        fn answered(&mut self, _: ServerId, _: u64, _: Vec<Answer>) {}
+        fn received(&mut self, _: RegionId, _: Admission) {}
+    }
+    for (first, count) in [(LARGE, 1000), (ROOT, 1)] {
+        let mut region = town();
+        let mut is_dear_to_move_to = |x, writer| {
+            let mut moves = batch(0, ids(first, count), &move_to(x));
+            moves.requests.iter_mut().for_each(|it| it.writer = WriterId(writer));
+            let (moves, mut drafts) = (Command::Serve(moves).encode(), Drafts::default());
+            let is_sent_back = !offer(&mut drafts, &region, &moves).unwrap().is_empty();
+            region.apply(&Entry::encode(Stamp(2), &moves), &mut Owner);
+            is_sent_back || drafts.backlog() > 0
+        };
+        let route = [1, 2, 60_000, 61_000, 3, 62_000].into_iter().zip((4..).step_by(2));
+        let are_dear = Vec::from_iter(route.map(|(x, writer)| is_dear_to_move_to(x, writer)));
+        assert_eq!(are_dear, [false, false, true, false, false, true]);
+    }
 }
 
 #[test]
