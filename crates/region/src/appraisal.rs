@@ -7,12 +7,17 @@ use std::collections::BTreeMap;
 
 use meridian_world::{
     Bounds, Change, ControlChange, Edit, HashMap, MAX_GROUP_OBJECTS, MAX_GROUP_RADIUS_MM, ObjectId,
-    Patch, RegionId, ServerId, limits,
+    RegionId, ServerId, limits,
 };
+use smallvec::SmallVec;
 
 use crate::{
-    Asker, Command, Entry, Operation, Region, Request, Submission, batch_reader::BatchReader,
-    forest::Forest, freight::freight_of, light_records::Weight, record::Record,
+    Asker, Command, Entry, Operation, Region, Request, Submission,
+    batch_reader::{BatchReader, FEW},
+    forest::Forest,
+    freight::freight_of,
+    record::Record,
+    weights::Weight,
 };
 
 /// Sending so many bytes to mirrors counts as one visit to a record.
@@ -22,6 +27,10 @@ const FREE_BYTES: usize = 128;
 /// Among more children than this, each few are taken to be alike. Or an appraisal would cost as much as its change.
 const MANY_CHILDREN: usize = 64;
 const SAMPLES: usize = 16;
+/// An object is [modest](Weight::Modest) if it takes no more work than this to tell a mirror of its group.
+const MODEST_WORK: usize = 64;
+/// A crowd has so many moves of such objects that only one run of requests in so many is appraised, and stands for the rest.
+const MODEST_STRIDE: usize = 8;
 
 /// The [work](crate::Cost::work) that one command will take.
 #[derive(Debug, Default)]
@@ -115,7 +124,9 @@ impl Appraiser<'_> {
             let mut requests = Vec::new();
             while batch.read(&mut requests).ok()? {
                 self.add(&requests);
-                self.appraisal.requests += batch.skip(|it| self.is_free(it));
+                let first = self.appraisal.requests;
+                self.appraisal.requests +=
+                    batch.skip(|it, at| self.stands_for(it, first + at) == 0);
             }
             return Some(batch.rest);
         }
@@ -127,44 +138,55 @@ impl Appraiser<'_> {
         Some(rest)
     }
 
-    /// Whether a plain move surely takes no work and adds no freight.
+    /// How many plain moves this one stands for. That is 0 if it needs no appraisal. It comes at this `position` of its batch.
     #[inline(always)]
-    fn is_free(&self, plain_move: &Submission) -> bool {
+    fn stands_for(&self, plain_move: &Submission, position: usize) -> usize {
         let (land, change) = (self.region.land(), &plain_move.change);
-        let Some(patch @ &Patch { place: Some(place), .. }) = change.plain_move() else {
-            return false;
-        };
-        if land.region_at(place) != self.region.id() {
-            return false;
+        if change.edit.place().is_none_or(|it| land.region_at(it) != self.region.id()) {
+            return 1;
+        } else if self.newly_reaches.is_none() {
+            return 0;
         }
-        let Some(newly_reaches) = self.newly_reaches else { return true };
-        match self.forest.table().known_weight(change.id) {
-            Some(Weight::Light) => true,
-            Some(Weight::Heavy(old)) if !matches!(plain_move.asker, Asker::Player(_)) => {
-                let size_mm = old.size_mm.max(patch.size_mm.unwrap_or(0));
-                !newly_reaches([old, Bounds { place, size_mm, ..old }])
+        match self.forest.table().weight(change.id) {
+            Weight::Light => 0,
+            Weight::Modest if !matches!(plain_move.asker, Asker::Player(_)) => {
+                let number = self.appraisal.batch.map_or(0, |(_, number)| number as usize);
+                MODEST_STRIDE
+                    * usize::from(
+                        (position / FEW).wrapping_add(number).is_multiple_of(MODEST_STRIDE),
+                    )
             }
-            _ => false,
+            _ => 1,
         }
     }
 
     fn add(&mut self, requests: &[Request]) {
-        if self.newly_reaches.is_some() {
-            let ids = || requests.iter().filter_map(|it| it.operation.object());
-            ids().for_each(|id| self.forest.prefetch_position(id));
-            let unknown = || ids().filter(|&id| self.forest.table().known_weight(id).is_none());
-            unknown().for_each(|id| self.forest.prefetch_record(id));
-            unknown().for_each(|id| self.forest.prefetch_parts(id));
+        let count = |(request, position): (&Request, usize)| match &request.operation {
+            Operation::Change(it) if it.plain_move().is_some() => self.stands_for(it, position),
+            _ => 1,
+        };
+        let ids = requests.iter().map(|it| it.operation.object());
+        let is_owner = self.newly_reaches.is_some();
+        ids.clone().flatten().filter(|_| is_owner).for_each(|id| self.forest.prefetch_position(id));
+        let counts = SmallVec::<[_; FEW]>::from_iter(
+            requests.iter().zip(self.appraisal.requests..).map(count),
+        );
+        if is_owner {
+            let due = ids.zip(&counts).filter_map(|(id, &count)| id.filter(|_| count > 0));
+            due.clone().for_each(|id| self.forest.prefetch_record(id));
+            due.for_each(|id| self.forest.prefetch_parts(id));
         }
-        for Request { operation, .. } in requests {
+        for (Request { operation, .. }, count) in requests.iter().zip(counts) {
             let (mut work, mut freight) = (operation.cost().work, 0);
-            if let Operation::Change(it) = operation
-                && !(it.plain_move().is_some() && self.is_free(it))
+            if matches!(operation, Operation::Change(it) if self.is_made_elsewhere(&it.change)) {
+                work = 0;
+            } else if let Operation::Change(it) = operation
+                && count > 0
             {
                 let destination = self.region.destination_of(it);
                 let leaves = destination.is_some() && it.change.edit.place().is_some();
-                work += self.of_change(&it.change, &it.asker, leaves);
-                if let Some(target) = destination.filter(|_| self.newly_reaches.is_some()) {
+                work += count * self.of_change(&it.change, &it.asker, leaves);
+                if let Some(target) = destination.filter(|_| is_owner) {
                     freight = self.freight_of(it);
                     *self.appraisal.freight.entry(target).or_default() += freight;
                 }
@@ -176,6 +198,24 @@ impl Appraiser<'_> {
             }
             self.appraisal.requests += 1;
         }
+    }
+
+    /// Whether it is a creation that this region will only answer for. A gateway follows each new child to its
+    /// parent's region, to ask what became of it. So a dressed crowd's region gets one of these for each thing.
+    fn is_made_elsewhere(&self, Change { id, edit, .. }: &Change) -> bool {
+        matches!(edit, Edit::Create(..))
+            && match self.forest.get(*id) {
+                Some(record) => record.body.is_some(),
+                None => self.region.land().home_of(*id) != self.region.id(),
+            }
+    }
+
+    /// Notes the weight of an object that has no parent, and is not light.
+    fn weigh(&mut self, id: ObjectId) {
+        let Subtree { descendants, telling } = self.subtree(id);
+        let weight =
+            if descendants + telling <= MODEST_WORK { Weight::Modest } else { Weight::Heavy };
+        self.forest.table().note_weight(id, weight);
     }
 
     /// For a change that would send its object to another region.
@@ -206,10 +246,16 @@ impl Appraiser<'_> {
         let new_parent = edit.parent().and_then(|it| forest.get(it)).map_or(0, telling);
         let Some(record) = forest.get(*id) else { return new_parent };
         if !record.is_in_group() && telling(record) == 0 {
-            forest.table().note_light(*id);
+            forest.table().note_weight(*id, Weight::Light);
             return new_parent;
         }
         let root = record.parent().map_or(*id, |_| forest.root_of(*id).id);
+        match forest.table().weight(root) {
+            Weight::Unknown if is_plain && root == *id => self.weigh(root),
+            // A child's growth doesn't change its root's record.
+            Weight::Modest if edit.sets_data() => forest.table().note_weight(root, Weight::Unknown),
+            _ => {}
+        }
         if let Edit::Emit(_) = edit {
             return self.subtree(root).descendants;
         } else if may_alter_a_group(edit) {

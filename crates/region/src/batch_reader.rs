@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// So many requests are read at a time.
-const FEW: usize = 64;
+pub(crate) const FEW: usize = 64;
 
 /// All of a [`Batch`](crate::Batch) but its requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize)]
@@ -50,9 +50,9 @@ impl<'a> BatchReader<'a> {
         self.items_left.min(self.rest.len()) + self.unpacker.rows_left()
     }
 
-    /// Passes over some of the short moves that come next, if they are trivial, and says how many.
+    /// Passes over some of the short moves that come next, if they are trivial, and says how many. The test is told how many have been.
     #[inline]
-    pub fn skip(&mut self, is_trivial: impl Fn(&Submission) -> bool) -> usize {
+    pub fn skip(&mut self, is_trivial: impl Fn(&Submission, usize) -> bool) -> usize {
         self.unpacker.skip_in_run(is_trivial)
     }
 

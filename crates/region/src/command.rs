@@ -146,7 +146,7 @@ impl Command {
         while !encoded.is_empty() {
             if let Some(mut batch) = BatchReader::skim(encoded) {
                 loop {
-                    batch.skip(|it| it.fits_as_a_plain_move(land));
+                    batch.skip(|it, _| it.fits_as_a_plain_move(land));
                     match batch.read(&mut requests) {
                         Ok(true) if requests.iter().all(|request| request.fits(land)) => {}
                         Ok(false) => break,

@@ -66,7 +66,6 @@ mod id_order;
 mod id_table;
 mod inheritance;
 mod journal;
-mod light_records;
 mod line;
 mod locks;
 mod merged;
@@ -104,6 +103,7 @@ mod toll;
 mod touched;
 mod trespass;
 mod upgrade;
+mod weights;
 mod whereabouts;
 
 pub use absence::AbsentChildren;

@@ -89,14 +89,14 @@ impl<'a> Unpacker<'a> {
 
     /// Passes over those rows while they are trivial, and says how many. It leaves the last, which the next item may add to.
     #[inline]
-    pub fn skip_in_run(&mut self, is_trivial: impl Fn(&Submission) -> bool) -> usize {
+    pub fn skip_in_run(&mut self, is_trivial: impl Fn(&Submission, usize) -> bool) -> usize {
         let Some((mover, count)) = &mut self.run else { return 0 };
         let rows = self.tables[*mover as usize].as_mut().expect("a run has a table");
         let (before, is_services) = (*count, *mover == Mover::Service);
         // It owns nothing, and to drop it would have it built in memory.
         let peek =
             |rows: &Rows<_>| ManuallyDrop::new(short_move::submission_of(rows.peek(), is_services));
-        while *count > 1 && is_trivial(&peek(rows)) {
+        while *count > 1 && is_trivial(&peek(rows), before - *count) {
             rows.skip();
             *count -= 1;
         }

@@ -12,11 +12,11 @@ use crate::{
     IdTable,
     cut::Mark,
     effort::Effort,
-    light_records::{LightRecords, Weight},
     paged_list::PagedList,
     record::Record,
     snapshot::{PART_RECORDS, PartialSnapshot, Tail},
     touched::{Likeness, Touched},
+    weights::{Weight, Weights},
 };
 
 pub(crate) type Records = PagedList<(ObjectId, Record)>;
@@ -34,8 +34,8 @@ pub(crate) struct RecordTable {
     /// Present while the region keeps a journal.
     touched: Option<Box<Touched>>,
     effort: Effort,
-    /// A record leaves this whenever it may be changed or moved.
-    light: LightRecords,
+    /// A record's is forgotten whenever it may be changed or moved.
+    weights: Weights,
 }
 
 /// An index into the records, plus one. That lets the table mark its empty slots in no more room.
@@ -82,7 +82,7 @@ impl RecordTable {
         let position = self.positions.remove(id)?;
         self.keep(position.index()..position.index() + 1);
         self.keep(self.records.len() - 1..self.records.len());
-        self.light.remove(position.index());
+        self.weights.forget(position.index());
         let (_, record) = self.records.swap_remove(position.index());
         self.touched.iter_mut().for_each(|it| it.note_removal(id, &record));
         if let Some(&(moved, _)) = self.records.get(position.index()) {
@@ -96,14 +96,13 @@ impl RecordTable {
         self.effort.add_visits(self.records.len());
         for at in (0..self.records.len()).rev() {
             self.keep(at..at + 1);
-            self.light.remove(at);
+            self.weights.forget(at);
             if !is_kept(self.records[at].0, &mut self.records[at].1) {
                 self.remove(self.records[at].0);
             }
         }
         self.records.shrink();
         self.positions.shrink();
-        self.light.shrink(self.records.len());
     }
 
     pub fn effort(&self) -> &Effort {
@@ -178,26 +177,16 @@ impl RecordTable {
         record.body.iter().for_each(|body| prefetch(body.data.extras()));
     }
 
-    /// What was noted of `id`, if it hasn't been changed since. It reads no record.
+    /// What was [noted](Self::note_weight) of `id`, if it hasn't been changed since. It reads no record.
     #[inline]
-    pub fn known_weight(&self, id: ObjectId) -> Option<Weight> {
-        self.light.get(self.positions.get(id)?.index())
-    }
-
-    /// Notes the bounds of an object that has no parent.
-    #[inline]
-    pub fn note_heavy(&mut self, id: ObjectId) {
-        let Some(at) = self.find(id) else { return };
-        let (_, record) = &self.records[at];
-        if let Some(bounds) = record.bounds().filter(|_| record.parent().is_none()) {
-            self.light.insert_heavy(at, bounds);
-        }
+    pub fn weight(&self, id: ObjectId) -> Weight {
+        self.positions.get(id).map_or(Weight::Unknown, |it| self.weights.get(it.index()))
     }
 
     #[inline]
-    pub fn note_light(&self, id: ObjectId) {
+    pub fn note_weight(&self, id: ObjectId, weight: Weight) {
         if let Some(at) = self.find(id) {
-            self.light.insert(at);
+            self.weights.set(at, weight);
         }
     }
 
@@ -210,7 +199,7 @@ impl RecordTable {
     #[inline]
     fn change(&mut self, at: usize) -> &mut Record {
         self.keep(at..at + 1);
-        self.light.remove(at);
+        self.weights.forget(at);
         let (id, record) = &mut self.records[at];
         if let Some(touched) = &mut self.touched {
             touched.note(*id, record);
@@ -241,7 +230,7 @@ impl RecordTable {
 
     fn push(&mut self, id: ObjectId, record: Record) -> usize {
         self.positions.insert(id, Position::new(self.records.len()));
-        self.light.remove(self.records.len());
+        self.weights.forget(self.records.len());
         self.records.push((id, record));
         self.records.len() - 1
     }

@@ -7,9 +7,7 @@ use crate::{
     Request, Submission, WriterId, absence, attaching,
     batch_reader::{BatchReader, Heading},
     commit::{Commit, Unpublished},
-    hold,
-    light_records::Weight,
-    proviso,
+    hold, proviso,
     record::Record,
     request::Attempt,
     rights,
@@ -92,15 +90,13 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             }
         }
         for request in requests {
-            // A plain move leaves a record as light as it was.
+            // A plain move leaves a record as heavy as it was.
             let moved = request.operation.plainly_moved().filter(|_| E::HEARD);
-            let moved = moved.map(|id| (id, self.commit.forest.table().known_weight(id)));
+            let moved = moved.map(|id| (id, self.commit.forest.table().weight(id)));
             let answer = self.answer(request);
             self.commit.write_journal();
-            match moved {
-                Some((id, Some(Weight::Light))) => self.commit.forest.table().note_light(id),
-                Some((id, _)) => self.commit.forest.table_mut().note_heavy(id),
-                None => {}
+            if let Some((id, weight)) = moved {
+                self.commit.forest.table().note_weight(id, weight);
             }
             if E::HEARD {
                 self.answers.push(answer);

@@ -115,6 +115,21 @@ fn a_cheap_change_that_was_sent_back_with_dear_ones_goes_again_first_and_without
 }
 
 #[test]
+fn an_owner_that_has_no_room_is_offered_one_batch_a_step_and_a_whole_window_again_once_it_has() {
+    let (mut stage, home) = (Stage::idle(), LAND.home_of(PARENT));
+    let ids = (2..).map(ObjectId).filter(|&id| LAND.home_of(id) == home).take(10_000);
+    (2..).zip(ids).for_each(|(number, id)| stage.submit(number, id, Edit::Delete));
+    let mut batches_before = |answer: &Answer| {
+        let batches = stage.flush_all();
+        stage.answer_all(&batches, answer);
+        batches.len()
+    };
+    let (quote, done) = (Answer::Quote(384), Answer::Changed(Ok(Version(2)), home));
+    assert_eq!([&quote; 5].map(&mut batches_before)[1..], [16, 1, 1, 1]);
+    assert_eq!([&done; 6].map(&mut batches_before), [1, 2, 4, 8, 16, 16]);
+}
+
+#[test]
 fn an_owner_is_asked_for_a_few_scans_at_a_time_and_each_region_has_its_turn() {
     let (mut stage, last) = (Stage::idle(), RegionId(8));
     for connection in 2..50 {

@@ -1,9 +1,6 @@
-use std::iter;
+use std::{cell::Cell, iter};
 
-use meridian_region::{
-    Admission, Batch, Command, Effects, Entry, Operation, Request, Submission, Transition, Unheard,
-    WriterId,
-};
+use meridian_region::{Batch, Command, Entry, Operation, Request, Submission, Unheard, WriterId};
 use meridian_world::*;
 
 use super::*;
@@ -143,27 +140,43 @@ fn objects_that_were_found_light_are_dear_again_once_they_have_grown() {
 }
 
 #[test]
-fn a_heavy_object_whose_bounds_are_remembered_is_dear_only_if_it_enters_a_mirror() {
-    struct Owner;
-    impl Effects for Owner {
-        fn changed(&mut self, _: Transition<'_>) {}
-        fn answered(&mut self, _: ServerId, _: u64, _: Vec<Answer>) {}
-        fn received(&mut self, _: RegionId, _: Admission) {}
+fn a_sample_of_a_dressed_crowds_moves_stands_for_them_all() {
+    let mut region = town();
+    for (wearer, thing) in ids(SMALL, 1000).zip(ids(10_000, 1000)) {
+        let pose = Pose { place: Offset::new(0, 0, 0).into(), size_mm: 1, ..Pose::default() };
+        let edit = Edit::Create(pose, Data::default().with_parent(Some(wearer)));
+        let command = Command::Serve(batch(0, iter::once(thing), &edit));
+        region.apply(&Entry::encode(Stamp(2), &command.encode()), &mut Unheard);
     }
-    for (first, count) in [(LARGE, 1000), (ROOT, 1)] {
-        let mut region = town();
-        let mut is_dear_to_move_to = |x, writer| {
-            let mut moves = batch(0, ids(first, count), &move_to(x));
-            moves.requests.iter_mut().for_each(|it| it.writer = WriterId(writer));
-            let (moves, mut drafts) = (Command::Serve(moves).encode(), Drafts::default());
-            let is_sent_back = !offer(&mut drafts, &region, &moves).unwrap().is_empty();
-            region.apply(&Entry::encode(Stamp(2), &moves), &mut Owner);
-            is_sent_back || drafts.backlog() > 0
-        };
-        let route = [1, 2, 60_000, 61_000, 3, 62_000].into_iter().zip((4..).step_by(2));
-        let are_dear = Vec::from_iter(route.map(|(x, writer)| is_dear_to_move_to(x, writer)));
-        assert_eq!(are_dear, [false, false, true, false, false, true]);
-    }
+    let appraise = |number| {
+        let moves = Batch { number, ..batch(0, ids(SMALL, 1000), &move_to(60_000)) };
+        let looks = Cell::new(0);
+        let newly_reaches = |_| looks.replace(looks.get() + 1) < usize::MAX;
+        let encoded = Command::Serve(moves).encode();
+        let work = region.appraise_first(&mut &encoded[..], Some(&newly_reaches)).1.work;
+        (looks.get(), work)
+    };
+    assert_eq!(appraise(0), (1000, 1000));
+    let later = Vec::from_iter((1..=8).map(appraise));
+    assert!(later.iter().all(|&(looks, work)| looks <= 128 && work >= 800), "{later:?}");
+    assert_eq!(later.iter().map(|it| it.1).sum::<usize>(), 8 * 1000);
+}
+
+#[test]
+fn the_creation_of_a_child_is_dear_only_where_it_may_be_made() {
+    let region = town();
+    let pose = Pose { place: Offset::new(0, 0, 0).into(), size_mm: 1, ..Pose::default() };
+    let edit = Edit::Create(pose, Data::default().with_parent(ids(HUB, 1).next()));
+    let strangers = (1..).map(ObjectId).filter(|&id| LAND.home_of(id) != RegionId(0)).take(300);
+    let batches = [
+        batch(0, ids(10_000, 300), &edit),
+        batch(0, ids(PART, 300), &edit),
+        batch(0, strangers, &edit),
+    ];
+    let is_sent_back = |batch| {
+        !offer(&mut Drafts::default(), &region, &Command::Serve(batch).encode()).unwrap().is_empty()
+    };
+    assert_eq!(batches.map(is_sent_back), [true, false, false]);
 }
 
 #[test]
