@@ -12,6 +12,7 @@ use crate::{
     Command, Effects,
     absence::Ticket,
     commit::{Before, Commit},
+    record_notes::Sweep,
 };
 
 /// Either object may be on the move.
@@ -59,7 +60,7 @@ impl AbsenceCheck {
 
     /// Starts a check on each absent child of this region's objects.
     pub(crate) fn start_all(commit: &mut Commit<impl Effects>) {
-        let records = commit.forest.iter();
+        let records = commit.forest.table().sweep(Sweep::LooseEnds);
         let mut all = Vec::from_iter(
             records.flat_map(|(id, it)| it.absences().map(move |(ticket, _)| (id, *ticket))),
         );

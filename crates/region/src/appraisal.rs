@@ -17,7 +17,7 @@ use crate::{
     forest::Forest,
     freight::freight_of,
     record::Record,
-    weights::Weight,
+    record_notes::Weight,
 };
 
 /// Sending so many bytes to mirrors counts as one visit to a record.

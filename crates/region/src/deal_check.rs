@@ -7,7 +7,7 @@
 use meridian_world::{ObjectId, Pledge, Stamp, Verdict, timing};
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, DealAnswer, DealStep, Effects, commit::Commit, hold};
+use crate::{Command, DealAnswer, DealStep, Effects, commit::Commit, hold, record_notes::Sweep};
 
 /// The usual way to a record is through its home and one pointer that is out of date.
 const HOPS: u8 = 8;
@@ -26,7 +26,7 @@ impl DealCheck {
     /// Starts one for each old pledge in the region, and each neglected verdict.
     pub(crate) fn start_all(commit: &mut Commit<impl Effects>) {
         let mut checks = Vec::new();
-        for (id, record) in commit.forest.iter() {
+        for (id, record) in commit.forest.table().sweep(Sweep::LooseEnds) {
             let dealings = record.saved.dealings();
             let of_pledge = dealings.pledge.as_deref().and_then(|it| Self::of(it, commit.stamp));
             let of_verdicts = dealings.neglected().map(|it| Self::finishing(it, None));

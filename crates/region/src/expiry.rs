@@ -19,6 +19,7 @@ use crate::{
     forest::Forest,
     hold,
     record::Record,
+    record_notes::Sweep,
 };
 
 /// A roll call follows an avatar through so many regions. The next one starts nearer to it.
@@ -219,7 +220,8 @@ impl Passers {
         now: Uptime,
         least_ms: u32,
     ) -> Vec<(ObjectId, WriterId)> {
-        let logins = forest.iter().filter_map(|(id, it)| Some((id, it.login()?)));
+        let logins =
+            forest.table().sweep(Sweep::Avatars).filter_map(|(id, it)| Some((id, it.login()?)));
         let here = logins.map(|(id, it)| (id, (it.writer, it.silence.length_ms(now))));
         let all = here.chain(self.avatars.iter().map(|(id, it)| (*id, *it)));
         let silent = all.filter(|(_, (_, silent_ms))| *silent_ms >= least_ms);

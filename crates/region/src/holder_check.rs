@@ -15,6 +15,7 @@ use crate::{
     commit::{Before, Commit},
     hold, passage,
     record::Record,
+    record_notes::Sweep,
 };
 
 /// The usual way is through the id's home and one pointer that is out of date.
@@ -37,7 +38,11 @@ impl HolderCheck {
         let (forest, site) = commit.site();
         passage::begin_missing(forest, site);
         let mut by_holder = BTreeMap::<_, Vec<_>>::new();
-        let here = commit.forest.iter().filter_map(|(id, record)| Some((id, record.tenure()?)));
+        let here = commit
+            .forest
+            .table()
+            .sweep(Sweep::LooseEnds)
+            .filter_map(|(id, record)| Some((id, record.tenure()?)));
         for (id, Tenure { avatar, term }) in here.chain(std::mem::take(commit.passers).into_held())
         {
             by_holder.entry(avatar).or_default().push((id, term));

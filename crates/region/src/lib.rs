@@ -85,6 +85,7 @@ mod put_back;
 mod receipts;
 mod recent_events;
 mod record;
+mod record_notes;
 mod record_table;
 mod region;
 mod repeals;
@@ -103,7 +104,6 @@ mod toll;
 mod touched;
 mod trespass;
 mod upgrade;
-mod weights;
 mod whereabouts;
 
 pub use absence::AbsentChildren;

@@ -14,6 +14,7 @@ use crate::{
     absence,
     forest::Forest,
     permit::Site,
+    record_notes::Sweep,
     trespass::{Ground, is_known_to_be_clear, trespasses},
 };
 
@@ -150,7 +151,10 @@ pub(crate) fn begin_missing(forest: &mut Forest, site: Site) {
     if !site.parcels.are_in_use() {
         return;
     }
-    let hands = forest.iter().filter(|(_, it)| it.login().is_some_and(|it| it.is_player));
+    let hands = forest
+        .table()
+        .sweep(Sweep::Avatars)
+        .filter(|(_, it)| it.login().is_some_and(|it| it.is_player));
     let held = hands.flat_map(|(hand, it)| it.children().iter().map(move |&id| (hand, id)));
     let lacking = held.filter(|&(_, id)| !forest[id].is_avatar() && forest[id].passage().is_none());
     for (hand, id) in Vec::from_iter(lacking) {

@@ -14,9 +14,9 @@ use crate::{
     effort::Effort,
     paged_list::PagedList,
     record::Record,
+    record_notes::{RecordNotes, Sweep, Weight},
     snapshot::{PART_RECORDS, PartialSnapshot, Tail},
     touched::{Likeness, Touched},
-    weights::{Weight, Weights},
 };
 
 pub(crate) type Records = PagedList<(ObjectId, Record)>;
@@ -34,8 +34,8 @@ pub(crate) struct RecordTable {
     /// Present while the region keeps a journal.
     touched: Option<Box<Touched>>,
     effort: Effort,
-    /// A record's is forgotten whenever it may be changed or moved.
-    weights: Weights,
+    /// A record's are forgotten whenever it may be changed or moved.
+    notes: RecordNotes,
 }
 
 /// An index into the records, plus one. That lets the table mark its empty slots in no more room.
@@ -82,7 +82,7 @@ impl RecordTable {
         let position = self.positions.remove(id)?;
         self.keep(position.index()..position.index() + 1);
         self.keep(self.records.len() - 1..self.records.len());
-        self.weights.forget(position.index());
+        self.notes.forget(position.index());
         let (_, record) = self.records.swap_remove(position.index());
         self.touched.iter_mut().for_each(|it| it.note_removal(id, &record));
         if let Some(&(moved, _)) = self.records.get(position.index()) {
@@ -91,12 +91,12 @@ impl RecordTable {
         Some(record)
     }
 
-    /// This also gives back memory that is no longer needed. No journal hears of it, so it must change no object.
+    /// This also gives back memory that is no longer needed. No journal hears of it and the notes stay, so it must change no
+    /// object, and bring no record into a [`Sweep`].
     pub fn retain(&mut self, mut is_kept: impl FnMut(ObjectId, &mut Record) -> bool) {
         self.effort.add_visits(self.records.len());
         for at in (0..self.records.len()).rev() {
             self.keep(at..at + 1);
-            self.weights.forget(at);
             if !is_kept(self.records[at].0, &mut self.records[at].1) {
                 self.remove(self.records[at].0);
             }
@@ -180,14 +180,29 @@ impl RecordTable {
     /// What was [noted](Self::note_weight) of `id`, if it hasn't been changed since. It reads no record.
     #[inline]
     pub fn weight(&self, id: ObjectId) -> Weight {
-        self.positions.get(id).map_or(Weight::Unknown, |it| self.weights.get(it.index()))
+        self.positions.get(id).map_or(Weight::Unknown, |it| self.notes.weight(it.index()))
     }
 
     #[inline]
     pub fn note_weight(&self, id: ObjectId, weight: Weight) {
         if let Some(at) = self.find(id) {
-            self.weights.set(at, weight);
+            self.notes.note_weight(at, weight);
         }
+    }
+
+    /// The records of one kind, in an order that differs between replicas. It reads only those, and any that has changed since
+    /// the last such sweep.
+    pub fn sweep(&self, sweep: Sweep) -> impl Iterator<Item = (ObjectId, &Record)> {
+        let positions =
+            (0..self.records.len()).filter(move |&at| !self.notes.is_outside(at, sweep));
+        positions.filter_map(move |at| {
+            let (id, record) = &self.records[at];
+            if sweep.includes(record) {
+                return Some((*id, record));
+            }
+            self.notes.note_outside(at, sweep);
+            None
+        })
     }
 
     /// A hint that `id` is about to be looked up many times.
@@ -199,7 +214,7 @@ impl RecordTable {
     #[inline]
     fn change(&mut self, at: usize) -> &mut Record {
         self.keep(at..at + 1);
-        self.weights.forget(at);
+        self.notes.forget(at);
         let (id, record) = &mut self.records[at];
         if let Some(touched) = &mut self.touched {
             touched.note(*id, record);
@@ -230,7 +245,7 @@ impl RecordTable {
 
     fn push(&mut self, id: ObjectId, record: Record) -> usize {
         self.positions.insert(id, Position::new(self.records.len()));
-        self.weights.forget(self.records.len());
+        self.notes.forget(self.records.len());
         self.records.push((id, record));
         self.records.len() - 1
     }
@@ -254,9 +269,42 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::{
+        WriterId,
+        expiry::{Silence, Uptime},
+        record::{Body, Login},
+    };
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(64))]
+        #[test]
+        fn a_sweep_finds_all_of_its_kind_and_leaves_no_other_record_to_be_read_again(
+            steps in prop::collection::vec((0..10, (0..40_u64).prop_map(ObjectId), any::<bool>()), 0..200),
+        ) {
+            let record = |is_avatar: bool| {
+                let silence = Silence::from(Uptime::default());
+                let login = is_avatar.then_some(Login { writer: WriterId(1), is_player: true, silence });
+                let body = Body { pose: Default::default(), data: Default::default(), login };
+                Record { body: Some(body), ..Record::default() }
+            };
+            let mut table = RecordTable::default();
+            for (kind, id, is_avatar) in steps {
+                match kind {
+                    0 => table.retain(|it, _| it.0 % 7 != id.0),
+                    1..3 => _ = table.remove(id),
+                    3..5 => *table.get_or_insert_with(id, Record::default) = record(is_avatar),
+                    5..8 => table.insert(id, record(is_avatar)),
+                    _ => {
+                        let all = table.records.iter().filter(|it| it.1.is_avatar());
+                        let avatars = Vec::from_iter(all.map(|it| it.0));
+                        prop_assert!(table.sweep(Sweep::Avatars).map(|it| it.0).eq(avatars.clone()));
+                        let is_due = |&at: &usize| !table.notes.is_outside(at, Sweep::Avatars);
+                        prop_assert_eq!((0..table.records.len()).filter(is_due).count(), avatars.len());
+                    }
+                }
+            }
+        }
+
         #[test]
         fn a_snapshot_has_the_records_as_they_were_when_it_began(
             count in prop_oneof![0..30_u64, 16_370..16_400_u64],
