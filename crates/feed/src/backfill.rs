@@ -42,11 +42,17 @@ impl Backfill {
         self.untold.reserve(objects.saturating_sub(self.untold.len()));
     }
 
-    /// Leaves an object for a later slice.
-    pub fn defer(&mut self, object: &Transition<'_>) {
-        if self.untold.insert(object.id) && is_root(object) {
-            self.roots.push_back(object.id);
+    /// Leaves a group for a later slice, and returns how many objects it has.
+    pub fn defer(&mut self, region: &Region, root: ObjectId) -> usize {
+        if self.untold.insert(root) {
+            self.roots.push_back(root);
         }
+        let mut count = 1;
+        region.visit_ids_under(root, |id| {
+            self.untold.insert(id);
+            count += 1;
+        });
+        count
     }
 
     /// Whether the object was untold, and can wait no longer. If so, the caller must now tell of it in full.
@@ -119,9 +125,4 @@ impl Backfill {
         debug_assert!(!self.is_done() || self.untold.is_empty(), "a group changed unannounced");
         events
     }
-}
-
-/// Whether the object hangs from no other.
-pub(crate) fn is_root(object: &Transition<'_>) -> bool {
-    object.after.is_none_or(|(_, data)| data.parent().is_none())
 }

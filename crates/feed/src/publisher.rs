@@ -201,6 +201,11 @@ impl Publisher {
         move |bounds| audience.reached(all, bounds.map(Some)).any(|it| it == [false, true])
     }
 
+    /// Whether some mirror has yet to be told much of `region`. Another owner would have to begin that again.
+    pub fn is_backfilling(&self, region: RegionId) -> bool {
+        self.subscribers.iter().any(|them| them.is_backfilling(region))
+    }
+
     /// Tells every mirror how far it has come, so that the next owner can carry on from there.
     pub fn sign_off(&mut self, region: &Region) {
         self.tell_all(region, PageKind::Changes);

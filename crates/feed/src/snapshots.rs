@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use meridian_region::{Region, Transition};
-use meridian_world::{HashMap, Land, RegionId};
+use meridian_region::Region;
+use meridian_world::{Bounds, HashMap, Land, ObjectId, RegionId};
 
 use crate::{
     Interest,
-    backfill::{Backfill, is_root},
+    backfill::Backfill,
     cohort::{Cohort, Remainder},
     interest::Ruler,
     large_objects::LargeObjects,
@@ -19,9 +19,9 @@ use crate::{
 /// dozens of servers together, would silence its owner for long enough to depose it.
 const SNAPSHOT_BYTES_A_TICK: i64 = 2 << 20;
 const SNAPSHOT_BYTES_AT_ONCE: i64 = 8 << 20;
-/// Looking at an object costs about as much as sending this does.
-const LOOK_BYTES: i64 = 2;
-/// So does leaving one for a later slice.
+/// Looking at a root costs about as much as sending this does.
+const LOOK_BYTES: i64 = 8;
+/// So does leaving an object for a later slice.
 const DEFERRAL_BYTES: i64 = 12;
 /// The first page comes unasked, and from several regions at once. So it is this part of a slice.
 const FIRST_PAGES_A_SLICE: usize = 4;
@@ -114,7 +114,7 @@ impl Snapshots {
         rest: &mut Remainder,
     ) -> Bytes {
         let mut cohort = self.cohorts.remove(&region.id()).unwrap_or_default();
-        let list = |rest: &mut _| self.events_between(region.owned(), (None, new), rest);
+        let list = |rest: &mut _| self.events_between(region, region.roots(), (None, new), rest);
         let events = cohort.admit(region, old.filter(|_| rest.is_nothing()), list);
         *rest = match cohort.rest().is_done() {
             true => Remainder::default(),
@@ -135,47 +135,46 @@ impl Snapshots {
             Remainder::Shared { .. } => self.cohorts.entry(region.id()).or_default().rest().clone(),
         };
         let ground = old.map_or_else(|| new.clone(), |old| old.contrast(new));
-        let objects = self.that_may_reach(region, &ground);
-        let events = self.events_between(objects, (old, new), &mut backfill);
+        let roots = self.that_may_reach(region, &ground);
+        let events = self.events_between(region, roots, (old, new), &mut backfill);
         *rest = Remainder::Own(backfill);
         events.into()
     }
 
-    /// Objects that `region` owns, among them all that reach `interest`.
+    /// Roots that `region` owns, among them all that reach `interest`.
     fn that_may_reach<'a>(
         &mut self,
         region: &'a Region,
         interest: &Interest,
-    ) -> Box<dyn Iterator<Item = Transition<'a>> + 'a> {
+    ) -> Box<dyn Iterator<Item = (ObjectId, Bounds)> + 'a> {
         let (ruler, area) = (self.ruler, self.land.area_of(region.id()));
         let large_objects = self.large_objects.entry(region.id()).or_default().list(region, ruler);
         if interest.is_reached_by(Some(ruler.reach_from(area, large_objects.others_size_mm))) {
-            return Box::new(region.owned());
+            return Box::new(region.roots());
         }
-        Box::new(large_objects.ids.clone().into_iter().flat_map(|id| region.owned_under(id)))
+        let with_bounds = |id| Some((id, region.owned_under(id).next()?.bounds_after()?));
+        Box::new(large_objects.ids.clone().into_iter().filter_map(with_bounds))
     }
 
-    /// What turns a mirror of `old` into a mirror of `new`.
-    fn events_between<'a>(
+    /// What turns a mirror of `old` into a mirror of `new`. A group goes by its root, so only those that are told now are read.
+    fn events_between(
         &mut self,
-        objects: impl Iterator<Item = Transition<'a>>,
+        region: &Region,
+        roots: impl Iterator<Item = (ObjectId, Bounds)>,
         (old, new): (Option<&Interest>, &Interest),
         rest: &mut Backfill,
     ) -> Vec<u8> {
-        let (mut events, mut is_full) = (Vec::new(), false);
-        for object in objects {
+        let mut events = Vec::new();
+        for (root, bounds) in roots {
             self.allowance_bytes -= LOOK_BYTES;
-            let reach = object.bounds_after().map(|it| self.ruler.reach(it));
+            let reach = Some(self.ruler.reach(bounds));
             let reaches = new.is_reached_by(reach);
             if reaches == old.is_some_and(|old| old.is_reached_by(reach)) {
                 continue;
-            }
-            is_full |= events.len() > self.first_page_bytes && is_root(&object);
-            if is_full {
-                self.allowance_bytes -= DEFERRAL_BYTES;
-                rest.defer(&object);
+            } else if events.len() > self.first_page_bytes {
+                self.allowance_bytes -= DEFERRAL_BYTES * rest.defer(region, root) as i64;
             } else {
-                Event::restate(&object, reaches, &mut events);
+                region.owned_under(root).for_each(|it| Event::restate(&it, reaches, &mut events));
             }
         }
         events

@@ -442,3 +442,25 @@ fn a_step_in_a_group_has_all_of_it_told_only_until_a_mirror_that_is_filling_has_
         assert_eq!(edition.has_other_audience(root, None, None), !shown.contains_key(&root));
     }
 }
+
+#[test]
+fn an_owner_lists_a_dressed_crowd_for_a_new_mirror_without_reading_what_it_wears() {
+    const THINGS_EACH: u64 = 10;
+    let mut stage = Stage::new(0);
+    for thing in (1000..1000 + OBJECTS * THINGS_EACH).map(ObjectId) {
+        let pose = Pose { place: Offset::new(0, 0, 0).into(), size_mm: 1, ..Pose::default() };
+        let wearer = ObjectId(1 + thing.0 % OBJECTS);
+        stage.commit(thing, Edit::Create(pose, Data::default().with_parent(Some(wearer))));
+    }
+    let Stage { region, publisher, land, .. } = &mut stage;
+    region.take_effort();
+    assert_eq!(region.owned().count() as u64, OBJECTS * (1 + THINGS_EACH));
+    let of_reading_all = region.take_effort();
+
+    for (server, area) in [(20, land.area()), (21, Area { min: [0; 2], max: [900; 2] })] {
+        let subscription = (1, 1, Interest::new([area]));
+        publisher.subscribe(ServerId(server), subscription, [&*region].into_iter());
+        assert!(publisher.is_backfilling(region.id()));
+        assert!(10 * region.take_effort() < of_reading_all);
+    }
+}

@@ -601,6 +601,8 @@ impl Host {
             |id: &&ServerId| own.health == Health::Slow || self.reachable.binary_search(id).is_ok();
         let peers = self.map.members.keys().filter(is_counted);
         let peers = Vec::from_iter(peers.filter_map(|&id| Some((id, self.mesh.heard_from(id)?))));
+        let filling = self.owned.keys().filter(|&&region| self.publisher.is_backfilling(region));
+        filling.for_each(|&region| self.leaders.note_backfill(self.now, region));
         let work = self.owned.iter().map(|(&region, ownership)| (region, ownership.work));
         let choices = self.leaders.review(self.now, &self.map, (own, &peers), work);
         self.replicas.set_first_choices(choices);

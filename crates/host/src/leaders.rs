@@ -7,6 +7,7 @@
 //! - A leader that has been found slow gives all its regions to any replicas that are well.
 //! - A leader that is too busy cedes a region to a follower that is less than half as busy. It rests
 //!   there for a while, since a region may be too much for every host.
+//! - It cedes no region while it fills mirrors with that. Such work soon ends, and a successor would begin it all again.
 //! - A leader on a slow machine doesn't wait until it is too busy, since a change of owner is work too.
 //!   It knows itself by being far busier than a follower.
 //! - A leader doesn't hand the region to the map's first choice, if that would be the busier for it.
@@ -69,6 +70,12 @@ impl Leaders {
             let rests_until = if busy > TOO_BUSY { kept_until } else { now };
             self.led.insert(region, Led { kept_until, rests_until, ..Led::default() });
         }
+    }
+
+    /// This server is filling mirrors with a `region` that it leads.
+    pub fn note_backfill(&mut self, now: Moment, region: RegionId) {
+        let led = self.led.entry(region).or_default();
+        led.rests_until = led.rests_until.max(now + timing::LOAD_MEMORY);
     }
 
     /// Call it once a heartbeat, with what this server says of itself and what its `peers` last said. `work` counts all
@@ -273,6 +280,21 @@ mod tests {
     fn a_slow_leader_cedes_a_growing_crowd_while_it_still_has_time_to() {
         let stages = [(5, [30, 5, 4]), (5, [50, 27, 14]), (1, [50, 8, 6])];
         assert_eq!(choices(0, &[1], &stages), [None, None, Some(2)]);
+    }
+
+    #[test]
+    fn a_leader_that_is_busy_filling_mirrors_keeps_the_region_until_they_are_full() {
+        let (mut leaders, map, region) = (Leaders::new(ServerId(0)), map_of_three(), RegionId(0));
+        let peers = [(ServerId(1), &said(10)), (ServerId(2), &said(20))];
+        let is_ceded_at = |&beat: &u64| {
+            let now = Moment(beat * 100_000);
+            if beat <= 30 {
+                leaders.note_backfill(now, region);
+            }
+            !leaders.review(now, &map, (&said(99), &peers), [(region, beat)].into_iter()).is_empty()
+        };
+        let ceded_at = (1..100).find(is_ceded_at);
+        assert!(ceded_at.is_some_and(|it| (35..45).contains(&it)), "{ceded_at:?}");
     }
 
     #[test]

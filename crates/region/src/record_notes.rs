@@ -3,7 +3,7 @@
 //! Records are cold, and a dressed crowd's region has half a million. To read one for an [appraisal](crate::appraisal)
 //! would cost a third as much as making its move. To read them all for a roll call would stop the region for a tick.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
 use crate::record::Record;
 
@@ -18,18 +18,21 @@ pub(crate) enum Weight {
     Heavy,
 }
 
-/// A kind of records that a region goes through every few seconds. Its value is the bit that says that a record is not one.
+/// A kind of records that a region often goes through. Its value is the bit that says that a record is not one.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Sweep {
     Avatars = 4,
     /// Those that have a holder, an absent child, or a part in a deal.
     LooseEnds = 8,
+    /// All but the children that have none of their own.
+    Stems = 16,
 }
 
 impl Sweep {
     pub fn includes(self, record: &Record) -> bool {
         match self {
             Self::Avatars => record.is_avatar(),
+            Self::Stems => !record.children().is_empty() || record.parent().is_none(),
             Self::LooseEnds => {
                 let dealings = record.saved.dealings();
                 record.tenure().is_some()
@@ -41,61 +44,56 @@ impl Sweep {
     }
 }
 
-const BITS: usize = 4;
-const IN_A_WORD: usize = u64::BITS as usize / BITS;
-const WEIGHT: u64 = 3;
+const WEIGHT: u8 = 3;
 
 /// By position in a region's table. It is no part of the region's state.
 ///
 /// Those who note anything only borrow the region. There is room for each position that has been [forgotten](Self::forget) before.
 #[derive(Debug, Default)]
-pub(crate) struct RecordNotes(Vec<AtomicU64>);
+pub(crate) struct RecordNotes(Vec<AtomicU8>);
 
 impl Clone for RecordNotes {
     fn clone(&self) -> Self {
-        Self(self.0.iter().map(|word| word.load(Relaxed).into()).collect())
+        Self(self.0.iter().map(|note| note.load(Relaxed).into()).collect())
     }
 }
 
 impl RecordNotes {
     #[inline]
     pub fn weight(&self, at: usize) -> Weight {
-        [Weight::Unknown, Weight::Light, Weight::Modest, Weight::Heavy]
-            [(self.get(at) & WEIGHT) as usize]
+        let all = [Weight::Unknown, Weight::Light, Weight::Modest, Weight::Heavy];
+        all[usize::from(self.get(at) & WEIGHT)]
     }
 
     #[inline]
     pub fn note_weight(&self, at: usize, weight: Weight) {
-        self.set(at, WEIGHT, weight as u64);
+        self.set(at, self.get(at) & !WEIGHT | weight as u8);
     }
 
     #[inline]
     pub fn is_outside(&self, at: usize, sweep: Sweep) -> bool {
-        self.get(at) & sweep as u64 != 0
+        self.get(at) & sweep as u8 != 0
     }
 
     pub fn note_outside(&self, at: usize, sweep: Sweep) {
-        self.set(at, sweep as u64, sweep as u64);
+        self.set(at, self.get(at) | sweep as u8);
     }
 
     #[inline]
     pub fn forget(&mut self, at: usize) {
-        if at / IN_A_WORD >= self.0.len() {
-            self.0.resize_with(at / IN_A_WORD + 1, AtomicU64::default);
+        match self.0.get_mut(at) {
+            Some(note) => *note.get_mut() = 0,
+            None => self.0.resize_with(at + 1, AtomicU8::default),
         }
-        self.set(at, (1 << BITS) - 1, 0);
     }
 
     #[inline]
-    fn get(&self, at: usize) -> u64 {
-        self.0.get(at / IN_A_WORD).map_or(0, |word| word.load(Relaxed) >> (at % IN_A_WORD * BITS))
+    fn get(&self, at: usize) -> u8 {
+        self.0.get(at).map_or(0, |note| note.load(Relaxed))
     }
 
     #[inline]
-    fn set(&self, at: usize, mask: u64, bits: u64) {
-        let shift = at % IN_A_WORD * BITS;
-        if let Some(word) = self.0.get(at / IN_A_WORD) {
-            word.store(word.load(Relaxed) & !(mask << shift) | bits << shift, Relaxed);
-        }
+    fn set(&self, at: usize, bits: u8) {
+        self.0.get(at).into_iter().for_each(|note| note.store(bits, Relaxed));
     }
 }

@@ -205,6 +205,19 @@ impl RecordTable {
         })
     }
 
+    /// Visits the ids of all that hangs from a `record`. It reads no record that a sweep has found to have no children.
+    pub fn visit_descendants(&self, record: &Record, visit: &mut impl FnMut(ObjectId)) {
+        record.children().iter().for_each(|&id| self.prefetch_position(id));
+        for &id in record.children() {
+            visit(id);
+            if let Some(at) = self.search(id).filter(|&at| !self.notes.is_outside(at, Sweep::Stems))
+            {
+                self.effort.add_visits(1);
+                self.visit_descendants(&self.records[at].1, visit);
+            }
+        }
+    }
+
     /// A hint that `id` is about to be looked up many times.
     #[inline]
     pub fn focus_on(&mut self, id: ObjectId) {
