@@ -453,6 +453,8 @@ fn an_owner_lists_a_dressed_crowd_for_a_new_mirror_without_reading_what_it_wears
         stage.commit(thing, Edit::Create(pose, Data::default().with_parent(Some(wearer))));
     }
     let Stage { region, publisher, land, .. } = &mut stage;
+    // Each replica has a roll call every few seconds.
+    region.silent_avatars(0);
     region.take_effort();
     assert_eq!(region.owned().count() as u64, OBJECTS * (1 + THINGS_EACH));
     let of_reading_all = region.take_effort();

@@ -75,8 +75,11 @@ impl RecordNotes {
         self.get(at) & sweep as u8 != 0
     }
 
-    pub fn note_outside(&self, at: usize, sweep: Sweep) {
-        self.set(at, self.get(at) | sweep as u8);
+    /// Notes each sweep that the `record` is outside of.
+    pub fn note_sweeps(&self, at: usize, record: &Record) {
+        let all = [Sweep::Avatars, Sweep::LooseEnds, Sweep::Stems];
+        let outside = all.into_iter().filter(|it| !it.includes(record));
+        self.set(at, outside.fold(self.get(at), |bits, it| bits | it as u8));
     }
 
     #[inline]

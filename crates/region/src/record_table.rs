@@ -191,7 +191,7 @@ impl RecordTable {
     }
 
     /// The records of one kind, in an order that differs between replicas. It reads only those, and any that has changed since
-    /// the last such sweep.
+    /// the last sweep.
     pub fn sweep(&self, sweep: Sweep) -> impl Iterator<Item = (ObjectId, &Record)> {
         let positions =
             (0..self.records.len()).filter(move |&at| !self.notes.is_outside(at, sweep));
@@ -200,7 +200,7 @@ impl RecordTable {
             if sweep.includes(record) {
                 return Some((*id, record));
             }
-            self.notes.note_outside(at, sweep);
+            self.notes.note_sweeps(at, record);
             None
         })
     }
