@@ -69,6 +69,10 @@ pub struct Read {
     pub overhead: usize,
     /// Whether more has come of a message that is still not whole.
     pub has_a_part: bool,
+    /// The least length of that message.
+    pub announced_bytes: usize,
+    /// Whether the socket has more to read. It will have left the cache by the time that anyone could ask it.
+    pub has_more: bool,
     pub ended: Option<Ended>,
     messages: Range<usize>,
 }
@@ -187,7 +191,17 @@ impl Reader {
         let (messages, overhead) = (first..messages.len(), self.inbox.overhead());
         let has_news = socket.is_open() && !was_open || !messages.is_empty();
         let has_a_part = self.inbox.has_a_part();
-        all.push(Read { key, has_news, overhead, has_a_part, ended, messages });
+        let (announced_bytes, has_more) = (socket.announced_bytes(), socket.is_readable());
+        all.push(Read {
+            key,
+            has_news,
+            overhead,
+            has_a_part,
+            announced_bytes,
+            has_more,
+            ended,
+            messages,
+        });
     }
 }
 
