@@ -21,6 +21,8 @@ pub(crate) enum Patience {
     Beyond { early_bytes: usize },
     /// It is only carried along, so it waits if this parent does.
     With(ObjectId),
+    /// The rest of its group is not being told, so it waits whatever else holds.
+    Endless,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -58,16 +60,22 @@ impl Backfill {
     /// Whether the object was untold, and can wait no longer. If so, the caller must now tell of it in full.
     #[inline]
     pub fn take(&mut self, step: &Transition<'_>, patience: impl FnOnce() -> Patience) -> bool {
-        if !self.has(step.id) {
-            return false;
-        }
-        match patience() {
-            Patience::With(parent) if self.has(parent) => return false,
-            Patience::Beyond { early_bytes } if self.early_bytes >= early_bytes => return false,
-            Patience::None => {}
-            _ => self.early_bytes += step.after.map_or(0, |(_, data)| data.size_bytes()),
+        let Some(patience) = self.due(step.id, patience) else { return false };
+        if !matches!(patience, Patience::None) {
+            self.early_bytes += step.after.map_or(0, |(_, data)| data.size_bytes());
         }
         self.untold.remove(&step.id)
+    }
+
+    /// An object's patience, if it is untold and that is at an end.
+    #[inline]
+    pub fn due(&self, id: ObjectId, patience: impl FnOnce() -> Patience) -> Option<Patience> {
+        self.has(id).then(patience).filter(|&patience| match patience {
+            Patience::None => true,
+            Patience::Beyond { early_bytes } => self.early_bytes < early_bytes,
+            Patience::With(parent) => !self.has(parent),
+            Patience::Endless => false,
+        })
     }
 
     /// The mirror has viewers at these places.

@@ -10,7 +10,7 @@
 
 use bytes::Bytes;
 use meridian_region::{Region, Transition};
-use meridian_world::{Place, Stamp};
+use meridian_world::{ObjectId, Place, Stamp};
 
 use crate::{
     Interest,
@@ -59,20 +59,30 @@ impl Cohort {
     }
 
     /// Whether an object that has changed was waiting for its slice, and can wait no longer. If so, the
-    /// caller must now tell of it in full. It had one reach `before`, and has another `after`.
+    /// caller must now tell of it in full. It had one of the `reaches` before, and has the other now.
     #[inline]
     pub fn take(
         &mut self,
         transition: &Transition<'_>,
-        [before, after]: [Option<Reach>; 2],
+        reaches: [Option<Reach>; 2],
         patience: Patience,
     ) -> bool {
+        let due = self.due(transition.id, reaches, patience);
+        due.is_some_and(|patience| self.rest.take(transition, || patience))
+    }
+
+    /// The object's patience with this cohort, if it would be taken.
+    #[inline]
+    pub fn due(
+        &self,
+        id: ObjectId,
+        [before, after]: [Option<Reach>; 2],
+        patience: Patience,
+    ) -> Option<Patience> {
         let comes_into = |old: &Interest| old.is_reached_by(after) && !old.is_reached_by(before);
-        self.rest.take(transition, || match patience {
+        self.rest.due(id, || match patience {
             Patience::Beyond { .. } if self.old_interests.iter().any(comes_into) => Patience::None,
-            Patience::Beyond { .. } if !self.has_old_copies && transition.group.is_none() => {
-                Patience::Beyond { early_bytes: 0 }
-            }
+            Patience::Beyond { .. } if !self.has_old_copies => Patience::Endless,
             other => other,
         })
     }

@@ -46,6 +46,8 @@ enum Telling {
     OneStep,
     /// The rest of such a group, if that step was only a move of the root.
     Load,
+    /// The move of a root, without the rest of its group.
+    RootAlone,
 }
 
 impl<'a> Edition<'a> {
@@ -73,6 +75,9 @@ impl<'a> Edition<'a> {
     /// Whether the next transition could wait for a slice. A group waits as a whole, or not at all.
     fn patience_for(&mut self, transition: &Transition<'_>) -> Patience {
         let telling = std::mem::replace(&mut self.telling, Telling::Anything);
+        if telling == Telling::RootAlone {
+            return Patience::Endless;
+        }
         let Transition {
             before: Some(_),
             after: Some((_, data)),
@@ -140,7 +145,8 @@ impl<'a> Edition<'a> {
             let reaches = them.interest().is_reached_by(after);
             let reached = them.interest().is_reached_by(before);
             let must_tell = |them: &mut Subscriber| {
-                let patience = || if reached && reaches { patience } else { Patience::None };
+                let may_wait = reached && reaches || matches!(patience, Patience::Endless);
+                let patience = || if may_wait { patience } else { Patience::None };
                 them.take_untold(self.audience.region, transition, patience)
             };
             if is_new_to_cohort && self.audience.cohort.contains(&rank)
@@ -233,21 +239,30 @@ impl<'a> Edition<'a> {
         }
     }
 
-    /// Whether a group in this region reaches any subscriber with only one of these bounds, or may
-    /// be waiting for a slice. Then all of the group must be added next, for the step of one of its objects.
+    /// Whether a group in this region reaches any subscriber with only one of these `bounds`, or can wait no longer for
+    /// a slice. Then all of the group must be added next, for the step of one of its objects. Otherwise only that step is.
     pub fn has_other_audience(
         &mut self,
         root: ObjectId,
-        before: Option<Bounds>,
-        after: Option<Bounds>,
+        bounds: [Option<Bounds>; 2],
+        has_only_moved: bool,
     ) -> bool {
-        self.telling = Telling::OneStep;
-        let mut reached = self.audience.reached((self.ruler, self.subscribers), [before, after]);
-        let is_untold = || {
-            self.cohort.as_ref().is_some_and(|it| it.rest().has(root))
-                || self.subscribers.iter().any(|them| them.is_untold(self.audience.region, root))
+        let moved = Patience::Beyond { early_bytes: self.early_bytes };
+        let patience = if has_only_moved { moved } else { Patience::None };
+        let is_due = || {
+            let reaches = bounds.map(|it| it.map(|it| self.ruler.reach(it)));
+            self.cohort.as_ref().is_some_and(|it| it.due(root, reaches, patience).is_some())
+                || self
+                    .subscribers
+                    .iter()
+                    .any(|them| them.is_due(self.audience.region, root, patience))
         };
-        self.audience.has_backfills && is_untold() || reached.any(|[before, after]| before != after)
+        let mut reached = self.audience.reached((self.ruler, self.subscribers), bounds);
+        let is_whole = self.audience.has_backfills && is_due()
+            || reached.any(|[before, after]| before != after);
+        self.telling =
+            if has_only_moved && !is_whole { Telling::RootAlone } else { Telling::OneStep };
+        is_whole
     }
 
     /// How far into the audience the entry reached, for [`Publisher::publish`](crate::Publisher::publish).
@@ -270,10 +285,10 @@ impl Effects for Edition<'_> {
     fn has_other_audience(
         &mut self,
         root: ObjectId,
-        before: Option<Bounds>,
-        after: Option<Bounds>,
+        bounds: [Option<Bounds>; 2],
+        has_only_moved: bool,
     ) -> bool {
-        Edition::has_other_audience(self, root, before, after)
+        Edition::has_other_audience(self, root, bounds, has_only_moved)
     }
 
     fn emitted(&mut self, emitter: Emitter<'_>, event: &Emitted) {

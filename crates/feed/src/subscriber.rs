@@ -114,7 +114,13 @@ impl Subscriber {
 
     /// Whether the object still waits in its own backfill.
     pub fn is_untold(&self, region: RegionId, id: ObjectId) -> bool {
-        matches!(self.backfills.get(&region), Some(Remainder::Own(backfill)) if backfill.has(id))
+        self.is_due(region, id, Patience::None)
+    }
+
+    /// Whether it does, and a step with this `patience` would end that.
+    pub fn is_due(&self, region: RegionId, id: ObjectId, patience: Patience) -> bool {
+        let Some(Remainder::Own(backfill)) = self.backfills.get(&region) else { return false };
+        backfill.due(id, || patience).is_some()
     }
 
     /// Says that this server owns the region, as of its own entry at `stamp`.

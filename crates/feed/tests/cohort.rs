@@ -439,8 +439,25 @@ fn a_step_in_a_group_has_all_of_it_told_only_until_a_mirror_that_is_filling_has_
     let (mut edition, Shown(shown)) = (stage.publisher.edition(RegionId(0)), &stage.mirrors[0].1);
     assert!((500..5000).contains(&shown.len()));
     for root in roots.into_iter().map(ObjectId) {
-        assert_eq!(edition.has_other_audience(root, None, None), !shown.contains_key(&root));
+        assert_eq!(edition.has_other_audience(root, [None; 2], false), !shown.contains_key(&root));
     }
+}
+
+#[test]
+fn the_move_of_a_root_that_waits_for_its_slice_takes_no_walk_through_its_group() {
+    let efforts = [false, true].map(|is_filling| {
+        let (mut stage, roots) = heavy_stage(10);
+        if is_filling {
+            stage.step();
+            stage.take_on(0, stage.land.area());
+        }
+        stage.step();
+        assert_eq!(stage.publisher.is_backfilling(RegionId(0)), is_filling);
+        stage.region.take_effort();
+        roots.iter().for_each(|&id| stage.move_to(id, 400));
+        stage.region.take_effort()
+    });
+    assert_eq!(efforts[0], efforts[1]);
 }
 
 #[test]

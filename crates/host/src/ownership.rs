@@ -175,10 +175,10 @@ impl Effects for Consequences<'_> {
     fn has_other_audience(
         &mut self,
         root: ObjectId,
-        before: Option<Bounds>,
-        after: Option<Bounds>,
+        bounds: [Option<Bounds>; 2],
+        has_only_moved: bool,
     ) -> bool {
-        self.edition.has_other_audience(root, before, after)
+        self.edition.has_other_audience(root, bounds, has_only_moved)
     }
 
     fn emitted(&mut self, emitter: Emitter<'_>, event: &Emitted) {

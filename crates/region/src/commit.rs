@@ -407,7 +407,8 @@ fn tell_of_group<E: Effects>(
     }
     let (before, after, layer) = (old.bounds, forest[old.root].bounds(), forest[old.root].layer());
     let is_as_before = step.departure.is_none() && layer == old.layer;
-    if is_as_before && !effects.has_other_audience(old.root, before, after) {
+    let has_only_moved = step.id == old.root && step.before.is_some() && !step.sets_data;
+    if is_as_before && !effects.has_other_audience(old.root, [before, after], has_only_moved) {
         let after = forest.world_place(step.id, &land).zip(after);
         let group = InGroup { before, after, layer, ..InGroup::default() };
         return effects.changed(Transition { group: Some(group), ..step });

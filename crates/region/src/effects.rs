@@ -18,12 +18,13 @@ pub trait Effects {
     fn changed(&mut self, transition: Transition<'_>);
     /// An object has just been admitted, whose group had these bounds before it was sent.
     fn arrived_from(&mut self, _bounds: Bounds, _arrival: Transition<'_>) {}
-    /// Whether anybody who hears of a group with one of these bounds would not with the other, or has yet to hear of it.
+    /// Whether anybody who hears of a group with one of these bounds would not with the other, or must now hear of it
+    /// for the first time. That can often wait, if its root has only moved.
     fn has_other_audience(
         &mut self,
         _root: ObjectId,
-        _before: Option<Bounds>,
-        _after: Option<Bounds>,
+        _bounds: [Option<Bounds>; 2],
+        _has_only_moved: bool,
     ) -> bool {
         true
     }

@@ -31,8 +31,8 @@ fn a_roots_move_is_one_transition_and_takes_its_group_along() {
         fn has_other_audience(
             &mut self,
             _: meridian_world::ObjectId,
-            _: Option<meridian_world::Bounds>,
-            _: Option<meridian_world::Bounds>,
+            _: [Option<meridian_world::Bounds>; 2],
+            _: bool,
         ) -> bool {
             false
         }

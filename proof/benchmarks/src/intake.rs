@@ -260,10 +260,10 @@ impl Effects for Published<'_> {
     fn has_other_audience(
         &mut self,
         root: ObjectId,
-        before: Option<Bounds>,
-        after: Option<Bounds>,
+        bounds: [Option<Bounds>; 2],
+        has_only_moved: bool,
     ) -> bool {
-        self.0.has_other_audience(root, before, after)
+        self.0.has_other_audience(root, bounds, has_only_moved)
     }
 
     fn answered(&mut self, _: ServerId, _: u64, answers: Vec<Answer>) {
