@@ -291,7 +291,8 @@ mod tests {
             if beat <= 30 {
                 leaders.note_backfill(now, region);
             }
-            !leaders.review(now, &map, (&said(99), &peers), [(region, beat)].into_iter()).is_empty()
+            let work = [(region, beat)].into_iter();
+            leaders.review(now, &map, (&said(99), &peers), work).iter().any(|it| it.0 == region)
         };
         let ceded_at = (1..100).find(is_ceded_at);
         assert!(ceded_at.is_some_and(|it| (35..45).contains(&it)), "{ceded_at:?}");
