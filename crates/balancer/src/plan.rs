@@ -102,7 +102,14 @@ impl Census<'_> {
     }
 
     fn account(&self, server: ServerId) -> Account {
-        Account::of(server, &self.heard[&server], self.region)
+        let (said, own) = (&self.heard[&server], self.heard[&self.decider].occupancy);
+        let account = Account::of(server, said, self.region);
+        if self.slack != Slack::None || server == self.decider || own.rated == 0 {
+            return account;
+        }
+        // The work is dearer than it was priced, and will be so there too. Otherwise a helper would be the next to run out.
+        let found = said.occupancy.rated as f32 * own.seats as f32 / own.rated as f32;
+        Account { all: account.all.min(found.max(1.0)), ..account }
     }
 
     /// By the crowd's views on all servers, of which some may be leaving the team.

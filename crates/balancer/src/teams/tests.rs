@@ -135,6 +135,18 @@ fn a_stand_in_that_has_run_out_of_time_is_helped_though_none_of_its_regions_is_l
 }
 
 #[test]
+fn it_passes_no_views_to_a_like_server_that_has_as_many_as_it_has_found_to_be_too_many() {
+    let helpers = [100, 500].map(|residents| {
+        let mut stage = Stage { slack: Slack::None, ..Stage::new(200, residents) };
+        stage.heard.values_mut().for_each(|it| it.occupancy.rated = 1000);
+        let own = &mut stage.heard.get_mut(&DECIDER).unwrap().occupancy;
+        (own.seats, own.views) = (500, Seats::from_count(650.0));
+        stage.review(20).len()
+    });
+    assert_eq!(helpers, [1, 0]);
+}
+
+#[test]
 fn a_server_that_is_short_of_time_is_asked_last_though_it_is_the_emptiest() {
     let mut stage = Stage::new(1400, 500);
     let emptiest = stage.heard.get_mut(&ServerId(9)).unwrap();
