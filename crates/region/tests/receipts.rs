@@ -3,7 +3,7 @@
 mod kit;
 
 use kit::*;
-use meridian_region::{Answer, Operation, Player, Region};
+use meridian_region::{Answer, Command, Operation, Player, Region};
 use meridian_world::{
     ControlChange, Edit, ExtrasPatch, ObjectId, Outcome, Refusal, Tenure, Version,
 };
@@ -55,4 +55,27 @@ fn a_holders_change_that_was_lost_between_two_refusals_is_not_taken_for_a_third(
         .map(|(sequence, term)| ask(&mut world, Some((3, &ada)), sequence, in_term(term)));
     let [refused, lost] = [Refusal::NotInControl, Refusal::Unavailable].map(Err);
     assert_eq!(answers, [refused, refused, refused, lost, refused]);
+}
+
+/// The freight of the cup's handoff, and its bytes, once so many services have each left 1,500 answers unread.
+fn crossing_after(services: u64) -> (usize, usize) {
+    let mut world = regions();
+    ask(&mut world, None, 1, create_in(A)).unwrap();
+    let region = &mut world[A.index()];
+    for service in 10..10 + services {
+        commit(region, &batch(service, (1..=1500).map(|sequence| change(sequence, create_in(A)))));
+    }
+    commit(region, &batch(2, [change(2, move_to(B))]));
+    (region.freight_for(B, 0).sum(), Command::Admit(region.ship(B, 0).unwrap()).encode().len())
+}
+
+/// Either a cap on the receipts or a count of them would do.
+#[test]
+#[should_panic(expected = "known issue D202")]
+fn a_handoff_that_services_receipts_have_made_large_counts_as_large() {
+    let [(usual_freight, usual_bytes), (freight, bytes)] = [0, 100].map(crossing_after);
+    assert!(
+        freight > usual_freight || bytes <= 1000 * usual_bytes,
+        "known issue D202: {bytes} bytes count as {freight}, just as {usual_bytes} do"
+    );
 }
