@@ -15,6 +15,7 @@ mod failover;
 mod former_children;
 mod forwarders;
 mod handoff;
+mod healing;
 mod journey;
 mod lost_words;
 mod overload;

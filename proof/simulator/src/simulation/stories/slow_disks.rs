@@ -175,3 +175,25 @@ fn three_servers_go_on_within_5_s_of_a_crash_beside_slow_disks() {
     let pauses_ms = [&[1][..], &[2], &[1, 2]].map(longest_pause_among_three_ms);
     assert!(pauses_ms.iter().all(|&it| it <= 5000), "known issue H22: {pauses_ms:?}");
 }
+
+/// The deadlines that three servers miss beside a disk of 25 to 100 ms, if the stage's owner `is_killed` or not.
+fn misses_among_three(is_killed: bool) -> u64 {
+    let mut scenario = town_on(Scenario::strip(3, 3, 0), 3);
+    let servers = scenario.placement().swap_remove(STAGE.index());
+    let fault = Fault::SlowDisk { servers: vec![servers[2]], most_fsync_ms: 100 };
+    scenario.faults.push((after_opening(SLOW_FROM_MS)..scenario.healed, fault));
+    if is_killed {
+        let from = after_opening(20_000);
+        scenario.strike(Blow::Kill, &servers[..1], from, scenario.healed - from);
+    }
+    let verdict = scenario.run();
+    assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{verdict}");
+    verdict.report.unwrap().violations.values().sum()
+}
+
+#[test]
+#[should_panic(expected = "known issue H22")]
+fn three_servers_keep_their_deadlines_after_a_crash_beside_a_disk_of_60_ms() {
+    assert_eq!(misses_among_three(false), 0, "the disk alone makes nobody late");
+    assert_eq!(misses_among_three(true), 0, "known issue H22");
+}

@@ -65,3 +65,30 @@ fn nothing_moves_while_it_keeps_up_or_while_all_lose_as_much() {
         assert_eq!(found_slow(&mut Simulation::new(&city), 7), [], "{city}");
     });
 }
+
+/// Each server's load, so many seconds into the fault.
+fn loads_after(city: &Scenario, seconds: u64) -> Vec<u32> {
+    let mut simulation = Simulation::new(city);
+    found_slow(&mut simulation, seconds);
+    let processes = simulation.servers.iter().flat_map(|it| &it.process);
+    processes.map(|it| it.front.counters().load.0.into()).collect()
+}
+
+/// A server gives away all of its work or none, and here the others have no room for all.
+#[test]
+#[should_panic(expected = "known issue D27")]
+fn a_server_that_is_a_little_short_of_cpu_catches_up_though_the_others_are_two_thirds_busy() {
+    const ROBBED: usize = 1;
+    let load_after_theft = |mut city: Scenario| {
+        let (span, usual) = (city.faults[0].0.clone(), loads_after(&city, 3));
+        let steal = |server: usize| {
+            let percent = 100 * usual[server] / if server == ROBBED { 120 } else { 70 };
+            (span.clone(), Fault::Steal { servers: vec![server], percent })
+        };
+        city.faults = (0..SERVERS).map(steal).collect();
+        loads_after(&city, 6)[ROBBED]
+    };
+    let unharmed = cities(&Fault::Steal { servers: vec![ROBBED], percent: 100 });
+    let loads = Vec::from_par_iter(unharmed.into_par_iter().map(load_after_theft));
+    assert!(loads.iter().all(|it| *it <= 100), "known issue D27: its loads stay at {loads:?}");
+}

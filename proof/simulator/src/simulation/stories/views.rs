@@ -281,3 +281,9 @@ fn a_teleport_does_not_ask_after_a_tower_that_it_cannot_see() {
 fn a_teleport_waits_for_a_distant_tower_that_is_among_its_nearest_200_objects() {
     assert!(teleport_beside_a_tower(150, 25).1);
 }
+
+#[test]
+#[should_panic(expected = "known issue D25")]
+fn a_teleports_first_frame_has_a_near_tower_whose_server_is_100_ms_away() {
+    assert!(teleport_beside_a_tower(150, 100).1, "known issue D25: the tower came later");
+}
