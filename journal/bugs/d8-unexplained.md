@@ -47,4 +47,4 @@ None of these three can be repeated, so none has a test.
 In [the fourth check](../check-of-promises.md#what-the-fourth-check-found), players who were 120 ms away saw changes up to 33 ms late, at the same moment in two runs of one seed. Five servers and 240 clients shared four cores, which were full just then.
 To see whether that was the cause, we ran that seed once more on 48079355 with twelve cores. They were never full, and no deadline was missed.
 
-That is one run, and we haven't found what work fills the cores at that moment. So the promise still counts as broken. No test shows it, since it has been seen only on real processes that were short of cores.
+That is one run, and we haven't found what work fills the cores at that moment. So the promise still counts as broken. [A story](../stories-of-open-bugs.md) in `healing.rs` shows such misses on busy servers, and is expected to fail.

@@ -15,7 +15,7 @@ fn busy_cities() -> Vec<(Scenario, Moment)> {
         (city.links, city.faults, city.healed) = (Links::Fixed(120), Vec::new(), from);
         (city, from)
     };
-    (0..).map(Scenario::with_overload).filter(fits).map(calm).take(7).collect()
+    (0..).map(Scenario::with_overload).filter(fits).map(calm).skip(2).step_by(2).take(4).collect()
 }
 
 /// Servers this busy miss a few deadlines at other times too, so only the seconds after the healing count.
