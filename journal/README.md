@@ -185,6 +185,8 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Why the full-size city moved its views](the-city-at-rest.md) | The coordinator moved regions onto small machines, which took that for a rush. A rush now goes by avatars, and the coordinator by seats. | inferred from one run, and simulated |
 | [The full size, again](the-full-size-again.md) | The city stays at rest. Nearly all of its misses go through machines that lose CPU to their hypervisors. | measured |
 | [Evening a team out](evening-a-team-out.md) | Moves that aren't pressing are paced by the size of their sets, so a returning server makes nobody late. | measured |
+| [Views that settle](views-that-settle.md) | Only a wrong patch is put right, and a team evens itself out as fast as its slack allows. | measured |
+| [A crowd's failover](a-crowds-failover.md) | A busy server no longer hastens its crowd after a failure. | measured in single runs |
 | [The packets that are left](packets-that-are-left.md) | Half of a server's packets with its peers are worth about 3% of a core, and stay. Heartbeats to idle peers are spread and bounded. | estimated, and simulated |
 | [Fewer packets between distant servers](distant-servers.md) | A teleport asks only the regions that it needs, and the addressee watches a sparse stream. | simulated |
 | [Where the time goes at full size](where-the-time-goes.md) | The city is late through a tail of slow machines, whose work moves too late. The concert is late throughout. Nothing was lost. | measured |
@@ -194,6 +196,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Fuzzing](fuzzing.md) | A peer's commands are checked as they arrive. | argued; the choice is measured |
 | [Mutants](mutants.md) | Types that carry the proof of a write, and tests where mutants survived. | measured, on a sample |
 | [The independent check](independent-check.md) | The truth comes from the writers' side. | argued |
+| [Stories of open bugs](stories-of-open-bugs.md) | An open bug gets a test that fails for its own reason, or a command that shows it. | measured |
 | [The manual](the-manual.md) | It is shortened by saying each fact once, and not by compressing sentences. | argued |
 
 ## Records
