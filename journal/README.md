@@ -96,7 +96,8 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The start of motion](the-start-of-motion.md) | The promise has a crowd sent every change until it has made 15,000. The rest of the leap is smaller. | measured, on a busy machine |
 | [The owner's thread](the-owners-thread.md) | Light records' moves are not appraised, and a move looks only at the mirrors near its cell. | measured |
 | [The concert on separate machines](the-concert-on-separate-machines.md) | With two dozen helpers the run is valid, and the views never settle. | one run |
-| [A crowd of 50,000](fifty-thousand.md) | Dressed, it stalls at 17,000 logins, with the machine two thirds idle. | one run; untraced |
+| [A crowd of 50,000](fifty-thousand.md) | Dressed, it stalls at 17,000 logins, with the machine two thirds idle. | one run |
+| [Getting a dressed crowd in](dressed-crowds.md) | Eight kinds of work went by the attached objects, and now go by their wearers. | measured, mostly in single runs |
 | [The concert at the edge](the-concert-at-the-edge.md) | Where a crowd's time goes, and how many fans one machine holds. | measured, mostly in single runs |
 | [No cliff](no-cliff.md) | Pools borrow threads only from spare cores, and late steps stay short. | argued; the choice is measured |
 | [Handing frames over](hand-over.md) | Frames go to the front as they are written. | simulated |

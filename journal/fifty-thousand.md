@@ -23,3 +23,5 @@ So the servers were busy with something other than frames, and the team didn't g
 
 A second run, on a machine that was busy with other work, was slow from its start. The dearest functions in its views were those of `admission`, which judges the objects that may not be sent yet. Its regions changed leaders six times in 50 s, as "too busy".
 Our guess is that each new leader, or each new helper, has the half million objects of the crowd sent again, while every viewer goes through what is held back in each turn.
+
+[A later entry](dressed-crowds.md) has what it was.
