@@ -90,13 +90,13 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             }
         }
         for request in requests {
-            // A plain move leaves a record as light as it was.
+            // A plain move leaves a record as heavy as it was.
             let moved = request.operation.plainly_moved().filter(|_| E::HEARD);
-            let light = moved.filter(|&id| self.commit.forest.table().is_known_light(id));
+            let moved = moved.map(|id| (id, self.commit.forest.table().weight(id)));
             let answer = self.answer(request);
             self.commit.write_journal();
-            if let Some(id) = light {
-                self.commit.forest.table().note_light(id);
+            if let Some((id, weight)) = moved {
+                self.commit.forest.table().note_weight(id, weight);
             }
             if E::HEARD {
                 self.answers.push(answer);
