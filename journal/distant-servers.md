@@ -57,6 +57,19 @@ The skeleton on 256 servers was not clean: 31 states were late, all around telep
 A mirror asks a region nothing while an earlier question is on its way, and it **dropped** the later one. So the second of two teleports within a round trip waited out all of its five steps.
 That question now leaves after the answer (`again`). On 64 servers, 6 first frames had waited so long, and now none does. On 256 the skeleton is now clean.
 
+## On real servers
+
+`city --side 16 --scale 0.2 --servers 64 --tls --links 40 --wobble 20 --seconds 10 --faults kill --seed 4471` ran in turn on 32 threads of an EPYC. It has a fifth of the ships and teleports, and so less to save. No run broke a promise.
+
+| | 02b25462 | 35e22c60 |
+| --- | --- | --- |
+| packets a second, in and out | 1,715; 1,710; 1,662 | 1,628; 1,619; 1,566 |
+| the servers' cores | 16.8; 17.1; 16.9 | 16.6; 16.8; 16.4 |
+| the kill's pause, in ms | 2,933; 606; 1,551 | 549; 585; 698 |
+| valid | yes; no; yes | yes; no; no |
+
+We didn't keep why three were invalid, or trace the two long pauses. In the simulator, the pauses for a kill, a freeze, a loss of power and a cut among 256 servers are the same to the millisecond, with and without the changes.
+
 ## What is left
 
 | in and out, among 256 | what | what would remove it |
