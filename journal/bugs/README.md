@@ -286,6 +286,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [D201](d201-walker-behind-heavy-handoffs.md) | A walker stood at a border behind another writer's handoffs. | fixed | `gateway`, `host`, `region` |
 | [D202](d202-four-leads-of-unbounded-work.md) | Handoffs to a stopped region, parcels' copies, a Watch and receipts grew without a bound. | partly fixed | `feed`, `session` |
 | [D203](d203-a-stand-in-gets-no-help.md) | A stand-in that had run out of time got no help. | fixed | `balancer` |
+| | [A teleport that closely followed another waited 100 ms more](dropped-question.md). | fixed | `feed` |
 | **Holes in the tests** | | | |
 | [T1](t1-failing-seeds-were-swapped.md) | Failing seeds were swapped, and not fixed. | partly fixed | `simulator` |
 | [T2](t2-checker-overlooks-a-lost-object.md) | The checker passed the loss of an object that it could not trace. | fixed | `checker` |
