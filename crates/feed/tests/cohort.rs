@@ -448,7 +448,6 @@ fn the_move_of_a_root_that_waits_for_its_slice_takes_no_walk_through_its_group()
     let efforts = [false, true].map(|is_filling| {
         let (mut stage, roots) = heavy_stage(10);
         if is_filling {
-            stage.step();
             stage.take_on(0, stage.land.area());
         }
         stage.step();
@@ -457,7 +456,8 @@ fn the_move_of_a_root_that_waits_for_its_slice_takes_no_walk_through_its_group()
         roots.iter().for_each(|&id| stage.move_to(id, 400));
         stage.region.take_effort()
     });
-    assert_eq!(efforts[0], efforts[1]);
+    // A dozen of the 1,364 groups are told at once, with as much data as may go ahead of a slice.
+    assert!(10 * efforts[1] < 11 * efforts[0], "{efforts:?}");
 }
 
 #[test]
