@@ -19,7 +19,7 @@ The simulator's meter had let every acknowledgement wait 40 ms for a reply. Two 
 | That, with `TCP_QUICKACK` turned off once the link is quiet | 2 | 3 |
 
 The meter now follows those rules. That took the city's [skeleton](packets-by-kind.md) from 2,700 to 3,358 on 64 servers, and from 3,700 to 4,396 on 256.
-The rest of the gap to real machines is not accounted for. They open 4.7 views a second on a server, and the skeleton 2.
+The real hosts sent 1,658 packets a second, and the skeleton's 1,437, which is most of the remaining gap. Real servers also open twice as many views.
 
 ## By peer
 
@@ -56,6 +56,19 @@ A server that shares a crowd or is behind asks for receipts as it did, and so do
 The skeleton on 256 servers was not clean: 31 states were late, all around teleports, of which 1 in 100 took 200 ms. With fewer questions there were 58.
 A mirror asks a region nothing while an earlier question is on its way, and it **dropped** the later one. So the second of two teleports within a round trip waited out all of its five steps.
 That question now leaves after the answer (`again`). On 64 servers, 6 first frames had waited so long, and now none does. On 256 the skeleton is now clean.
+
+## On real servers
+
+`city --side 16 --scale 0.2 --servers 64 --tls --links 40 --wobble 20 --seconds 10 --faults kill --seed 4471` ran in turn on 32 threads of an EPYC. It has a fifth of the ships and teleports, and so less to save. No run broke a promise.
+
+| | 02b25462 | 35e22c60 |
+| --- | --- | --- |
+| packets a second, in and out | 1,715; 1,710; 1,662 | 1,628; 1,619; 1,566 |
+| the servers' cores | 16.8; 17.1; 16.9 | 16.6; 16.8; 16.4 |
+| the kill's pause, in ms | 2,933; 606; 1,551 | 549; 585; 698 |
+| valid | yes; no; yes | yes; no; no |
+
+We didn't keep why three were invalid, or trace the two long pauses. In the simulator, the pauses for a kill, a freeze, a loss of power and a cut among 256 servers are the same to the millisecond, with and without the changes.
 
 ## What is left
 

@@ -21,6 +21,8 @@ pub(crate) enum Patience {
     Beyond { early_bytes: usize },
     /// It is only carried along, so it waits if this parent does.
     With(ObjectId),
+    /// The rest of its group is not being told, so it waits whatever else holds.
+    Endless,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -42,26 +44,38 @@ impl Backfill {
         self.untold.reserve(objects.saturating_sub(self.untold.len()));
     }
 
-    /// Leaves an object for a later slice.
-    pub fn defer(&mut self, object: &Transition<'_>) {
-        if self.untold.insert(object.id) && is_root(object) {
-            self.roots.push_back(object.id);
+    /// Leaves a group for a later slice, and returns how many objects it has.
+    pub fn defer(&mut self, region: &Region, root: ObjectId) -> usize {
+        if self.untold.insert(root) {
+            self.roots.push_back(root);
         }
+        let mut count = 1;
+        region.visit_ids_under(root, |id| {
+            self.untold.insert(id);
+            count += 1;
+        });
+        count
     }
 
     /// Whether the object was untold, and can wait no longer. If so, the caller must now tell of it in full.
     #[inline]
     pub fn take(&mut self, step: &Transition<'_>, patience: impl FnOnce() -> Patience) -> bool {
-        if !self.has(step.id) {
-            return false;
-        }
-        match patience() {
-            Patience::With(parent) if self.has(parent) => return false,
-            Patience::Beyond { early_bytes } if self.early_bytes >= early_bytes => return false,
-            Patience::None => {}
-            _ => self.early_bytes += step.after.map_or(0, |(_, data)| data.size_bytes()),
+        let Some(patience) = self.due(step.id, patience) else { return false };
+        if !matches!(patience, Patience::None) {
+            self.early_bytes += step.after.map_or(0, |(_, data)| data.size_bytes());
         }
         self.untold.remove(&step.id)
+    }
+
+    /// An object's patience, if it is untold and that is at an end.
+    #[inline]
+    pub fn due(&self, id: ObjectId, patience: impl FnOnce() -> Patience) -> Option<Patience> {
+        self.has(id).then(patience).filter(|&patience| match patience {
+            Patience::None => true,
+            Patience::Beyond { early_bytes } => self.early_bytes < early_bytes,
+            Patience::With(parent) => !self.has(parent),
+            Patience::Endless => false,
+        })
     }
 
     /// The mirror has viewers at these places.
@@ -119,9 +133,4 @@ impl Backfill {
         debug_assert!(!self.is_done() || self.untold.is_empty(), "a group changed unannounced");
         events
     }
-}
-
-/// Whether the object hangs from no other.
-pub(crate) fn is_root(object: &Transition<'_>) -> bool {
-    object.after.is_none_or(|(_, data)| data.parent().is_none())
 }
