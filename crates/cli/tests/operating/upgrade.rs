@@ -191,17 +191,31 @@ fn a_world_in_format_12_that_was_recovered_by_force_opens_with_nothing_lost_and_
 }
 
 #[test]
-fn an_export_of_a_world_in_format_11_imports_whole_with_its_rules() {
-    let (mut stage, fixture) = (Stage::new(1), Fixture::new(11, "plain"));
-    stage.run(&format!("import {}", fixture.folder.join("objects.jsonl").display())).unwrap();
-    let new = stage.runtime.block_on(meridian_backup::export(&stage.connect(), |_| ())).unwrap();
-    let contents = |Backup { items, revoked, rules, .. }| {
-        let things = items.into_values().filter(|it| !it.is_avatar);
-        let things = things.map(|it| (it.object.id, it.world, it.object.data.with_parent(None)));
-        (Vec::from_iter(things), revoked, rules)
-    };
-    assert_eq!(contents(new), contents(fixture.expected()));
-    OldWorld { stage, fixture }.check_rules_of_format_11();
+fn a_world_in_format_13_opens_with_its_economy_and_its_journal_and_goes_on() {
+    let old = Fixture::new(13, "plain").open(4);
+    old.check_control();
+    old.check_journal();
+    old.check().check_rules_of_format_11();
+}
+
+#[test]
+fn a_world_in_format_13_that_was_recovered_by_force_opens_with_nothing_lost_and_goes_on() {
+    let old = Fixture::new(13, "recovered").open(4);
+    old.check_control();
+    old.check_journal();
+    old.check().check_kept_copies_and_a_new_folder();
+}
+
+#[test]
+fn an_export_of_a_world_in_format_7_imports_whole() {
+    Fixture::new(7, "plain").import();
+}
+
+#[test]
+fn exports_of_worlds_in_formats_11_to_13_import_whole_with_their_rules() {
+    for format in 11..=13 {
+        Fixture::new(format, "plain").import().check_rules_of_format_11();
+    }
 }
 
 #[test]
@@ -331,6 +345,21 @@ impl Fixture {
         }
     }
 
+    /// Loads its export into a new world, which must then have all but the avatars.
+    fn import(self) -> OldWorld {
+        let mut stage = Stage::new(1);
+        stage.run(&format!("import {}", self.folder.join("objects.jsonl").display())).unwrap();
+        let new = stage.runtime.block_on(meridian_backup::export(&stage.connect(), |_| ()));
+        let contents = |Backup { items, revoked, rules, .. }| {
+            let things = items.into_values().filter(|it| !it.is_avatar);
+            let things =
+                things.map(|it| (it.object.id, it.world, it.object.data.with_parent(None)));
+            (Vec::from_iter(things), revoked, rules)
+        };
+        assert_eq!(contents(new.unwrap()), contents(self.expected()));
+        OldWorld { stage, fixture: self }
+    }
+
     fn read(&self, name: &str) -> String {
         fs::read_to_string(self.folder.join(name)).unwrap()
     }
@@ -377,6 +406,20 @@ impl OldWorld {
             let control = object.data.extras().control;
             assert_eq!((control.holder, control.term), (Some(ObjectId(holder)), Version(term)));
         }
+    }
+
+    fn check_journal(&self) {
+        let (client, mut listed) = (self.stage.connect(), Vec::new());
+        for region in self.fixture.world.land.regions() {
+            let read = |after| self.stage.runtime.block_on(client.read_journal(region, after));
+            let mut entries = read(None).unwrap();
+            while let Some(cursor) = entries.last().map(|it| it.cursor) {
+                let edits = entries.into_iter().filter_map(|it| it.edit);
+                listed.extend(edits.map(|it| [region.0.into(), it.id.0, it.version.0]));
+                entries = read(Some(cursor)).unwrap();
+            }
+        }
+        assert_eq!(listed, self.fixture.table("journal.txt"));
     }
 
     fn check_rules_of_format_11(&self) {
@@ -464,7 +507,7 @@ impl OldWorld {
         assert!(!stage.cluster.data_dir(0).join("log.damaged").exists());
         let label = fs::read_to_string(stage.cluster.data_dir(0).join("identity.toml")).unwrap();
         assert!(
-            !label.contains(&format!("format = {}\n", fixture.format)),
+            label.contains(&format!("format = {}\n", meridian_server::FOLDER_FORMAT)),
             "the old release would open this folder"
         );
         self
