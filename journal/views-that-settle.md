@@ -69,6 +69,7 @@ One run of 34cc793f on 28 servers opened 779 views a second, where df5e615c had 
 32 of its 50 machines lost a fifth of their CPU or more. Seven slow servers, a kill and a cut each took about 1,700 views away and back, which is nine tenths of the 34,000 that moved.
 
 It also had over a dozen small teams for regions of the city. A late stand-in counts itself overfull, and founded those though it had a thousand fans to give up. One that has another server's fans now founds none for that.
+A late stand-in also takes its peers' seats to be as dear as its own. In the balancer's concert, one that decided on the crowd itself grew its team from 18 to 47. That no longer holds for a team of more than four.
 
 ## Wrong guesses
 

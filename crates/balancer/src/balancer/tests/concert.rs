@@ -247,3 +247,15 @@ fn a_late_stand_in_gives_fans_up_and_founds_no_team_for_its_city() {
     let teams = concert.cluster.servers[ARENA.index()].teams.iter();
     assert_eq!(Vec::from_iter(teams.map(|(region, _)| region)), [ARENA]);
 }
+
+#[test]
+fn a_team_does_not_grow_because_the_stand_in_that_decides_on_it_has_been_late() {
+    let mut concert = Concert::filled(48, 2800);
+    concert.moves_in(3);
+    let size = |concert: &Concert| concert.cluster.servers[0].teams.division(ARENA).shares.len();
+    let before = size(&concert);
+    concert.cluster.servers[ARENA.index()].set_slow(true);
+    concert.load = 100.0;
+    concert.moves_in(5);
+    assert!(size(&concert) <= before + 1, "{before} members, and then {}", size(&concert));
+}
