@@ -26,13 +26,13 @@ Now the pace goes by the two servers' slack: all of it under a load of 60, and a
 The simulator thins a crowd out a hundredfold, so there a member has ten fans. `balancer/src/balancer/tests/concert.rs` has all 20,000, with the concert's places and gaits, a city and the stage's writers, and takes seconds.
 A steady crowd did settle in it. But while three of 24 members were found slow and came back, as five were on the real machines, every server gave views away as fast as it might.
 
-**Whenever one patch was wrong, all were made even again.** They lie in a row along the curve, so all the cuts between two of them shifted. One member that came back, or that took a slow server's city on, moved a quarter to a half of the crowd.
+**Whenever one patch was wrong, all were made even again.** They lie in a row along the curve, so all the cuts between two of them shifted. One member that came back, or that took a slow server's city on, moved several times its own views.
 The cuts that should have stayed were also laid anew on each count, and wandered.
 
 Now only a member that is wrong is put right (`stretches.rs`). The others may go half their tolerance beyond their quotas for it, so the nearest few are enough. Each transfer is priced in the views that it moves, and a far taker gets a stretch of its own if that is cheaper.
 A transfer that ends a small stretch is the cheapest, so a member that returns gets its old land back with no rule for that.
 
-These are moves in that test, for two lots. The second column is the second row's own gain.
+These are moves in that test, for two lots. Each row adds to the last.
 
 | 24 servers | the first 30 s of the show | 42 s with three members slow | stretches at the end |
 | --- | --- | --- | --- |
