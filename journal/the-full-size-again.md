@@ -35,3 +35,9 @@ The code and the machines both changed, so we can't say what each gained. A view
 - **Half of all misses belong to one machine**, which lost 48% of its CPU. Its server was found slow after 9 s of trouble, and gave everything away. That didn't help its viewers, since their bots were played on the same machine, and now had to use its network too. A rig with bots beside their servers can't show that a slow server's players recover.
 - **Giving work away leaves gaps.** As three slow servers did so, some of their viewers had no frame for 0.8 to 1.7 s. So did viewers in the control, 5 s after its busiest server was killed.
 - **The probe foretells most of the trouble.** Of the 48 machines that lost over a tenth in it, six had full networks later. Of the other 208, two had. There had been only 34 spares, so `rig size` now asks for one in three, and a machine that keeps its CPU is preferred to a smaller one that doesn't.
+
+## The question for the release
+
+The concert has not run at this size since [the owner became cheaper](the-owners-thread.md) and [its views settle](views-that-settle.md), and on 28 servers [it had no slack](the-concert-on-separate-machines.md#again) for machines that lose CPU.
+**Does it hold among 256 servers, where it can take more helpers? Is the city's run valid, given enough spares to leave out the machines that the probe foretells? And how long are players away after all servers die at once?**
+One cluster answers all three. It has as many spares as 2,048 cores allow, so most machines have five cores or six. Each server gets seats for about 760 fans, where it had 1,000.
