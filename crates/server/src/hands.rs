@@ -6,11 +6,9 @@
 use std::{
     io,
     panic::{self, AssertUnwindSafe},
-    sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock},
+    sync::{Arc, Condvar, Mutex, MutexGuard},
     thread,
 };
-
-use crate::affinity::Task;
 
 type Work<'a> = &'a (dyn Fn() + Sync + 'a);
 
@@ -21,16 +19,13 @@ pub struct Hands(Vec<Arc<Hand>>);
 struct Hand {
     state: Mutex<State>,
     changed: Condvar,
-    /// Its thread, once that has begun.
-    task: OnceLock<Task>,
 }
 
 #[derive(Clone, Copy, Default)]
 enum State {
     #[default]
     Idle,
-    /// By this thread.
-    Offered(Work<'static>, Task),
+    Offered(Work<'static>),
     Working,
     Failed,
     Dismissed,
@@ -80,10 +75,7 @@ impl Loan<'_> {
         let work = unsafe { std::mem::transmute::<Work<'_>, Work<'static>>(self.work) };
         for hand in self.hands.iter().take(count).skip(self.woken) {
             self.woken += 1;
-            if let Some(task) = hand.task.get() {
-                task.keep_off_this_core();
-            }
-            hand.set(State::Offered(work, Task::current()));
+            hand.set(State::Offered(work));
         }
     }
 }
@@ -101,15 +93,12 @@ impl Drop for Loan<'_> {
 
 impl Hand {
     fn serve(&self) {
-        self.task.get_or_init(Task::current);
         loop {
             let mut state = self.wait_while(|it| matches!(it, State::Idle | State::Failed));
-            let State::Offered(work, owner) = std::mem::replace(&mut *state, State::Working) else {
+            let State::Offered(work) = std::mem::replace(&mut *state, State::Working) else {
                 return;
             };
             drop(state);
-            // The owner's core is free once it waits for this hand.
-            owner.share_its_cores();
             let outcome = panic::catch_unwind(AssertUnwindSafe(work));
             self.set(if outcome.is_ok() { State::Idle } else { State::Failed });
         }

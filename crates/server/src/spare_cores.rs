@@ -10,7 +10,7 @@
 //!   long as the calling thread is hardly kept waiting.
 //! - **It moves** the most threads that one batch may use. A second thread needs half a spare core. Each one after
 //!   that needs another quarter of all the cores, since every pool on the machine sees the same idle ones.
-//!   With less than a quarter spare, even the second is only for a batch that would overrun its step,
+//!   With less than a quarter spare, even the second is only for a batch that would take over a whole step,
 //!   or for a caller that has no slack.
 //! - **It is stopped** by the size of the pool, and by the batch, which takes no thread that it doesn't need.
 //!
