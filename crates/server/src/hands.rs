@@ -10,6 +10,13 @@ use std::{
     thread,
 };
 
+fn x(name: &str) -> bool { std::env::var(name).is_ok_and(|it| it.contains(thread::current().name().unwrap_or("?"))) }
+thread_local! {
+    static AWAY: bool = x("X_AWAY");
+    static FRESH: bool = x("X_FRESH");
+    pub static RECALL: std::cell::Cell<f64> = const { std::cell::Cell::new(0.0) };
+    pub static LOANS: std::cell::Cell<f64> = const { std::cell::Cell::new(0.0) };
+}
 type Work<'a> = &'a (dyn Fn() + Sync + 'a);
 
 /// The threads end when this is dropped.
@@ -19,6 +26,7 @@ pub struct Hands(Vec<Arc<Hand>>);
 struct Hand {
     state: Mutex<State>,
     changed: Condvar,
+    tid: std::sync::OnceLock<rustix::thread::Pid>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -44,6 +52,7 @@ impl Hands {
         for number in 1..=count {
             let hand = Arc::<Hand>::default();
             hands.0.push(hand.clone());
+            if FRESH.with(|it| *it) { continue }
             let name = format!("worker-{number}");
             thread::Builder::new().name(name).spawn(move || hand.serve())?;
         }
@@ -75,7 +84,24 @@ impl Loan<'_> {
         let work = unsafe { std::mem::transmute::<Work<'_>, Work<'static>>(self.work) };
         for hand in self.hands.iter().take(count).skip(self.woken) {
             self.woken += 1;
+            LOANS.set(LOANS.get() + 1.0);
+            if AWAY.with(|it| *it) && let Some(&tid) = hand.tid.get() && let Ok(mut set) = rustix::thread::sched_getaffinity(None) {
+                set.unset(rustix::thread::sched_getcpu());
+                _ = rustix::thread::sched_setaffinity(Some(tid), &set);
+            }
             hand.set(State::Offered(work));
+            if FRESH.with(|it| *it) {
+                let hand = hand.clone();
+                let name = format!("{}-hand", thread::current().name().unwrap_or("?"));
+                thread::Builder::new().name(name).spawn(move || {
+                    let mut state = hand.state.lock().unwrap();
+                    let State::Offered(work) = *state else { return };
+                    *state = State::Working;
+                    drop(state);
+                    work();
+                    hand.set(State::Idle);
+                }).unwrap();
+            }
         }
     }
 }
@@ -85,14 +111,17 @@ impl Drop for Loan<'_> {
         let recall = |hand: &Arc<Hand>| {
             std::mem::take(&mut *hand.wait_while(|it| matches!(it, State::Working)))
         };
+        let began = std::time::Instant::now();
         let ends = self.hands[..self.woken].iter().map(recall);
         let failures = ends.filter(|it| matches!(it, State::Failed)).count();
+        RECALL.set(RECALL.get() + began.elapsed().as_secs_f64());
         assert!(failures == 0 || thread::panicking(), "a worker has panicked");
     }
 }
 
 impl Hand {
     fn serve(&self) {
+        _ = self.tid.set(rustix::thread::gettid());
         loop {
             let mut state = self.wait_while(|it| matches!(it, State::Idle | State::Failed));
             let State::Offered(work) = std::mem::replace(&mut *state, State::Working) else {
