@@ -14,7 +14,7 @@ use crate::{
     demand::{Taken, Trend},
     patches,
     routes::Heard,
-    seats::Account,
+    seats::{self, Account},
 };
 
 /// A team grows once it lacks this part of its decider's seats. A mirror costs more than a few views do.
@@ -50,12 +50,21 @@ pub(crate) struct Planner {
     recovers_until: Moment,
 }
 
+/// How much more than its seats a decider can bear.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Slack {
+    /// It stands in for a slow server, and has run out of time.
+    None,
+    Usual,
+    /// Its machine has cores beyond those that its seats stand for.
+    SpareCores,
+}
+
 /// The counts that one plan is made from.
 pub(crate) struct Census<'a> {
     pub region: RegionId,
     pub decider: ServerId,
-    /// Whether the decider's machine has cores beyond those that its seats stand for.
-    pub has_spare_cores: bool,
+    pub slack: Slack,
     /// How many viewers an operator expects.
     pub booked: u32,
     pub heard: &'a Heard,
@@ -116,8 +125,15 @@ impl Census<'_> {
     }
 
     /// A helper will have about the decider's mirror, whether or not it has loaded that yet.
+    fn joined(&self, server: ServerId) -> Account {
+        let (account, mirror) = (self.account(server), self.heard[&self.decider].occupancy.mirror);
+        Account { mirror: account.mirror.max(mirror.count()), ..account }
+    }
+
     fn offer(&self, server: ServerId) -> f32 {
-        self.account(server).offer(self.heard[&self.decider].occupancy.mirror.count())
+        let account = self.joined(server);
+        let has_no_slack = server == self.decider && self.slack == Slack::None;
+        if has_no_slack { account.free() } else { account.offer() }
     }
 
     fn supply(&self, helpers: &[ServerId]) -> f32 {
@@ -127,8 +143,11 @@ impl Census<'_> {
     /// The best outsiders, as many as it takes to meet the `demand`.
     fn recruits(&self, helpers: &[ServerId], demand: f32) -> Vec<ServerId> {
         let (mut supply, seats) = (self.supply(helpers), self.account(self.decider).all);
-        let bears_more = helpers.is_empty() && self.has_spare_cores;
-        let least_lack = if bears_more { LEAST_LACK_WITH_SPARE_CORES } else { LEAST_LACK };
+        let least_lack = match (helpers, self.slack) {
+            ([], Slack::None) => 0.0,
+            ([], Slack::SpareCores) => LEAST_LACK_WITH_SPARE_CORES,
+            _ => LEAST_LACK,
+        };
         if demand <= supply + (least_lack * seats).max(LEAST_STEP * supply) {
             return Vec::new();
         }
@@ -157,12 +176,19 @@ impl Census<'_> {
                 lot,
             )
         });
-        let is_needed = |it: &ServerId| {
-            let lacks = supply < demand;
-            supply += self.offer(*it);
-            lacks
+        let mut team =
+            Vec::from_iter(helpers.iter().chain([&self.decider]).map(|it| self.joined(*it)));
+        let is_needed = |&it: &ServerId| {
+            // One that is fuller than the team will be gets none of the crowd, and its own viewers would pay for the mirror.
+            let is_needed =
+                supply < demand && self.joined(it).fullness() < seats::level(&team, demand);
+            if is_needed {
+                supply += self.offer(it);
+                team.push(self.joined(it));
+            }
+            is_needed
         };
-        outsiders.into_iter().take_while(is_needed).collect()
+        outsiders.into_iter().filter(is_needed).collect()
     }
 
     /// Those of the `helpers` that the team could do without. The smallest go first, and all do if the decider has room.

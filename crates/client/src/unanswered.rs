@@ -3,6 +3,9 @@
 use meridian_world::Change;
 use smallvec::SmallVec;
 
+/// A client that has had room for more is a busy one, and will need that again.
+const FEW: usize = 64;
+
 /// A list in rising order. An answer leaves a gap, and gaps are closed once they are half of it.
 ///
 /// Answers come nearly in order, so this does without a tree's searching and shifting.
@@ -44,6 +47,10 @@ impl Unanswered {
         if self.slots.len() >= 2 * self.len {
             self.slots.retain(|(_, change)| change.is_some());
             self.oldest = 0;
+            // One slow answer must not leave a player's changes in memory of their own for good.
+            if self.slots.len() <= 1 && self.slots.capacity() <= FEW {
+                self.slots.shrink_to_fit();
+            }
         }
         self.oldest += self.slots[self.oldest..].iter().take_while(|slot| slot.1.is_none()).count();
         Some(change)
@@ -74,6 +81,15 @@ mod tests {
     use rand::{RngExt, SeedableRng, rngs::StdRng};
 
     use super::*;
+
+    #[test]
+    fn a_player_that_was_once_kept_waiting_has_its_changes_in_place_again() {
+        let mut list = Unanswered::default();
+        let change = Change { id: ObjectId(1), edit: Edit::Delete, expected: None };
+        let sequences = [(); 5].map(|()| list.push(change.clone()));
+        assert!(list.slots.spilled());
+        assert!(sequences.iter().all(|&it| list.remove(it).is_some()) && !list.slots.spilled());
+    }
 
     #[test]
     fn it_agrees_with_a_map_and_a_change_that_is_never_answered_keeps_no_gaps_open() {
