@@ -47,6 +47,12 @@ struct Concert {
 
 impl Concert {
     fn filled(servers: u32, seats: u32) -> Self {
+        let mut concert = Self::empty(servers, seats);
+        concert.fill();
+        concert
+    }
+
+    fn empty(servers: u32, seats: u32) -> Self {
         let mut cluster = Cluster::new(Arc::new(map(servers, servers, servers)));
         cluster.servers.iter_mut().for_each(|it| it.set_rating(Rating::Given(seats)));
         let loaded = vec![0; servers as usize];
@@ -61,7 +67,6 @@ impl Concert {
             lot: 0,
         };
         concert.moves_in(1);
-        concert.fill();
         concert
     }
 
@@ -258,4 +263,21 @@ fn a_team_does_not_grow_because_the_stand_in_that_decides_on_it_has_been_late() 
     concert.load = 100.0;
     concert.moves_in(5);
     assert!(size(&concert) <= before + 1, "{before} members, and then {}", size(&concert));
+}
+
+#[test]
+fn late_stand_ins_found_teams_only_while_few_servers_are_slow() {
+    let helpers = [2, 8].map(|slow| {
+        let mut concert = Concert::empty(48, 600);
+        for region in (0..48).flat_map(|it| [it; 150]) {
+            concert.log_in([256.0 * region as f32 + 128.0, 128.0], false);
+        }
+        concert.moves_in(3);
+        (4..48).step_by(5).take(slow).for_each(|it| concert.cluster.servers[it].set_slow(true));
+        concert.moves_in(3);
+        concert.load = 110.0;
+        concert.moves_in(3);
+        concert.cluster.servers.iter().map(|it| it.team_counters().added).sum::<u64>()
+    });
+    assert!(helpers[0] > 0 && helpers[1] == 0, "{helpers:?}");
 }
