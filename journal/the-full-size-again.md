@@ -41,3 +41,8 @@ The code and the machines both changed, so we can't say what each gained. A view
 The concert has not run at this size since [the owner became cheaper](the-owners-thread.md) and [its views settle](views-that-settle.md), and on 28 servers [it had no slack](the-concert-on-separate-machines.md#again) for machines that lose CPU.
 **Does it hold among 256 servers, where it can take more helpers? Is the city's run valid, given enough spares to leave out the machines that the probe foretells? And how long are players away after all servers die at once?**
 One cluster answers all three. It has as many spares as 2,048 cores allow, so most machines have five cores or six. Each server gets seats for about 760 fans, where it had 1,000.
+
+## The code, or the machines?
+
+The city then missed 60 times as many deadlines as with 6eda687e, on machines that lost twice as much CPU. **Did the code get worse?** Only real theft can say, with both commits in turn on the same machines.
+The smallest cluster on which a server has distant peers, as at the full size, has 64. So `city --side 16` runs on 64 machines of six cores with no spares, three times with each commit.
