@@ -185,7 +185,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [A bench for the whole world](benching-the-whole-world.md) | The checker and the conductor each fit one small machine. | argued; the choice is measured |
 | [The whole world on separate machines](full-size.md) | Both tries missed. They found a crash, starved links, and a team that grew without bound. A real loss of power lost nothing. | measured |
 | [Why the full-size city moved its views](the-city-at-rest.md) | The coordinator moved regions onto small machines, which took that for a rush. A rush now goes by avatars, and the coordinator by seats. | inferred from one run, and simulated |
-| [The full size, again](the-full-size-again.md) | The city stays at rest. Nearly all of its misses go through machines that lose CPU to their hypervisors. | measured |
+| [The full size, again](the-full-size-again.md) | Where the time goes in three more runs. The city missed one deadline in 900, and then one in 14 on worse machines. Nine in ten misses go through machines that lose CPU. | measured |
 | [Evening a team out](evening-a-team-out.md) | Moves that aren't pressing are paced by the size of their sets, so a returning server makes nobody late. | measured |
 | [Views that settle](views-that-settle.md) | Only a wrong patch is put right, and a team evens itself out as fast as its slack allows. | measured |
 | [A crowd's failover](a-crowds-failover.md) | A busy server no longer hastens its crowd after a failure. | measured in single runs |

@@ -29,7 +29,23 @@ All six were valid, and none was clean. They show neither a gain nor a cost, and
 
 ## Old and new in turn
 
-[The benchmarks' page](../docs/testing/benchmarks.md#the-city-against-earlier-versions) has the city's twelve runs, with their steal. The pairs with 0.1.0 had the second machine, and those with e02dc49 the third.
+**The city takes 5 to 14% less CPU than with 0.1.0, three quarters of the memory, and 40% of the bytes. Its sight lag is 10 ms longer.**
+
+    meridian bench city --servers 16 --seconds 10 --seed SEED
+
+Each row is a pair of runs in turn, on 32 cores of AMD EPYC that the bots shared. Each cell has the earlier version's figure, and then that of 0.2.0 at 1813026d.
+The pairs with 0.1.0 (e1bf98cf) add `--wobble 20`, and both sides have 0.2.0's bots, through `--server-binary`. e02dc49 is the first commit that did the whole job, and has its own bots.
+
+| against | seed | servers' cores | MB | bytes an update | sight lag at p99.9, ms | misses | CPU that the host withheld, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.1.0 | 66041701 | 9.92; 9.44 | 2,890; 2,202 | 11.62; 4.58 | 137; 147 | 0; 0 | 0; 2 |
+| | 66041702 | 9.29; 8.80 | 2,927; 2,211 | 11.60; 4.57 | 135; 146 | 0; 0 | 0; 0 |
+| | 66041703 | 10.05; 8.65 | 2,953; 2,200 | 11.55; 4.54 | 137; 145 | 0; 0 | 2; 0 |
+| e02dc49 | 66041711 | 10.26; 9.59 | 2,890; 2,143 | 7.70; 1.50 | 157; 140 | 0; 0 | 2; 2 |
+| | 66041712 | 13.06; 15.10 | 3,178; 2,313 | 7.71; 1.74 | 187; 298 | 30; **74,219, invalid** | 87; 74 |
+| | 66041713 | 9.78; 8.72 | 3,235; 2,181 | 7.69; 1.48 | 132; 141 | 0; 0 | 0; 0 |
+
+The pairs with 0.1.0 had the second machine, and those with e02dc49 the third.
 
 - Against 0.1.0, the pairs saved 5, 5 and 14% of the CPU. The medians are 9.92 and 8.80 cores. The goal was to save 40%.
 - The same bots took 4.22, 3.90 and 4.37 cores with the old servers, and 4.62, 4.24 and 4.25 with the new.

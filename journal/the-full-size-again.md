@@ -42,6 +42,54 @@ The concert has not run at this size since [the owner became cheaper](the-owners
 **Does it hold among 256 servers, where it can take more helpers? Is the city's run valid, given enough spares to leave out the machines that the probe foretells? And how long are players away after all servers die at once?**
 One cluster answers all three. It has as many spares as 2,048 cores allow, so most machines have five cores or six. Each server gets seats for about 760 fans, where it had 1,000.
 
+## The release's runs
+
+Both are 43a93615, on one cluster of 374 shared EPYC machines of 5 to 8 cores, which cost 570 core-hours. The concert had the seed 7721, `--machine-mb 80`, `--faults kill-owner-and-cut` and a fan-out of 4. The city had 7722, and was otherwise as above.
+The method and the limits are [those of the first table](where-the-time-goes.md#method).
+
+| | the limit | the city | with the concert |
+| --- | --- | --- | --- |
+| **verdict** | | **invalid, and late** | **invalid, and late** |
+| lost, wrong or out of order; sessions ended | none | none; none | none; none |
+| the servers' cores | about 60; 66 | 287 | 311 |
+| **Requests**, in ms at p50; p99; p99.9 | | | |
+| the answer to a change | 43 | 68; 366; 1,186 | 78; 1,498; 4,973 |
+| the age of a state | 95 | 131; 1,458; 3,622 | 1,310; 6,029; 7,904 |
+| sight lag | 95 | 137; 812; 1,834 | 284; 4,746; 6,448 |
+| a teleport | | 205; 1,744; 1,877 | 248; 2,480; 7,546 |
+| late states; late enters and leaves | none | 7.3%; 9.1% | 24%; 54% |
+| misses; without the machines that lost CPU | none | 11,212,716; 1,182,098 | 44,119,990; 2,316,093 |
+| changes refused or answered late | none | 516,883 | 6,207,729 |
+| the kill's own trouble; the cut's, in s | | 17.2; 9.1 | 10.4; 10.6 |
+| **Stages**, as each server's mean in ms: the median server; the 90th percentile; the last | | | |
+| the fsync | | 1.4; 3.6; 20 | 1.4; 3.0; 20 |
+| the commit | 3.4 | 9.8; 18; 107 | 9.1; 17; 176 |
+| the feed to a mirror | 1 | 12; 28; 161 | 13; 38; 227 |
+| a step of the views, of 20 ms | | 6.8; 11; 19 | 7.1; 17; 30 |
+| **The machines' time**, bots included: the 230 with the quickest commits; the other 26 | | | |
+| computing | | 21%; 16% | 22%; 18% |
+| in the kernel | | 27%; 25% | 29%; 26% |
+| withheld by the hypervisor | | **10%; 34%** | **9%; 27%** |
+| idle | | 42%; 25% | 40%; 28% |
+| **A thread's time** on those 230: computing; in the kernel; ready but waiting for a core | | | |
+| the front | | 21%; 20%; 14% | 22%; 20%; 15% |
+| the views | | 29%; 2%; 10% | 33%; 2%; 12% |
+| the host | | 23%; 7%; 13% | 23%; 7%; 15% |
+| machines that lost a fifth of their CPU for a time | | 127 | 127 |
+| verdicts that a server was slow | | 89 | 96 |
+| helpers named; views displaced | none in the city | 158; 119,422 | 162; 126,321 |
+| a server's packets a second with its peers | the goal is 3,000 | 8,148 | 8,714 |
+
+**Both are far worse than the city of 6eda687e, and so were the machines.** The hypervisors withheld 12.5% of all CPU, against 6.2%. The threads waited for a core five times as long, and the spares were no better than the rest.
+Our guess was wrong: a larger cluster of smaller machines gave no better choice. In the concert the bench's own machine lost CPU too, and every network is measured by pings to that one.
+
+- **Slow servers came first.** In the city, 19 were found slow before the first team was founded. With 6eda687e there were ten verdicts in all.
+- **Then one of our own rules made more work.** Since [D203](bugs/d203-a-stand-in-gets-no-help.md), a stand-in that runs out of time founds teams. 49 did, 181 times, and most had only been robbed themselves. Each member mirrors more land, and sends heartbeats to every peer more often.
+  So a stand-in now founds such teams only while at most four servers are slow. That has a test, and **has not run at this size**.
+- **Giving work away doesn't help when half of the machines lose CPU.** Each verdict moves a thousand views and their connections, and 30 s later moves them back.
+
+**The stop of all servers was not run**, since the budget was spent. From an empty start, every server was ready 4 to 5 s after its process began, and the bench had its 300,000 viewers in 18 s later, at its own pace.
+
 ## The code, or the machines?
 
 The city then missed 60 times as many deadlines as with 6eda687e, on machines that lost twice as much CPU. **Did the code get worse?** Only real theft can say, with both commits in turn on the same machines.

@@ -11,7 +11,7 @@ Most of their land went to one server, which had three times its usual views and
 State age at p99 fell from 203 ms to 154 in the first seed, and from 198 to 151 in the second. We didn't end the others' rest early instead, since an idle machine can't tell whether it is well.
 
 That alone passed the trouble on. In `217 --overload`, the helpers still counted on all their rated seats, took too much, and ran out of time one after another. So the stand-in now takes its peers' seats to be as dear as it has found its own.
-And on separate machines, stand-ins founded 15 teams though they had a crowd's fans to give up. One that has such fans now founds none.
+And on separate machines, stand-ins founded 15 teams though they had a crowd's fans to give up. One that has such fans now founds none. Nor does any while [over four servers are slow](../the-full-size-again.md#the-releases-runs).
 
 Before those two rules, of 100 fresh overload seeds, the same one failed with and without the fix. In `15300012 --overload`, viewers are up to 0.9 s late as two rested servers take their work back, which is part of [D3](d3-overload-freezes-near-objects.md).
 
