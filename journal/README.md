@@ -216,6 +216,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The check of every promise](check-of-promises.md) | What was run from outside, with [a verdict for each promise](verdicts.md). |
 | [The independent check of 0.2.0](check-of-0.2.md) | Every run from outside, and a verdict for each new or changed promise. |
 | [A check of 157 promises](check-after-0.2.md) | A verdict for each, after the first fixes since 0.2.0. |
+| [The check of 0.3.0](the-check-of-0-3.md) | A verdict for each promise, and the result of each script that once showed a bug. |
 | [Full windows](full-windows.md) | Each kind of request at its largest, against a region of 70,000 objects. |
 | [Narrower excuses](narrower-excuses.md) | What the checker no longer lets through, and where it accepts more. |
 | [Breaking the fixes](breaking-the-fixes.md) | New cases that were aimed at each fix. |

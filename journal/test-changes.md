@@ -1433,7 +1433,7 @@ A model tester that had written none of these read them at 6eda687e. Where it na
 | A creation is `FORBIDDEN` while its player's pin changes (9f7a3083) | **Narrowed** to a pin that ends or is replaced. It had also excused a pin that began, and any creation by a player who was ever pinned in a run with a forced recovery |
 | The other rules for pins (9f7a3083) | Stricter: they add promises. They had no test that spoils a history, and `pins.rs` now has three |
 | Parcels on one layer (9f7a3083) | Parcels on all layers are judged as before. **Two gaps remain.** Nothing demands that a thing be put back from a layer's parcel, or refused as it is carried onto one from another layer. And any closed parcel of the new layer, wherever it lies, excuses `ON_PARCEL` for a change of layer |
-| The journal's check (72394df6) | Stricter: it is new, and changes no other check. It had no test and no planted bug, and `journal.rs` now spoils a record in nine ways. **It doesn't judge an entry's author**, and after a forced recovery it judges only that a gap is told. The check of 0.3.0 judges authors on real processes |
+| The journal's check (72394df6) | Stricter: it is new, and changes no other check. It had no test and no planted bug, and `journal.rs` now spoils a record in nine ways. **It doesn't judge an entry's author**, and after a forced recovery it judges only that a gap is told. [The check of 0.3.0](the-check-of-0-3.md) judges authors on real processes |
 | An object's *state* leaves out its private properties | As strict. c9aa2778 had none, so every state that it promised is still promised, and `revealed` forbids sending them. A private change takes no version, so `order` and `two_owners` say nothing of their values. The checker holds each as a register instead, and reports a missing one as `lost` |
 | The story of the faster tick (56df49df) | **It asks less**, as the last reading found, and the guide was changed to match. The feature is new, so no released promise was eased. No test holds a service's object to any rate above the usual ten |
 
@@ -1446,3 +1446,12 @@ The one is `8810677 --rules --economy --instances`, which also fails with the ru
 The region allows that on purpose: a pin holds whether or not its player is logged in. The checker said so too, but applied it only to logins and creations.
 
 It now allows any change that layer, only at an instant when the avatar is logged out and pinned to it. `a_player_that_is_logged_out_may_use_the_layer_of_its_pin_and_no_other` fails with the rule as it was, and shows that another layer is still reported.
+
+## Two readings for 0.3.0
+
+A model tester read these, and had written neither.
+
+| change | verdict |
+| --- | --- |
+| A logged-out player may use the layer of its pin (1d708abf) | The old checker was wrong. It needs both that the avatar is logged out and that it is pinned to that very layer |
+| A pinned rider may come off before its vehicle is made public ([S202](bugs/s202-a-service-reveals-a-pinned-player.md)) | It follows a rule that was changed on purpose, and only for a pinned avatar. The checker also gained the rule's other side, so it is stricter |

@@ -73,7 +73,7 @@ We suspect [the slower evening out](evening-a-team-out.md): what the logins leav
 ### Untraced
 
 - Of 200 fresh `--overload` seeds, 14200045 and 14200146 have up to five states that are a few milliseconds late after the overload. Both pass at 27aba636. No other seed was run on both commits, so we don't know whether such seeds have become commoner.
-- The outside checker reported one `flicker` of a child, in `two-slow` with seed 83, on a machine with a load of 70. Its report was lost.
+- The outside checker reported one `flicker` of a child, in `two-slow` with seed 83, on a machine with a load of 70. Its report was lost. [It has been traced since](the-check-of-0-3.md#alarms-that-were-traced), and is no bug.
 
 ## Huge pages, again
 
