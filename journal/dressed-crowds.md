@@ -33,6 +33,14 @@ A mirror now carries a root's things from a short list that it finds by the root
 
 ## The result
 
+**20,000 get in, and are not clean on eight servers.** This is one run of 3ebfad0a on 32 nearly idle threads, with seed 1041400753:
+
+    meridian bench concert --servers 8 --outfits 10 --tls --wobble 20 --slow-time 3 --seconds 6
+
+It was valid, and broke only deadlines: 3.3 million, or 65% of enters and leaves. All were in after 34 s. The servers took 26.9 cores, and sent 9.4 bytes an update.
+Once the crowd moved, the median server's views had a load of about 200, with 3,100 viewers each. So such a crowd needs at least twice the servers, which we haven't tried. The owner's host was 84% busy.
+f95a9e6a, which lacks all of these cures, also got 20,000 in, on an EPYC. We cut that run off before its check.
+
 **50,000 have not been seen to get in.** These are single runs of `concert --fans 50000 --outfits 10 --servers 24 --tls --wobble 20`, each of which we stopped.
 
 | build | conditions | what happened |
