@@ -94,3 +94,16 @@ Our guess was wrong: a larger cluster of smaller machines gave no better choice.
 
 The city then missed 60 times as many deadlines as with 6eda687e, on machines that lost twice as much CPU. **Did the code get worse?** Only real theft can say, with both commits in turn on the same machines.
 The smallest cluster on which a server has distant peers, as at the full size, has 64. So `city --side 16` runs on 64 machines of six cores with no spares, three times with each commit.
+
+**Only one pair ran.** The second seed's city needed 69 machines, so the bench refused it, and we noticed that only when the budget was gone. It cost 116 core-hours. Both runs had the seed 7751, 30 s and no fault, and both were invalid.
+
+| | 6eda687e | 3ebfad0a |
+| --- | --- | --- |
+| CPU that hypervisors withheld | 8.5% | 8.2% |
+| misses; without the machines that lost CPU | 21,498; 3,342 | 55,079; 2,739 |
+| changes answered late | 1,279 | 621 |
+| sight lag at p99, in ms | 458 | 179 |
+| verdicts that a server was slow; helpers | 2; 0 | 2; 0 |
+| a server's packets a second with its peers | 3,739 | 3,230 |
+
+That shows no sign of a sixtyfold loss in the code, and it is too little to rule out a smaller one.
