@@ -155,6 +155,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [W232](w232-a-failed-condition-waits-for-a-child.md) | A change whose condition had failed was refused as `UNAVAILABLE`. | fixed | `region` |
 | [W233](w233-an-event-from-three-frames-ago.md) | An event came from out of range after a run of frames. | fixed | `view` |
 | [W234](w234-a-pin-is-one-layer-too-many.md) | A pinned player whose token names 64 layers can't log in. | fixed | `region`, `world` |
+| [W235](w235-a-logout-ends-control-late.md) | A logout ends control after its holder is back. | open | `region` |
 | **Security** | | | |
 | [S1](s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed | `node`, `view`, `world` |
 | [S2](s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed | `node`, `view-server` |

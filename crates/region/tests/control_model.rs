@@ -224,6 +224,24 @@ fn control_ends_at_the_first_sweep_after_its_holder_has_gone() {
 }
 
 #[test]
+#[should_panic(expected = "known issue W235")]
+fn control_does_not_end_once_its_holder_has_logged_in_again() {
+    let home = LAND.home_of(BOB);
+    let there = if home == B { A } else { B };
+    let mut regions = after([create_in(there), give(BOB, there)]);
+    let mut last_hop = |(at, command): (RegionId, Command)| {
+        commit(&mut regions[at.index()], &command).passed_on.pop().unwrap()
+    };
+    let question = last_hop((there, absence_of(ADA)));
+    let (origin, answer) = last_hop(question);
+    assert_eq!(origin, there);
+    let login = change_to(BOB, 1, Edit::Login(pose_in(home), Data::default()), Default::default());
+    assert!(serve_now(&mut regions[home.index()], 6, login).outcome().unwrap().0.is_ok());
+    commit(&mut regions[there.index()], &answer);
+    assert_eq!(control_of(&(None, cup(&regions))).holder, Some(BOB), "known issue W235");
+}
+
+#[test]
 fn a_refused_stranger_alters_no_object_and_leaves_nothing_past_the_retry_limit() {
     let intrusion = with_control(ControlChange::Use(Tenure { avatar: BOB, term: Version(1) }), A);
     for mut start in [after([]), after([create_in(A)])] {
