@@ -211,6 +211,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [What the fixes of 0.2.0 cost](cost-of-0.2-fixes.md) | The city and the fleet against 0.1.0, on a busy host and a quiet one, and exports under load. |
 | [Release 0.2.0, measured](release-0.2-measured.md) | Every closing run against 0.1.0, and what got worse. |
 | [Release 0.3.0, measured](release-0.3-measured.md) | The city against c9aa2778, e02dc49 and Colyseus, and what the scoreboard lacks. |
+| [What 0.3.0 missed](what-0.3-missed.md) | Each goal that was not met, or not shown. |
 | [Checking release 0.3.0](release-0.3.md) | Old programs, old worlds, installing, and fresh seeds. |
 | [Before 0.1.0](before-the-first-release.md) | What changed between the versions that came before the first release, and their formats. |
 | [The bugs found](bugs-found.md) | Early bugs, with what found each. |
