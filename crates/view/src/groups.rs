@@ -5,7 +5,8 @@
 //! states were once true together if **both agree**: the child names the parent, and the parent lists the child.
 //!
 //! A child that sets out for another parent is told of alone, by each region that it passes through. It keeps the
-//! place that it had, if any, until it or one of its ancestors is at another version.
+//! place that it had, if any, until it, one of its ancestors or anything that it carries is at another version. Its
+//! ancestors' news may be late, and a newer state must not be shown at their older place, or on their older layer.
 //!
 //! Any other child is *unplaced*: it is left out of the index. Whoever holds it keeps it as it is, and nobody else is sent it.
 
@@ -203,9 +204,9 @@ impl Groups {
         let Some(parent) = data.parent() else { return };
         let mut siblings = self.children.get_mut(&parent).into_iter().flatten();
         let Some(child) = siblings.find(|child| child.key == key) else { return };
-        let was_tied = child.is_tied;
+        let (was_tied, is_new) = (child.is_tied, child.told_with_parent != Some(version));
         if is_away {
-            let keeps_its_place = was_tied && child.told_with_parent == Some(version);
+            let keeps_its_place = was_tied && !is_new;
             let began = self.trips.get(&key).map_or(now, |trip| trip.began);
             self.trips.insert(key, Trip { began, keeps_its_place });
         } else {
@@ -214,6 +215,10 @@ impl Groups {
         }
         if was_tied != self.is_tied(key, id, parent) {
             self.place_again(key, now, objects, index);
+        }
+        if is_new && !self.trips.is_empty() {
+            let bearers = Vec::from_iter(index.upward(key).skip(1).take(MAX_GROUP_DEPTH));
+            bearers.into_iter().for_each(|it| self.untie_if_away(it, now, objects, index));
         }
     }
 
@@ -231,15 +236,13 @@ impl Groups {
         }
         let mut absent = Vec::new();
         self.visit_descendants(id, MAX_GROUP_DEPTH, &mut |key| {
-            absent.extend(
-                self.trips
-                    .get(&key)
-                    .filter(|trip| trip.keeps_its_place)
-                    .map(|trip| (key, trip.began)),
-            );
+            absent.extend(self.trips.contains_key(&key).then_some(key));
         });
-        for (key, began) in absent {
-            self.trips.insert(key, Trip { began, keeps_its_place: false });
+        absent.into_iter().for_each(|key| self.untie_if_away(key, now, objects, index));
+    }
+
+    fn untie_if_away(&mut self, key: Key, now: Step, objects: &Objects, index: &mut Index) {
+        if self.trips.get_mut(&key).is_some_and(|it| std::mem::take(&mut it.keeps_its_place)) {
             self.place_again(key, now, objects, index);
         }
     }

@@ -170,6 +170,24 @@ fn a_hidden_child_that_is_brought_is_not_carried_before_it_is_dropped() {
     assert!(!(has_moved && client.ids().contains(&CRATE)));
 }
 
+/// The bus may have been hidden meanwhile: only the feed of its own region would say.
+#[test]
+fn a_new_state_under_a_child_that_is_away_is_not_shown_on_the_old_state_of_their_root() {
+    for is_label_known in [false, true] {
+        let mut stage = Stage::new();
+        [AVATAR, BUS].into_iter().for_each(|id| stage.put(id, east(0)));
+        hang(&mut stage, CRATE, BUS, 0);
+        is_label_known.then(|| hang(&mut stage, LABEL, CRATE, 0));
+        let mut client = watch(&mut stage, AVATAR);
+        let before = client.set.get(ObjectId(LABEL)).cloned();
+        stage.tell_of_trip(stage.live[&CRATE].1.clone());
+        hang(&mut stage, LABEL, CRATE, 5);
+        pass(&mut stage, &mut client, 3);
+        assert_eq!(client.set.get(ObjectId(LABEL)), before.as_ref());
+        assert!(watch(&mut stage, AVATAR).set.get(ObjectId(LABEL)).is_none());
+    }
+}
+
 #[test]
 fn nor_is_it_carried_in_a_frame_that_shows_a_subscriber_the_state_of_an_event() {
     assert!(!is_carried_for_a_subscriber(|stage| stage.remove(CRATE)));
