@@ -1,6 +1,6 @@
 # Reading what an older release stored
 
-Today formats 1 to 12 are [frozen in a crate of their own](#freezing-formats-1-to-12), and [the next is frozen like this](#how-to-freeze-the-next-format). The sections before those say how it came to that.
+Today formats 1 to 12 are [frozen in a crate of their own](#freezing-formats-1-to-12), format 13 is [in another](#freezing-format-13), and [the next is frozen like this](#how-to-freeze-the-next-format). The sections before those say how it came to that.
 
 ## Problem
 
@@ -110,12 +110,23 @@ a census with no claims or histories (before 7 and 4), a doubtful record on its 
 
 **The types of `world` are shared**, with what their methods do. `recorded/format12-simulated.bin` guards them. It has the smallest of the simulator's entries that between them show each field and variant of the state, and each pair of a field and its value's kind.
 
+## Freezing format 13
+
+`crates/format13` is f7cf9b1f's `region`, stripped by the steps below. It has about 11,500 lines. Every stored type and field in it is public, so `upgrade.rs` can take any of them apart without editing it.
+
+f7cf9b1f recorded entries with the snapshots before and after: a quarter of those of 40 seeds each of the simulator, plain, with `--tumble`, `--deals`, `--hostile`, `--rules`, `--economy`, `--instances`, `--journal` and `--restarts`, and of the seeds
+100060000 and 2000000600000, up to 900 MB for each kind. It also recorded the tests of `region`, but for the models. Only states of under 400 ids were taken. The frozen crate gave the same state for all 679,684.
+
+`recorded/format13.bin` keeps 984 of them: the smallest that has, gains or loses each pair of a field and its value's kind, and the last of each story. Only those, and not all that were recorded, go through `check_conversion`.
+
+The frozen crate converts formats 1 to 12 into 13. The test that compared those two field by field went with its lists, since neither side can change again. The older states are still converted to today's, and compared with their format 13.
+
 ## How to freeze the next format
 
 Do it before the first change to a stored type or a rule after a release. There are no branches to untangle now, so it is a copy and a deletion.
 
 1. **Record.** In a scratch copy of the release, have `Region::apply` write `[snapshot before, entry, snapshot after]` in postcard. Run the simulator plain, with `--rules` and with `--hostile`. Make a folder for `cli/tests/operating` as `format12/README.md` says.
-2. **Copy** `region/src` to a new crate, with `upgrade.rs`. It goes on depending on `old-formats`, so a state is converted one step at a time, and `old-formats` is not touched.
+2. **Copy** `region/src` to a new crate, with `upgrade.rs`. It goes on depending on the last frozen crate, so a state is converted one step at a time, and no frozen crate is touched.
 3. **Strip it.** Delete `Effects`, `Answer` and the modules that only read. `old-formats/src/serving.rs` and `commit.rs` show what is left. Take care where an answer steers the state: a deferred change holds up its writer's later ones, and `hold::is_anchored` takes a turn.
    Make every function `pub(crate)`, and delete what the compiler calls unused.
 4. **Point `region` at the new crate**, and raise `CURRENT` in `format.rs`, with the formats of the data folder and of the links. `upgrade.rs` starts again as one call of `unchanged`, and the lists in its test as empty.

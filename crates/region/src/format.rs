@@ -8,7 +8,7 @@
 //! `journal/stored-formats.md` says how.
 
 /// The format that is written.
-const CURRENT: u8 = 13;
+const CURRENT: u8 = 14;
 /// Goes before a snapshot, and before an entry's commands. Format 1 had no mark, and never began with these two bytes.
 pub(crate) const MARK: [u8; 3] = [0x80, 0x00, CURRENT];
 

@@ -18,7 +18,7 @@
 //!
 //! The state has two main parts. The `forest` has the records that are here, and the `exchange` has
 //! all dealings with other regions. The `rulebook` has parcels and bans, and the `journal` lists edits.
-//! A region that an earlier release stored is replayed by `meridian-old-formats`, and taken over by `upgrade`.
+//! A region that an earlier release stored is replayed by `meridian-format13`, and taken over by `upgrade`.
 //! This crate knows nothing of Raft, servers' sockets or viewers.
 //!
 //! # Rules
@@ -166,7 +166,7 @@ pub use horizon::{COLLECTION_INTERVAL, RETRY_LIMIT};
 pub use id_table::IdTable;
 pub use line::Line;
 pub use merged::{Merged, Replaced};
-pub use meridian_old_formats::Marks;
+pub use meridian_format13::Marks;
 pub use outbox::Admission;
 pub use pages::{Cursor, Page, object_bytes};
 pub use pauses::Pauses;

@@ -16,13 +16,13 @@ pub struct Gaps {
     inbox: Option<Inbox>,
     pub(crate) taken: HashSet<(RegionId, u64)>,
     /// The same, while the log is in an earlier format.
-    pub(crate) old: meridian_old_formats::Gaps,
+    pub(crate) old: meridian_format13::Gaps,
 }
 
 impl Gaps {
     /// Its region has just been converted to the current format.
     pub(crate) fn upgrade(&mut self) {
-        let meridian_old_formats::Gaps { inbox, taken } = std::mem::take(&mut self.old);
+        let meridian_format13::Gaps { inbox, taken, .. } = std::mem::take(&mut self.old);
         (self.inbox, self.taken) = (upgrade::unchanged(&inbox), taken);
     }
 

@@ -1,4 +1,4 @@
-//! Converting a region from format 12, into which `meridian-old-formats` brings any earlier one.
+//! Converting a region from format 13, into which `meridian-format13` brings any earlier one.
 //!
 //! A type that is stored as it was goes through [`unchanged`]. Any other is taken apart here, with every field named.
 //! If its own fields are private, it is made from a tuple of them, in order, which postcard stores alike.
@@ -10,17 +10,15 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-use meridian_old_formats as old;
-use meridian_world::{HashMap, ObjectId, Stamp};
+use meridian_format13 as old;
+use meridian_world::ObjectId;
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    Pauses,
     absence::Absence,
     append,
     arrival::Duplicates,
     cargo::Cargo,
-    census::Census,
     doubtful::Doubtful,
     exchange::Exchange,
     forest::Forest,
@@ -36,18 +34,16 @@ pub(crate) fn unchanged<T: DeserializeOwned>(old: &impl Serialize) -> T {
     append(old, &mut bytes);
     match postcard::take_from_bytes(&bytes) {
         Ok((new, [])) => new,
-        _ => panic!("{} is no longer stored as in format 12", std::any::type_name::<T>()),
+        _ => panic!("{} is no longer stored as in format 13", std::any::type_name::<T>()),
     }
 }
 
-pub(crate) fn forest(old: HashMap<ObjectId, old::Record>) -> Forest {
-    records(old).collect()
+pub(crate) fn forest(old::forest::Forest(old): old::forest::Forest) -> Forest {
+    records(old.records).collect()
 }
 
-pub(crate) fn exchange(old: old::Exchange) -> Exchange {
-    let old::Exchange { here, land, outbox, inbox, whereabouts, census, doubtful } = old;
-    let has_lost_nothing = false;
-    let census: Census = unchanged(&(census, has_lost_nothing));
+pub(crate) fn exchange(old: old::exchange::Exchange) -> Exchange {
+    let old::exchange::Exchange { here, land, outbox, inbox, whereabouts, census, doubtful } = old;
     unchanged(&(
         here,
         land,
@@ -59,34 +55,31 @@ pub(crate) fn exchange(old: old::Exchange) -> Exchange {
     ))
 }
 
-pub(crate) fn duplicates(old::Duplicates(old): old::Duplicates) -> Duplicates {
+pub(crate) fn duplicates(old::arrival::Duplicates(old): old::arrival::Duplicates) -> Duplicates {
     unchanged(&Vec::from_iter(records(old)))
 }
 
-pub(crate) fn pauses(old: impl Serialize) -> Pauses {
-    let recovery = [Stamp(0); 2];
-    unchanged(&(old, recovery))
-}
-
-fn outbox(old: old::Outbox) -> Outbox {
-    let old::Outbox { epoch, confirmed, waiting, census_notes, checksums } = old;
+fn outbox(old: old::outbox::Outbox) -> Outbox {
+    let old::outbox::Outbox { epoch, confirmed, waiting, census_notes, checksums } = old;
     let waiting = waiting
         .into_iter()
         .map(|(target, queue)| (target, Vec::from_iter(queue.into_iter().map(handoff))));
     unchanged(&(epoch, confirmed, BTreeMap::from_iter(waiting), census_notes, checksums))
 }
 
-fn doubtful(old::Doubtful { groups, awaited, chosen }: old::Doubtful) -> Doubtful {
+fn doubtful(
+    old::doubtful::Doubtful { groups, awaited, chosen }: old::doubtful::Doubtful,
+) -> Doubtful {
     let groups = Vec::from_iter(groups.into_iter().map(|(it, origin)| (group(it), origin)));
     unchanged(&(groups, awaited, chosen))
 }
 
-fn handoff(old: old::Handoff) -> Handoff {
+fn handoff(old: old::handoff::Handoff) -> Handoff {
     match old {
-        old::Handoff::Record { id, record: old, departed, came_from, is_summed } => {
+        old::handoff::Handoff::Record { id, record: old, departed, came_from, is_summed } => {
             Handoff::Record { id, record: Box::new(record(*old)), departed, came_from, is_summed }
         }
-        old::Handoff::Group { group: old, departed, visit, came_from, is_summed } => {
+        old::handoff::Handoff::Group { group: old, departed, visit, came_from, is_summed } => {
             Handoff::Group {
                 group: group(old),
                 departed,
@@ -95,25 +88,29 @@ fn handoff(old: old::Handoff) -> Handoff {
                 is_summed,
             }
         }
-        old::Handoff::Note(old::Note::Doubtful { id, record: old, is_from_old_copy }) => {
+        old::handoff::Handoff::Note(old::handoff::Note::Doubtful {
+            id,
+            record: old,
+            is_from_old_copy,
+        }) => {
             Handoff::Note(Note::Doubtful { id, record: Box::new(record(*old)), is_from_old_copy })
         }
-        old::Handoff::Note(note) => Handoff::Note(unchanged(&note)),
+        old::handoff::Handoff::Note(note) => Handoff::Note(unchanged(&note)),
     }
 }
 
-fn group(old::Group(old): old::Group) -> Group {
+fn group(old::group::Group(old): old::group::Group) -> Group {
     Group(records(old).collect())
 }
 
 fn records(
-    old: impl IntoIterator<Item = (ObjectId, old::Record)>,
+    old: impl IntoIterator<Item = (ObjectId, old::record::Record)>,
 ) -> impl Iterator<Item = (ObjectId, Record)> {
     old.into_iter().map(|(id, it)| (id, record(it)))
 }
 
-fn record(old: old::Record) -> Record {
-    let old::Record {
+fn record(old: old::record::Record) -> Record {
+    let old::record::Record {
         version,
         is_unused,
         body,
@@ -131,7 +128,7 @@ fn record(old: old::Record) -> Record {
     Record {
         version,
         is_unused,
-        body: body.map(|old::Body { pose, data, login }| Body {
+        body: body.map(|old::record::Body { pose, data, login }| Body {
             pose,
             data,
             login: login.map(self::login),
@@ -149,13 +146,12 @@ fn record(old: old::Record) -> Record {
     }
 }
 
-/// Only format 3 counted rounds.
-fn login(old::Login { writer, is_player, rounds: _, silence }: old::Login) -> Login {
+fn login(old::record::Login { writer, is_player, silence }: old::record::Login) -> Login {
     Login { writer: unchanged(&writer), is_player, silence: unchanged(&silence) }
 }
 
-fn links(old: old::Links) -> Links {
-    let old::Links {
+fn links(old: old::record::Links) -> Links {
+    let old::record::Links {
         children,
         size_mm,
         radius_mm,
@@ -172,12 +168,6 @@ fn links(old: old::Links) -> Links {
         hung_by_holder,
         fell_from,
         sold_at,
-        // No rule after format 7 read these.
-        retired: _,
-        former_children: _,
-        inquiry: _,
-        was_turned_back: _,
-        sole_layer_version: _,
         // It follows from the records.
         cargo: _,
     } = old;
@@ -205,7 +195,7 @@ fn links(old: old::Links) -> Links {
     }
 }
 
-fn absence(old: old::Absence) -> Absence {
-    let old::Absence { began, began_at, sole_layer: _, hanging, parted } = old;
+fn absence(old: old::absence::Absence) -> Absence {
+    let old::absence::Absence { began, began_at, hanging, parted } = old;
     unchanged(&(began, began_at, hanging.map(group), Vec::from_iter(parted.into_iter().map(group))))
 }

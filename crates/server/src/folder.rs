@@ -12,7 +12,7 @@ use meridian_world::ServerId;
 use serde::Deserialize;
 
 /// The version of everything in a data folder. Raise it when a stored type changes.
-pub const FORMAT: u32 = 13;
+pub const FORMAT: u32 = 14;
 /// A folder in this format or a later one is taken over as it is.
 pub const OLDEST_FORMAT: u32 = 1;
 const FIRST_FORMAT_WITH_CHECKSUM: u32 = 8;

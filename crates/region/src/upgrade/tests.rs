@@ -1,38 +1,22 @@
-//! The states are those that `meridian-old-formats` has recorded.
+//! The states are those that the frozen crates have recorded.
 
 use std::fmt::Debug;
 
-use meridian_old_formats as old;
+use meridian_format13 as old;
 use meridian_world::{Land, RegionId, Stamp};
 
 use crate::{Command, Entry, Gaps, Marks, Region, Unheard};
 
-/// The fields that only format 12 has, and those that are worked out from others.
-const DROPPED: [&str; 9] = [
-    "rounds",
-    "retired",
-    "former_children",
-    "inquiry",
-    "was_turned_back",
-    "sole_layer_version",
-    "sole_layer",
-    "_count",
-    "cargo",
-];
+/// The fields that only format 13 has, and those that are worked out from others.
+const DROPPED: [&str; 1] = ["cargo"];
 /// Those that only the current format has, as a conversion leaves them.
-const ADDED: [&str; 6] = [
-    ", only_layer: None",
-    ", pin: None",
-    ", has_lost_nothing: false",
-    ", recovery: [Stamp(0), Stamp(0)]",
-    ", private: None",
-    ", dealings: Dealings { pledge: None, open: [], closed: Outcomes { packed: b[], collections: 0 } }",
-];
+const ADDED: [&str; 0] = [];
 
 /// Each is a snapshot, an entry, and the snapshot after that.
 #[expect(clippy::disallowed_methods, reason = "the recorded files are another crate's")]
 fn recorded(name: &str) -> Vec<[Vec<u8>; 3]> {
-    let path = format!("{}/../old-formats/recorded/{name}.bin", env!("CARGO_MANIFEST_DIR"));
+    let folder = if name.starts_with("format13") { "format13" } else { "old-formats" };
+    let path = format!("{}/../{folder}/recorded/{name}.bin", env!("CARGO_MANIFEST_DIR"));
     postcard::from_bytes(&std::fs::read(path).unwrap()).unwrap()
 }
 
@@ -86,9 +70,10 @@ fn text_of(value: &impl Debug, dropped: &[&str]) -> (String, Vec<String>) {
 
 /// Compares the fields by their names, which the conversion itself never sees.
 fn check_conversion(snapshot: &[u8]) {
-    let (old, new) = (old::Region::decode(snapshot).unwrap().into_format12(), upgraded(snapshot));
+    let (mut old, new) = (old::Region::decode(snapshot).unwrap(), upgraded(snapshot));
+    old.upgrade(None);
     let (mut old_records, mut records) =
-        (Vec::from_iter(&old.forest.0), Vec::from_iter(new.forest().iter()));
+        (Vec::from_iter(&old.forest.0.records), Vec::from_iter(new.forest().iter()));
     old_records.sort_by_key(|(id, _)| **id);
     records.sort_by_key(|(id, _)| *id);
     let without_added = |(text, away): (String, _)| {
@@ -96,15 +81,14 @@ fn check_conversion(snapshot: &[u8]) {
     };
     assert_eq!(without_added(text_of(&records, &["cargo"])), text_of(&old_records, &DROPPED));
 
-    let rest = without_added(text_of(&new, &["forest", "journal", "old", "bug", "cargo"]));
-    assert_eq!(rest, text_of(&old, &[&["forest", "older"], &DROPPED[..]].concat()));
+    let rest = without_added(text_of(&new, &["forest", "old", "bug", "cargo"]));
+    assert_eq!(rest, text_of(&old, &[&["forest", "old"], &DROPPED[..]].concat()));
     assert!(Region::restore(&new.snapshot()) == new);
-    assert!(format!("{new:?}").contains(&format!("{:?}", crate::journal::Journal::default())));
 }
 
 #[test]
 fn a_conversion_keeps_every_field_of_every_recorded_state() {
-    for format in ["2", "3", "4-early", "4", "5", "6", "7", "11", "12", "12-simulated"] {
+    for format in ["2", "3", "4-early", "4", "5", "6", "7", "11", "12", "12-simulated", "13"] {
         let marks = if format == "4-early" { Marks::Early4 } else { Marks::Usual };
         for [_, _, after] in recorded(&format!("format{format}")) {
             check_conversion(&marks.correct_snapshot(&after));
@@ -116,7 +100,7 @@ fn a_conversion_keeps_every_field_of_every_recorded_state() {
 fn replicas_agree_after_the_upgrade_wherever_each_took_its_last_snapshot() {
     let first = Entry::encode(Stamp(0), &Command::TakeOver.encode());
     for [before, entry, after] in
-        ["format2", "format7", "format12-simulated"].into_iter().flat_map(recorded)
+        ["format2", "format7", "format12-simulated", "format13"].into_iter().flat_map(recorded)
     {
         let mut replayer = Region::restore(&before);
         replayer.apply(&entry, &mut Unheard);
@@ -137,12 +121,13 @@ fn replicas_agree_after_the_upgrade_wherever_each_took_its_last_snapshot() {
 fn a_salvage_that_has_no_snapshot_reads_old_entries_and_takes_no_handoff_twice_across_the_upgrade()
 {
     let mut handoffs = 0;
-    for [before, entry, _] in recorded("format12-simulated") {
+    for [before, entry, _] in ["format12-simulated", "format13"].into_iter().flat_map(recorded) {
         let (before, mut gaps) = (Region::restore(&before), Gaps::default());
         let mut region = Region::new(before.id(), before.land());
         assert!(region.can_apply(&entry));
         region.apply_across(Some(&mut gaps), &entry, &mut Unheard);
-        let (taken, ids) = (gaps.old.taken.clone(), region.id_count());
+        let taken = &gaps.old.taken | &gaps.old.old.taken;
+        let ids = region.id_count();
         region.apply_across(Some(&mut gaps), &Entry::encode(Stamp(0), &[]), &mut Unheard);
         assert_eq!((&gaps.taken, region.id_count()), (&taken, ids));
         handoffs += taken.len();

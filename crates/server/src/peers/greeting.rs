@@ -11,7 +11,7 @@ use super::{gate::Refusal, inlet::Lane};
 use crate::forks::ForkNotice;
 
 /// The version of everything that servers say to each other. Raise it when a message changes.
-pub const FORMAT: u32 = 22;
+pub const FORMAT: u32 = 23;
 
 /// Its size doesn't depend on that of the cluster.
 #[derive(Clone, Serialize, Deserialize)]

@@ -1,0 +1,93 @@
+//! What a region does for a [deal](meridian_world::Deal).
+//!
+//! A server pledges each part, asks the deal's keeper for the verdict, and settles each pledge by that. Any step may
+//! be taken twice, late, or by two servers at once. A verdict names the very pledges that it makes, so any other is
+//! only ever dropped. No pledge is settled but by a verdict.
+
+use meridian_world::{DealId, DealPart, ObjectId, Refusal, Stamp, Verdict};
+use serde::{Deserialize, Serialize};
+
+use crate::{commit::Commit, pledge};
+
+/// One step of a deal, which is about one record.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum DealStep {
+    /// Promise to make this part, if its condition holds.
+    Pledge(DealId, DealPart),
+    /// Take this verdict, unless the deal has one. No copy of the deal left its client before the stamp.
+    Decide(Verdict, Stamp),
+    /// Make the part that was pledged at this stamp, if it still is.
+    Honour(DealId, ObjectId, Stamp),
+    /// Forget that pledge instead.
+    Drop(DealId, ObjectId, Stamp),
+    /// Note that all this verdict's pledges have been honoured.
+    Close(Verdict),
+}
+
+/// A region's answer to a [`DealStep`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DealAnswer {
+    /// The stamp of the pledge, or why there is none.
+    Pledged(Result<Stamp, Refusal>),
+    /// The deal's one verdict.
+    Decided(Verdict),
+    /// The pledge is settled, or the deal is closed.
+    Done,
+    /// Nothing was done, since a part of the object's group is away. Ask again.
+    Later,
+}
+
+impl DealStep {
+    /// A verdict for a deal whose server may never bring one.
+    pub(crate) fn giving_up(deal: DealId, now: Stamp) -> Self {
+        Self::Decide(Verdict::refusing(deal, Refusal::Unavailable), now)
+    }
+
+    /// The steps that settle the pledges which a `verdict` makes, and those that have been `met` besides.
+    pub(crate) fn settling(verdict: &Verdict, met: &[(ObjectId, Stamp)]) -> Vec<Self> {
+        let others = met.iter().filter(|it| !verdict.owed.contains(it));
+        let drops = others.map(|&(id, given)| Self::Drop(verdict.deal.clone(), id, given));
+        let honour = |&(id, given): &_| Self::Honour(verdict.deal.clone(), id, given);
+        drops.chain(verdict.owed.iter().map(honour)).collect()
+    }
+
+    /// The id whose record it is about.
+    pub(crate) fn subject(&self) -> ObjectId {
+        match self {
+            Self::Pledge(_, part) => part.id,
+            Self::Honour(_, id, _) | Self::Drop(_, id, _) => *id,
+            Self::Decide(verdict, _) | Self::Close(verdict) => verdict.deal.keeper(),
+        }
+    }
+
+    /// This region must have the last word on its subject.
+    pub(crate) fn take(&self, commit: &mut Commit) -> DealAnswer {
+        match self {
+            Self::Pledge(deal, part) => DealAnswer::Pledged(pledge::give(commit, deal, part)),
+            Self::Decide(proposal, born) => DealAnswer::Decided(decide(commit, proposal, *born)),
+            Self::Honour(deal, id, given) => match pledge::take(commit, deal, *id, *given) {
+                Some(it) => pledge::honour(commit, it),
+                None => DealAnswer::Done,
+            },
+            Self::Drop(deal, id, given) => {
+                pledge::take(commit, deal, *id, *given);
+                DealAnswer::Done
+            }
+            Self::Close(verdict) => {
+                if let Some(keeper) = commit.forest.get_mut(self.subject()) {
+                    keeper.saved.edit_dealings(|it| it.close(verdict));
+                }
+                DealAnswer::Done
+            }
+        }
+    }
+}
+
+fn decide(commit: &mut Commit, proposal: &Verdict, born: Stamp) -> Verdict {
+    // So old a deal may have had a verdict that is forgotten, and some of its pledges may have been dropped by that.
+    let proposal = match born < commit.horizon.stamp() {
+        true => Verdict::refusing(proposal.deal.clone(), Refusal::Forgotten),
+        false => proposal.clone(),
+    };
+    commit.open(proposal.deal.keeper()).saved.edit_dealings(|it| it.decide(proposal))
+}

@@ -1,0 +1,68 @@
+//! What one record has to do with deals. It goes wherever the record does.
+
+use meridian_world::{Pledge, Verdict, timing};
+use serde::{Deserialize, Serialize};
+
+use crate::{COLLECTION_INTERVAL, RETRY_LIMIT, outcomes::Outcomes};
+
+/// The first may come at once.
+const COLLECTIONS_KEPT: u64 =
+    timing::VERDICT_KEPT_FOR.as_secs() / COLLECTION_INTERVAL.as_secs() + 1;
+const _: () = assert!(COLLECTIONS_KEPT <= u8::MAX as u64);
+// Whoever sends a deal again once its verdict has gone is past the retry limit.
+const _: () = assert!(2 * RETRY_LIMIT.as_secs() < timing::VERDICT_KEPT_FOR.as_secs());
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Dealings {
+    /// An object is in one deal at a time.
+    pub pledge: Option<Box<Pledge>>,
+    /// The verdicts of the deals whose keeper it is, while they owe anything. Each has the collections that it has outlasted.
+    /// The few that are closed late stay here too, since `closed` would count their hour afresh.
+    pub open: Vec<(Verdict, u32)>,
+    pub closed: Outcomes,
+}
+
+impl Dealings {
+    pub const NONE: Self = Self { pledge: None, open: Vec::new(), closed: Outcomes::NONE };
+
+    pub(crate) fn has_verdicts(&self) -> bool {
+        !self.open.is_empty() || !self.closed.is_empty()
+    }
+
+    /// The verdicts whose servers have had a whole collection's time to close them, and have not.
+    pub(crate) fn neglected(&self) -> impl Iterator<Item = &Verdict> {
+        self.open.iter().filter(|it| it.1 > 1 && !it.0.owed.is_empty()).map(|it| &it.0)
+    }
+
+    /// The first proposal for a deal is its verdict.
+    pub(crate) fn decide(&mut self, proposal: Verdict) -> Verdict {
+        let open = self.open.iter().find(|it| it.0.deal == proposal.deal).map(|it| it.0.clone());
+        if let Some(first) = open.or_else(|| self.closed.get(&proposal.deal)) {
+            return first;
+        } else if proposal.owed.is_empty() {
+            self.closed.push(&proposal);
+        } else {
+            self.open.push((proposal.clone(), 0));
+        }
+        proposal
+    }
+
+    pub(crate) fn close(&mut self, verdict: &Verdict) {
+        let Some(at) = self.open.iter().position(|it| it.0 == *verdict) else { return };
+        if self.open[at].1 > 0 {
+            self.open[at].0.owed = Vec::new();
+        } else {
+            self.closed.push(&self.open.remove(at).0);
+            self.open.shrink_to_fit();
+        }
+    }
+
+    /// Counts a collection. A verdict stays for as long as a pledge may need it.
+    pub(crate) fn age(&mut self) {
+        self.open.retain_mut(|(verdict, age)| {
+            *age = age.saturating_add(1);
+            u64::from(*age) < COLLECTIONS_KEPT || !verdict.owed.is_empty()
+        });
+        self.closed.age(COLLECTIONS_KEPT as u8);
+    }
+}

@@ -1,0 +1,132 @@
+//! Making an object's changes wait for a moment, for the sake of an attachment across regions.
+//!
+//! A change that waits has no effect, and its gateway sends it again at once. Every hold ends by
+//! itself, so a region that stops can't keep another region's objects waiting.
+
+use std::{ops::RangeInclusive, time::Duration};
+
+use meridian_world::{Edit, ObjectId, RegionId, Stamp, timing};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Absentee, Answer,
+    absence::{self, Absent, Ticket},
+    commit::Commit,
+    expiry::Uptime,
+    forest::Forest,
+};
+
+/// Its turn is kept for a waiting change for so many times as long as the excursions have taken, within
+/// these limits. By then the change has been sent again, however slow commits are.
+const TURN_PATIENCE: u32 = 4;
+const TURN_MS: RangeInclusive<u32> = 100..=1000;
+
+/// A stretch of one region's uptime.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lease {
+    pub since: Uptime,
+    pub for_ms: u32,
+}
+
+impl Lease {
+    fn holds(self, now: Uptime) -> bool {
+        now.ms_since(self.since) < self.for_ms
+    }
+}
+
+/// Has the group of `parent` stay in this region until something is attached to it, or for so long.
+pub(crate) fn summon(commit: &mut Commit, parent: ObjectId, for_ms: u32) {
+    if commit.forest.get(parent).is_some_and(|it| it.body.is_some()) {
+        let for_ms = for_ms.min(timing::EXCURSION_HOLD.as_millis() as u32);
+        let root = commit.forest.root_of(parent).id;
+        commit.forest[root].links_mut().stay = Some(Lease { since: commit.uptime, for_ms });
+    }
+}
+
+/// Whether an object must put off its visit to `target`, since its group has been summoned.
+///
+/// Groups in a ring would wait for each other. So only a visit to a region with a higher number waits.
+pub(crate) fn awaits_a_visitor(commit: &Commit, id: ObjectId, target: RegionId) -> bool {
+    let stay = commit.forest.root_of(id).record.links.as_ref().and_then(|it| it.stay);
+    commit.here < target && stay.is_some_and(|it| it.holds(commit.uptime))
+}
+
+/// An attachment to `parent` has been made or refused.
+pub(crate) fn dismiss(forest: &mut Forest, parent: ObjectId) {
+    let root = forest.root_of(parent).id;
+    forest[root].links.iter_mut().for_each(|links| links.stay = None);
+}
+
+/// An object is leaving its parent. If it was summoned, its old root would wait for a child that goes elsewhere.
+pub(crate) fn note_leaving(commit: &mut Commit, id: ObjectId) {
+    dismiss(commit.forest, id);
+}
+
+/// Whether an `edit` of the object `id` must wait.
+pub(crate) fn delays(commit: &mut Commit, id: ObjectId, edit: &Edit) -> bool {
+    let Some(links) = &commit.forest[id].links else { return false };
+    let is_kept = |stay: Lease| {
+        let leaves = |place| commit.land.region_at(place) != commit.here;
+        // Nothing will be attached to an object that has been deleted since.
+        let is_in_vain = commit.forest[id].body.is_none();
+        stay.holds(commit.uptime) && !is_in_vain && edit.place().is_some_and(leaves)
+    };
+    links.stay.is_some_and(is_kept) || (edit.takes_a_version() && is_anchored(commit, id))
+}
+
+/// Whether something under the object is on an excursion, and may yet be judged by where the object is.
+/// If so, it is the caller's turn next, and the caller should try again at once.
+pub(crate) fn is_anchored(commit: &mut Commit, id: ObjectId) -> bool {
+    if !commit.forest[id].links.as_ref().is_some_and(|links| links.may_be_anchored) {
+        return false;
+    }
+    let absent = absence::under(commit.forest, &[id]);
+    let began = absent.iter().filter_map(|&(parent, it)| commit.forest[parent].absence(it));
+    let taken_ms = began.map(|it| commit.uptime.ms_since(it.began_at)).max().unwrap_or(0);
+    let for_ms = taken_ms.saturating_mul(TURN_PATIENCE).clamp(*TURN_MS.start(), *TURN_MS.end());
+    let turn = wait_for(commit, absent).then_some(Lease { since: commit.uptime, for_ms });
+    let links = commit.forest[id].links_mut();
+    (links.may_be_anchored, links.turn) = (turn.is_some(), turn);
+    turn.is_some()
+}
+
+/// Whether a change to one of the object's ancestors waits for earlier excursions. No new one may begin
+/// then, or a steady stream of them would keep that change waiting for ever.
+pub(crate) fn is_an_ancestors_turn(commit: &Commit, id: ObjectId) -> bool {
+    let mut turns =
+        commit.forest.upward(id).skip(1).filter_map(|it| it.record.links.as_ref()?.turn);
+    turns.any(|it| it.holds(commit.uptime))
+}
+
+/// Asks after some `absent` children, and returns whether any is still worth waiting for.
+pub(crate) fn wait_for(
+    commit: &mut Commit,
+    absent: impl IntoIterator<Item = (ObjectId, Ticket)>,
+) -> bool {
+    let mut waits = false;
+    for (parent, ticket) in absent {
+        let Some(absence) = commit.forest[parent].absence(ticket) else { continue };
+        let ends = after(absence.began, timing::EXCURSION_HOLD);
+        waits |= commit.stamp <= ends;
+    }
+    waits
+}
+
+/// Asks after the `absent` children, and returns them if none is still worth waiting for.
+pub(crate) fn overdue(commit: &mut Commit, absent: Absent) -> Option<Box<[Absentee]>> {
+    let region = commit.here;
+    let all =
+        Vec::from_iter(absent.iter().map(|&(parent, ticket)| Absentee { parent, ticket, region }));
+    let waits = wait_for(commit, absent);
+    (!waits && !all.is_empty()).then(|| all.into())
+}
+
+/// Asks after the `awaited` children, and answers the change. Only its gateway can find out whether a child is in a
+/// stopped region, so that decides when to give up.
+pub(crate) fn put_off(commit: &mut Commit, awaited: Absent) -> Answer {
+    overdue(commit, awaited).map_or(Answer::Elsewhere(commit.here), Answer::ChildrenOverdue)
+}
+
+pub(crate) fn after(stamp: Stamp, time: Duration) -> Stamp {
+    Stamp(stamp.0.saturating_add(time.as_micros() as u64))
+}

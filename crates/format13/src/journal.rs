@@ -1,0 +1,191 @@
+//! The region's journal of edits.
+//!
+//! It is a part of the state, so every replica has the same, and a new owner goes on from where the last one was. It
+//! knows nothing of its readers. When it is full it drops its oldest entries, and a cursor from before those finds a gap.
+
+pub mod pages;
+
+use std::collections::BTreeMap;
+
+use meridian_world::{
+    Account, Data, DealId, EditKind, Editor, JournalEdit, JournalRequest, Object, ObjectId, Stamp,
+    Version,
+};
+use serde::{Deserialize, Serialize};
+
+use self::pages::Pages;
+use crate::{WriterId, commit::Commit, request::Attempt, touched::Likeness};
+
+/// A move this long after the last begins a new burst.
+const BURST_PAUSE_US: u64 = 5_000_000;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Journal {
+    /// It is off while this is 0.
+    pub max_bytes: u64,
+    /// When the request for that left its gateway.
+    pub asked_at: Stamp,
+    /// The last move of each object that has lately been moved here.
+    pub bursts: BTreeMap<ObjectId, Move>,
+    pub pages: Pages,
+    /// Whose change the present step has made, if it has made any.
+    #[serde(skip)]
+    pub author: Option<(WriterId, Editor)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    pub writer: Option<WriterId>,
+    /// The version and revision that it left.
+    pub state: (Version, u64),
+    pub stamp: Stamp,
+}
+
+impl Move {
+    fn is_over(&self, now: Stamp) -> bool {
+        now.0.saturating_sub(self.stamp.0) >= BURST_PAUSE_US
+    }
+}
+
+impl Journal {
+    pub(crate) fn is_on(&self) -> bool {
+        self.max_bytes > 0
+    }
+
+    /// The present step has made a change. An avatar's plain move names no account, so it goes by the record's.
+    pub(crate) fn note_author(&mut self, attempt: Attempt, own: Option<&Account>) {
+        let editor = attempt.player().map_or(Editor::Service, |player| {
+            let own = own.filter(|_| attempt.submission.as_avatar);
+            Editor::Player(player.account.as_ref().or(own).cloned())
+        });
+        self.author = Some((attempt.writer, editor));
+    }
+
+    /// That change was a part of this deal.
+    pub(crate) fn note_deal(&mut self, deal: &DealId) {
+        self.author.iter_mut().for_each(|(_, editor)| *editor = Editor::Deal(deal.clone()));
+    }
+
+    /// A forced recovery has altered objects in ways that no entry can tell.
+    pub(crate) fn note_gap(&mut self, now: Stamp) {
+        if self.is_on() {
+            self.pages.push(now, None, self.max_bytes);
+        }
+    }
+
+    pub(crate) fn collect(&mut self, now: Stamp) {
+        self.bursts.retain(|_, last| !last.is_over(now));
+    }
+
+    /// The entry for what a step did to one record, if that is worth one.
+    fn edit_of(&mut self, id: ObjectId, states: [Likeness; 2], now: Stamp) -> Option<JournalEdit> {
+        let [before, after] = states;
+        let (version, revision) = (after.version, after.revision());
+        if (before.version, before.revision()) == (version, revision) {
+            return None;
+        }
+        let kind = match (before.live(), after.live()) {
+            (None, None) => EditKind::Saved,
+            (None, Some(_)) => EditKind::Created,
+            (Some(_), None) => EditKind::Deleted,
+            (Some(old), Some(new)) => {
+                let is_alike = (old.pose.size_mm, before.private())
+                    == (new.pose.size_mm, after.private())
+                    && (old.data == new.data || as_read(&old.data) == as_read(&new.data));
+                match is_alike {
+                    true => self
+                        .begins_a_burst([old, new], (before.revision(), revision), now)
+                        .then_some(EditKind::Moved)?,
+                    false => EditKind::Updated,
+                }
+            }
+        };
+        let before = (kind != EditKind::Created).then(|| before.into_object(id));
+        let after = (kind != EditKind::Deleted).then(|| after.into_object(id));
+        let editor = self.author.as_ref().map(|(_, it)| it.clone()).unwrap_or_default();
+        (before != after).then_some(JournalEdit {
+            kind,
+            id,
+            version,
+            revision,
+            editor,
+            before,
+            after,
+        })
+    }
+
+    /// Notes a change of nothing but the pose, if even of that. A burst is one writer's moves, with no other change between them.
+    fn begins_a_burst(
+        &mut self,
+        [old, new]: [&Object; 2],
+        revisions: (u64, u64),
+        now: Stamp,
+    ) -> bool {
+        if new.data.extras().is_avatar {
+            return false;
+        }
+        let writer = self.author.as_ref().map(|&(writer, _)| writer);
+        let is_last = |it: &Move| (it.writer, it.state) == (writer, (old.version, revisions.0));
+        let goes_on = self.bursts.get(&new.id).is_some_and(|it| is_last(it) && !it.is_over(now));
+        let begins = !goes_on && old.pose != new.pose;
+        if goes_on || begins {
+            self.bursts
+                .insert(new.id, Move { writer, state: (new.version, revisions.1), stamp: now });
+        }
+        begins
+    }
+}
+
+/// No reader is told whether an avatar has acknowledged a service's move.
+fn as_read(data: &Data) -> Data {
+    let mut data = data.clone();
+    data.edit_extras(|extras| {
+        extras.acknowledges_moves = false;
+        extras.rules.edit(|rules| rules.unacknowledged_move = None);
+    });
+    data
+}
+
+impl Commit<'_> {
+    /// Ends one step, which has made one change at most, and lists what it did.
+    pub(crate) fn write_journal(&mut self) {
+        if self.journal.is_on() {
+            self.list_edits();
+        }
+    }
+
+    fn list_edits(&mut self) {
+        let Self { journal, forest, stamp, .. } = self;
+        while let Some((id, states)) = forest.table_mut().pop_touched() {
+            if let Some(edit) = journal.edit_of(id, states, *stamp) {
+                journal.pages.push(*stamp, Some(edit), journal.max_bytes);
+            }
+        }
+        journal.author = None;
+    }
+
+    /// Serves a request that left its gateway at `sent`.
+    pub(crate) fn serve_journal(&mut self, request: JournalRequest, sent: Stamp) {
+        if request.validate(self.here, &self.land).is_err() {
+            return;
+        }
+        let journal = &mut *self.journal;
+        match request {
+            JournalRequest::Read(_) => {}
+            JournalRequest::Keep(bytes) if bytes == journal.max_bytes => {
+                journal.asked_at = journal.asked_at.max(sent);
+            }
+            // A late copy must not undo a later request.
+            JournalRequest::Keep(_) if sent < journal.asked_at => {}
+            JournalRequest::Keep(bytes) => {
+                (journal.max_bytes, journal.asked_at) = (bytes, sent);
+                journal.pages.trim(bytes);
+                if bytes == 0 {
+                    journal.bursts.clear();
+                    journal.pages.abandon(self.stamp);
+                }
+                self.forest.table_mut().watch(bytes > 0);
+            }
+        }
+    }
+}

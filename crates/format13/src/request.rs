@@ -1,0 +1,271 @@
+//! What a writer asks of a region.
+
+use meridian_world::{
+    Account, Change, CutRequest, Edit, Layers, ObjectId, Patch, Proviso, Refusal, RegionId, Stamp,
+    Threshold,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Cursor, Pace, Replaced, RulingStep, receipts::Author, record::Record};
+
+/// One client's session, through all its connections.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WriterId(pub u64);
+
+impl WriterId {
+    /// From a `random` number, whose lowest bit gives way to whether the session is a player's.
+    pub(crate) const fn new(random: u64, is_player: bool) -> Self {
+        Self(random & !1 | is_player as u64)
+    }
+
+    /// Whether it is held to [`MAX_PLAYER_RECEIPTS`](crate::MAX_PLAYER_RECEIPTS).
+    pub(crate) fn is_player(self) -> bool {
+        self.0 & 1 == 1
+    }
+}
+
+/// One operation of one writer.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Request {
+    /// Who asks.
+    pub writer: WriterId,
+    /// For what.
+    pub operation: Operation,
+    /// The writer's earlier moves that this one stands for, if it is a move.
+    pub replaced: Option<Box<Replaced>>,
+}
+
+impl Request {
+    /// A request that stands for nothing but itself.
+    pub(crate) fn new(writer: WriterId, operation: Operation) -> Self {
+        Self { writer, operation, replaced: None }
+    }
+}
+
+/// What a writer can want of a region.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Operation {
+    /// Make a change, unless it was made before.
+    Change(Submission),
+    /// Note that this avatar's client is still there.
+    Touch(ObjectId),
+    /// Read one object.
+    Read(ObjectId),
+    /// Read the whole region.
+    Scan,
+    /// Read one object, and the layers that are revoked for its id.
+    ReadWithRevocations(ObjectId),
+    /// Read the next page of a scan.
+    ContinueScan(Cursor),
+    /// Say which region has a parent, or is about to. That is only a lead, so a host may answer without a
+    /// commit. If there seems to be no such object, this is served as a read.
+    Locate(ObjectId),
+    /// Read a parent that an attachment keeps missing, and have its group wait in the region for that.
+    Summon {
+        /// The parent.
+        id: ObjectId,
+        /// How long it waits at most.
+        for_ms: u32,
+    },
+    /// Take, read or give up a cut of the whole world.
+    Cut(CutRequest),
+    /// Keep a copy of a parcel or a ban. A region that is far from a parcel only notes that there are some.
+    Rule(std::sync::Arc<crate::RulingCopy>),
+    /// Read the bans that have been set or lifted since a [page](crate::BanPage) that had this cursor.
+    ReadBans(Stamp),
+    /// Take one of the other steps in the making of a parcel or a ban.
+    StepRuling(Box<RulingStep>),
+    /// Take one step of a deal.
+    Deal(Box<crate::DealStep>),
+    /// Read the region's journal, or set its size.
+    Journal(meridian_world::JournalRequest),
+    /// Take one step of a find.
+    Find(Box<crate::FindStep>),
+}
+
+impl Operation {
+    /// The one object that it is about, if there is one.
+    pub(crate) fn object(&self) -> Option<ObjectId> {
+        match self {
+            Self::Change(it) => Some(it.change.id),
+            Self::Touch(id) | Self::Read(id) | Self::ReadWithRevocations(id) => Some(*id),
+            Self::Locate(id) | Self::Summon { id, .. } => Some(*id),
+            Self::Deal(step) => Some(step.subject()),
+            Self::Scan
+            | Self::ContinueScan(_)
+            | Self::Cut(_)
+            | Self::Find(_)
+            | Self::Journal(_) => None,
+            Self::Rule(..) | Self::StepRuling(_) | Self::ReadBans(_) => None,
+        }
+    }
+}
+
+/// A client's change, with what its server knows about it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Submission {
+    /// The change.
+    pub change: Change,
+    /// Its number among the writer's changes. A retry has the same.
+    pub sequence: u64,
+    /// The writer may still retry changes to this object from this many numbers back.
+    pub retry_depth: u64,
+    /// How long before its batch was sent its timestamp was issued: see [`crate::Batch::age_ms`].
+    pub age_ms: u64,
+    /// The writer takes the object for its own avatar.
+    pub as_avatar: bool,
+    /// It is to be refused so, unless it was made before. Another gateway may have other caps,
+    /// or other news of what the player sees, so only the region can give an answer that stands.
+    pub veto: Option<Refusal>,
+    /// What the gateway has found out about the parent, if the change names one.
+    pub lead: Lead,
+    /// Whether the writer is a player, and what the region must then know of it.
+    pub asker: Asker,
+    /// A service's condition.
+    pub proviso: Option<Box<Proviso>>,
+}
+
+impl Submission {
+    /// A service's change, as it is first sent.
+    pub(crate) fn new(change: Change, sequence: u64) -> Self {
+        Self {
+            change,
+            sequence,
+            retry_depth: 0,
+            age_ms: 0,
+            as_avatar: false,
+            veto: None,
+            lead: Lead::Unknown,
+            asker: Asker::Service,
+            proviso: None,
+        }
+    }
+
+    /// Its patch, if that sets the place and perhaps the rest of the pose, with no conditions.
+    pub(crate) fn plain_move(&self) -> Option<&Patch> {
+        self.change.plain_move().filter(|_| self.proviso.is_none())
+    }
+}
+
+/// Who asks for a change.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Asker {
+    /// A part of the game, which may do anything.
+    Service,
+    /// A player.
+    Player(Box<Player>),
+    /// A player that makes a plain move of its own avatar. Such a move names no layer, no parent and
+    /// no other object, so only the caps on speed can matter.
+    Avatar(Option<Pace>),
+}
+
+impl From<Option<Player>> for Asker {
+    fn from(player: Option<Player>) -> Self {
+        player.map_or(Self::Service, |player| Self::Player(Box::new(player)))
+    }
+}
+
+/// Where to find a parent that is not in its child's region. For a change that names a place instead, whether
+/// the region there could judge it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Lead {
+    /// The gateway has yet to look.
+    #[default]
+    Unknown,
+    /// The gateway is looking, and will then come back to this region.
+    SoughtFor(RegionId),
+    /// It was there a moment ago.
+    In(RegionId),
+    /// There was none, or its region had stopped.
+    Refused(Refusal),
+    /// It was there a moment ago, and every region was running. So any object may follow it from there.
+    InOrBeyond(RegionId),
+    /// The region of the change's place has no owner, but may soon have one.
+    Ownerless,
+}
+
+/// What a region needs to know of a player, to judge all that one of its changes would do.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Player {
+    /// The avatar that its token names.
+    pub avatar: Option<ObjectId>,
+    /// The first and last id of its other objects.
+    pub objects: Option<(ObjectId, ObjectId)>,
+    /// The private layers that its view last said it may see. A region that has the avatar's
+    /// record goes by that instead.
+    pub layers: Layers,
+    /// The most objects that may hang from its avatar, or from one of its objects.
+    pub most_carried: Option<u32>,
+    /// The caps on how far it may move things, if it has any.
+    pub pace: Option<Pace>,
+    /// Its account, unless no rule could name that.
+    pub account: Option<Account>,
+    /// The world's threshold, if the change is a boarding. The region judges by it what no view was asked about.
+    pub threshold: Option<Threshold>,
+}
+
+impl Player {
+    /// Whether the id with this `record` is its own.
+    pub(crate) fn owns(&self, id: ObjectId, record: &Record) -> bool {
+        self.owns_with(id, &record.rules().owner)
+    }
+
+    /// Whether the id is its own, if that has this `owner`.
+    pub(crate) fn owns_with(&self, id: ObjectId, owner: &Option<Account>) -> bool {
+        if owner.is_some() { *owner == self.account } else { self.has_id(id) }
+    }
+
+    /// Whether its token has the id.
+    pub(crate) fn has_id(&self, id: ObjectId) -> bool {
+        self.avatar == Some(id)
+            || self.objects.is_some_and(|(first, last)| (first..=last).contains(&id))
+    }
+}
+
+/// One copy of a change, as it reaches the region that has its object.
+#[derive(Clone, Copy)]
+pub(crate) struct Attempt<'a> {
+    pub writer: WriterId,
+    pub submission: &'a Submission,
+    /// The submission's, or all that its short form stands for.
+    pub player: Option<&'a Player>,
+    pub replaced: Option<&'a Replaced>,
+    /// No copy of the change left its client before this.
+    pub born: Stamp,
+}
+
+impl<'a> Attempt<'a> {
+    pub(crate) fn id(self) -> ObjectId {
+        self.submission.change.id
+    }
+
+    pub(crate) fn edit(self) -> &'a Edit {
+        &self.submission.change.edit
+    }
+
+    pub(crate) fn player(self) -> Option<&'a Player> {
+        self.player
+    }
+
+    pub(crate) fn is_an_imports(self) -> bool {
+        self.submission.proviso.as_deref().is_some_and(Proviso::is_an_imports)
+    }
+
+    /// Whether it is a service's move of another session's avatar, whose client must acknowledge that.
+    pub(crate) fn displaces(self, record: &Record) -> bool {
+        self.player.is_none()
+            && !self.submission.as_avatar
+            && record.is_avatar()
+            && self.edit().is_a_move()
+            && record.body.as_ref().is_some_and(|it| it.data.extras().acknowledges_moves)
+    }
+
+    pub(crate) fn author(self) -> Author {
+        let name = self.player().and_then(|it| it.avatar.or(it.objects.map(|(first, _)| first)));
+        let player = match (name.unwrap_or(Author::UNNAMED), self.player()) {
+            (Author::UNNAMED, Some(it)) => Author::name_of(it.account.as_ref()),
+            (name, _) => name,
+        };
+        Author { writer: self.writer, player }
+    }
+}

@@ -1,0 +1,260 @@
+//! What belongs to an avatar's record and not to its object, and so is sent to no viewer: the layers that it may
+//! not see whatever its token says, its pin, its player's account, what that player's next login inherits, and what its logins have had.
+//! Any object's private properties are here too, and what its record has to do with deals.
+
+use std::sync::Arc;
+
+use meridian_world::{
+    Access, Account, Layer, Layers, MAX_REVOCATIONS, Pledge, Private, Properties, Refusal, Stamp,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    dealings::Dealings,
+    inheritance::Inheritance,
+    repeals::{Repeals, Restriction},
+};
+
+/// Nearly every record has nothing saved, and then pays for one pointer.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
+pub struct Saved(pub Option<Box<Parts>>);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Parts {
+    pub revoked: Layers,
+    pub presence: Option<Presence>,
+    /// As in [`Lasting`](meridian_world::Lasting).
+    pub delivered: Stamp,
+    pub repeals: Repeals,
+    /// Absent unless it has ever had any.
+    #[serde(skip)]
+    pub private: Option<Arc<Private>>,
+    #[serde(skip)]
+    pub dealings: Dealings,
+    /// A private layer that is not revoked.
+    #[serde(skip)]
+    pub pin: Option<Layer>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Presence {
+    LoggedIn(Account),
+    LoggedOut(Box<Inheritance>),
+}
+
+/// The usual cases take fewer bytes than all the parts would.
+#[derive(Serialize, Deserialize)]
+pub enum Stored {
+    Nothing,
+    Revocations(Layers),
+    LoggedOut(Layers, Box<Inheritance>),
+    LoggedIn(Layers, Account),
+    WithAPast(Parts),
+    WithPrivate(Parts, Arc<Private>),
+    WithDealings(Parts, Option<Arc<Private>>, Dealings),
+    WithPin(Layer, Box<Stored>),
+}
+
+impl Saved {
+    fn new(parts: Parts) -> Self {
+        Self((parts != Parts::default()).then(|| Box::new(parts)))
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_none()
+    }
+
+    /// The layers that are revoked, if any are.
+    pub(crate) fn layers(&self) -> Option<&Layers> {
+        self.0.as_deref().map(|it| &it.revoked).filter(|it| !it.is_empty())
+    }
+
+    /// The layer that the avatar is pinned to.
+    pub(crate) fn pin(&self) -> Option<Layer> {
+        self.0.as_ref()?.pin
+    }
+
+    /// All that the rules of groups look at.
+    pub(crate) fn pin_alone(&self) -> Self {
+        Self::new(Parts { pin: self.pin(), ..Parts::default() })
+    }
+
+    pub(crate) fn inheritance(&self) -> Option<&Inheritance> {
+        if let Some(Presence::LoggedOut(it)) = &self.0.as_ref()?.presence { Some(it) } else { None }
+    }
+
+    /// That of the player who is logged in as the avatar.
+    pub(crate) fn account(&self) -> Option<&Account> {
+        if let Some(Presence::LoggedIn(it)) = &self.0.as_ref()?.presence { Some(it) } else { None }
+    }
+
+    /// Its private properties, if it has ever had any.
+    pub(crate) fn private_if_any(&self) -> Option<&Arc<Private>> {
+        self.0.as_ref()?.private.as_ref()
+    }
+
+    pub(crate) fn private(&self) -> &Properties {
+        self.private_if_any().map_or(const { &Properties::NONE }, |it| &it.properties)
+    }
+
+    /// The same, once these private properties have been set or cleared.
+    pub(crate) fn with_private(&self, changes: &Properties) -> Result<Self, Refusal> {
+        let before = self.private_if_any().map_or(const { &Private::NONE }, |it| it);
+        Ok(Self::new(Parts { private: Some(before.after(changes)?.into()), ..self.parts() }))
+    }
+
+    /// The same for an object that has been deleted, and was no avatar.
+    pub(crate) fn without_private(&self) -> Self {
+        Self::new(Parts { private: None, ..self.parts() })
+    }
+
+    pub(crate) fn dealings(&self) -> &Dealings {
+        static NONE: Dealings = Dealings::NONE;
+        self.0.as_ref().map_or(&NONE, |it| &it.dealings)
+    }
+
+    pub(crate) fn pledge(&self) -> Option<&Pledge> {
+        self.dealings().pledge.as_deref()
+    }
+
+    pub(crate) fn edit_dealings<T>(&mut self, edit: impl FnOnce(&mut Dealings) -> T) -> T {
+        let result = edit(&mut self.0.get_or_insert_default().dealings);
+        self.0.take_if(|parts| **parts == Parts::default());
+        result
+    }
+
+    /// The date of the newest saved update that the avatar's player has had.
+    pub(crate) fn delivered(&self) -> Stamp {
+        self.0.as_ref().map_or(Stamp(0), |it| it.delivered)
+    }
+
+    /// The date of an update that is saved `now`. An import may have brought dates from a clock that was ahead.
+    pub(crate) fn next_date(&self, now: Stamp) -> Stamp {
+        let last = self.inheritance().map_or(Stamp(0), Inheritance::saved_at).max(self.delivered());
+        now.max(Stamp(last.0.saturating_add(1)))
+    }
+
+    /// The same, once the player has had the updates up to `date`.
+    pub(crate) fn with_delivery(&self, date: Stamp) -> Self {
+        Self::new(Parts { delivered: self.delivered().max(date), ..self.parts() })
+    }
+
+    /// What is left once the avatar's player has logged in.
+    pub(crate) fn after_login_of(&self, account: Option<Account>) -> Self {
+        let saved_at = self.inheritance().map_or(Stamp(0), Inheritance::saved_at);
+        self.with_presence(account.map(Presence::LoggedIn)).with_delivery(saved_at)
+    }
+
+    /// The same, with this `inheritance` in place of any other.
+    pub(crate) fn with_inheritance(&self, inheritance: Inheritance) -> Self {
+        let inheritance = Some(inheritance).filter(|it| *it != Inheritance::default());
+        self.with_presence(inheritance.map(Box::new).map(Presence::LoggedOut))
+    }
+
+    /// What is left once the id is no longer an avatar's.
+    pub(crate) fn revocations_alone(&self) -> Self {
+        let (revoked, dealings) =
+            (self.layers().cloned().unwrap_or_default(), self.dealings().clone());
+        Self::new(Parts { revoked, dealings, ..Parts::default() })
+    }
+
+    fn with_presence(&self, presence: Option<Presence>) -> Self {
+        Self::new(Parts { presence, ..self.parts() })
+    }
+
+    fn parts(&self) -> Parts {
+        self.0.as_deref().cloned().unwrap_or_default()
+    }
+
+    pub(crate) fn note_repeal(&mut self, lifted: Restriction, now: Stamp) {
+        self.0.get_or_insert_default().repeals.note(lifted, now);
+    }
+
+    /// Fails if that is no longer known.
+    pub(crate) fn has_repeal_since(
+        &self,
+        lifted: Restriction,
+        read_at: Stamp,
+    ) -> Result<bool, Refusal> {
+        self.0.as_ref().map_or(Ok(false), |it| it.repeals.has_since(lifted, read_at))
+    }
+
+    pub(crate) fn forget_before(&mut self, horizon: Stamp) {
+        if let Some(parts) = &mut self.0 {
+            parts.repeals.forget_before(horizon);
+        }
+        if self.dealings().has_verdicts() {
+            self.edit_dealings(Dealings::age);
+        }
+    }
+
+    /// What is saved after `access`.
+    pub(crate) fn after(&self, access: Access) -> Result<Self, Refusal> {
+        let mut parts = self.parts();
+        match access {
+            Access::Pin(layer) if parts.revoked.contains(layer) => return Err(Refusal::BadLayer),
+            Access::Pin(layer) => parts.pin = layer.is_private().then_some(layer),
+            Access::Grant(_) => {}
+            Access::Revoke(layer) | Access::Withdraw(layer) => {
+                _ = parts.pin.take_if(|it| *it == layer)
+            }
+        }
+        parts.revoked.set(access.layer(), matches!(access, Access::Revoke(_)));
+        parts.revoked.validate(MAX_REVOCATIONS)?;
+        Ok(Self::new(parts))
+    }
+
+    /// Those of a token's layers that are not revoked, and that of any pin.
+    pub(crate) fn spare(&self, granted: &Layers) -> Layers {
+        granted
+            .iter()
+            .filter(|&layer| !self.layers().is_some_and(|it| it.contains(layer)))
+            .chain(self.pin())
+            .collect()
+    }
+}
+
+impl From<Stored> for Saved {
+    fn from(stored: Stored) -> Self {
+        let (revoked, presence) = match stored {
+            Stored::Nothing => return Self::default(),
+            Stored::WithAPast(parts) => return Self::new(parts),
+            Stored::WithPin(layer, rest) => {
+                return Self::new(Parts { pin: Some(layer), ..Self::from(*rest).parts() });
+            }
+            Stored::WithPrivate(parts, it) => {
+                return Self::new(Parts { private: Some(it), ..parts });
+            }
+            Stored::WithDealings(parts, private, dealings) => {
+                return Self::new(Parts { private, dealings, ..parts });
+            }
+            Stored::Revocations(revoked) => (revoked, None),
+            Stored::LoggedOut(revoked, it) => (revoked, Some(Presence::LoggedOut(it))),
+            Stored::LoggedIn(revoked, it) => (revoked, Some(Presence::LoggedIn(it))),
+        };
+        Self::new(Parts { revoked, presence, ..Parts::default() })
+    }
+}
+
+impl From<Saved> for Stored {
+    fn from(saved: Saved) -> Self {
+        let Some(mut parts) = saved.0 else { return Self::Nothing };
+        if let Some(layer) = parts.pin.take() {
+            return Self::WithPin(layer, Box::new(Saved::new(*parts).into()));
+        } else if parts.dealings != Dealings::NONE {
+            let (private, dealings) = (parts.private.take(), std::mem::take(&mut parts.dealings));
+            return Self::WithDealings(*parts, private, dealings);
+        } else if let Some(private) = parts.private.take() {
+            return Self::WithPrivate(*parts, private);
+        }
+        match parts.presence {
+            _ if parts.delivered > Stamp(0) || parts.repeals != Repeals::default() => {
+                Self::WithAPast(*parts)
+            }
+            None => Self::Revocations(parts.revoked),
+            Some(Presence::LoggedOut(it)) => Self::LoggedOut(parts.revoked, it),
+            Some(Presence::LoggedIn(it)) => Self::LoggedIn(parts.revoked, it),
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! The short form of a plain move: a row of numbers, for a [table](crate::bit_table).
+
+use std::num::NonZeroU32;
+
+use meridian_world::{Change, Edit, ObjectId, Patch, Place, Rotation, Stamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{Asker, Lead, Operation, Pace, Request, Submission, WriterId};
+
+pub(crate) const COLUMNS: usize = 19;
+pub(crate) type Row = [u64; COLUMNS];
+
+/// The columns by which a move is checked and appraised: its id, place, sequence number, flags and size.
+pub(crate) const OUTLINE: [usize; 7] = [0, 1, 2, 3, 5, 8, 11];
+const WRITER: usize = 12;
+
+const AS_AVATAR: u64 = 1;
+const HAS_ROTATION: u64 = 2;
+
+/// A batch has a table for each, since what is the same in all rows of one differs in the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mover {
+    /// Its moves come in long runs, so its rows leave out the writer.
+    Service,
+    /// A player that moves its own avatar. Its gateway's caps and clock are the same for all.
+    Avatar,
+}
+
+impl Mover {
+    /// Whose move it is, if the request has a short form.
+    pub(crate) fn of(request: &Request) -> Option<Self> {
+        let Operation::Change(it @ Submission { veto: None, lead: Lead::Unknown, .. }) =
+            &request.operation
+        else {
+            return None;
+        };
+        it.plain_move()?;
+        match it.asker {
+            Asker::Service => Some(Self::Service),
+            Asker::Avatar(_) => Some(Self::Avatar),
+            Asker::Player(_) => None,
+        }
+    }
+}
+
+/// The row of a request that [has one](Mover::of).
+pub(crate) fn row_of(request: &Request) -> Row {
+    let Operation::Change(it) = &request.operation else { unreachable!("it is a move") };
+    let Edit::Update(patch) = &it.change.edit else { unreachable!("it is a move") };
+    let Place { x, y, z } = patch.place.unwrap_or_default();
+    let Rotation { yaw, pitch, roll } = patch.rotation.unwrap_or_default();
+    let (writer, pace) = match &it.asker {
+        Asker::Avatar(pace) => (request.writer.0, pace.as_ref()),
+        _ => (0, None),
+    };
+    let of_pace = |field: fn(&Pace) -> u64| pace.map_or(0, field);
+    [
+        it.change.id.0,
+        x.into(),
+        y.into(),
+        z.into(),
+        yaw.into(),
+        it.sequence,
+        it.retry_depth,
+        it.age_ms,
+        u64::from(it.as_avatar) * AS_AVATAR + u64::from(patch.rotation.is_some()) * HAS_ROTATION,
+        pitch.into(),
+        roll.into(),
+        patch.size_mm.map_or(0, |size_mm| u64::from(size_mm) + 1),
+        writer,
+        of_pace(|it| it.at.0),
+        of_pace(|it| it.waited_us),
+        of_pace(|it| it.held_up_ms.into()),
+        of_pace(|it| it.speed_mm_per_s.get().into()),
+        of_pace(|it| it.teleport_gap_s.into()),
+        of_pace(|it| u64::from(it.teleport_burst.get()) - 1),
+    ]
+}
+
+/// Undoes [`row_of`]. A `service` is named apart from its rows.
+pub(crate) fn request_of(row: Row, service: Option<WriterId>) -> Request {
+    let submission = submission_of(row, service.is_some());
+    Request::new(service.unwrap_or(WriterId(row[WRITER])), Operation::Change(submission))
+}
+
+pub(crate) fn submission_of(row: Row, is_services: bool) -> Submission {
+    let [id, x, y, z, yaw, sequence, retry_depth, age_ms, flags, pitch, roll, size, rest @ ..] =
+        row;
+    let [_writer, at, waited_us, held_up_ms, speed, teleport_gap_s, spare_teleports] = rest;
+    let pace = || {
+        Some(Pace {
+            speed_mm_per_s: NonZeroU32::new(speed as u32)?,
+            at: Stamp(at),
+            waited_us,
+            held_up_ms: held_up_ms as u32,
+            teleport_gap_s: teleport_gap_s as u32,
+            teleport_burst: NonZeroU32::MIN.saturating_add(spare_teleports as u32),
+        })
+    };
+    let rotation = Rotation { yaw: yaw as u16, pitch: pitch as u16, roll: roll as u16 };
+    let patch = Patch {
+        place: Some(Place::new(x as u32, y as u32, z as u32)),
+        size_mm: size.checked_sub(1).map(|size_mm| size_mm as u32),
+        rotation: (flags & HAS_ROTATION != 0).then_some(rotation),
+        data: None,
+        extras: None,
+    };
+    Submission {
+        change: Change { id: ObjectId(id), edit: Edit::Update(patch), expected: None },
+        sequence,
+        retry_depth,
+        age_ms,
+        as_avatar: flags & AS_AVATAR != 0,
+        veto: None,
+        lead: Lead::Unknown,
+        proviso: None,
+        asker: if is_services { Asker::Service } else { Asker::Avatar(pace()) },
+    }
+}

@@ -1,0 +1,424 @@
+//! Keeping players' objects off the parcels of others.
+//!
+//! A region knows every parcel that its groups can reach. A change that puts an object farther away takes it
+//! on a [visit](crate::attaching) to the region there, which makes the change or refuses it.
+//!
+//! What a player holds or drives may pass through a parcel, and [goes back](crate::passage) if it is left there. So a
+//! change to a part of it is judged at that place too.
+
+use meridian_world::{
+    Account, Area, Edit, Land, Layer, MAX_GROUP_RADIUS_MM, Movement, ObjectId, Parcel, Place, Pose,
+    Refusal, RegionId, Transform,
+};
+
+use crate::{
+    Player, absence,
+    forest::Forest,
+    passage::{Passage, Spot, is_aboard},
+    permit::Site,
+    placement::Placement,
+    plan::{self, State},
+    request::Attempt,
+};
+
+/// What an object is put down on.
+#[derive(Clone, Copy)]
+pub(crate) struct Ground<'a> {
+    pub land: &'a Land,
+    /// Absent if its parcels are not heeded.
+    site: Option<Site<'a>>,
+}
+
+impl<'a> Site<'a> {
+    pub(crate) fn ground(self) -> Ground<'a> {
+        Ground { land: self.land, site: Some(self) }
+    }
+}
+
+impl<'a> Ground<'a> {
+    /// For a group that is in no region.
+    pub(crate) fn bare(land: &'a Land) -> Self {
+        Self { land, site: None }
+    }
+
+    /// Whether a game's rules count, as its parcels do.
+    pub(crate) fn heeds_rules(self) -> bool {
+        self.site.is_some()
+    }
+
+    pub(crate) fn overhang_mm(self, transform: &Transform) -> [i32; 2] {
+        self.site.map_or([0; 2], |_| transform.overhang_mm(self.land))
+    }
+
+    /// The children that might be shifted onto a parcel, if an object that is `at` a place off the land were put at the edge.
+    pub(crate) fn shifted_onto_parcels(
+        self,
+        id: ObjectId,
+        at: &Transform,
+        forest: &Forest,
+    ) -> Vec<ObjectId> {
+        let is_shifted = |it: &Site| it.parcels.are_in_use() && at.overhang_mm(self.land) != [0; 2];
+        let Some(site) = self.site.filter(is_shifted) else { return Vec::new() };
+        let (place, rotation) = (at.place(self.land), at.rotation());
+        let edge = Transform::of_root(&Pose { place, rotation, size_mm: 0 });
+        let layer = forest.group_layer(id);
+        let may_be_closed =
+            |area| !knows(site, area) || site.parcels.are_closed_to(None, area, layer);
+        let lands_on_one =
+            |&child: &ObjectId| any_part(child, &edge, &may_be_closed, forest, self.land);
+        forest[id].children().iter().copied().filter(lands_on_one).collect()
+    }
+}
+
+/// The region that must judge a change, if this one doesn't know all the parcels that it may reach.
+pub(crate) fn distant_judge(attempt: Attempt, forest: &Forest, site: Site) -> Option<RegionId> {
+    if !site.parcels.are_in_use() {
+        return None;
+    } else if let target @ Some(_) = judge_after_a_long_move(attempt, forest, site) {
+        return target;
+    }
+    let player = attempt.player()?;
+    let place = attempt.edit().place().filter(|_| !attempt.submission.as_avatar)?;
+    let target = Some(site.land.region_at(place)).filter(|&it| it != site.here)?;
+    let (id, record) = (attempt.id(), &forest[attempt.id()]);
+    let stays_attached = record.parent().is_some() && attempt.edit().attachment().parent.is_none();
+    let needs_none = stays_attached
+        || knows(site, reach(id, place, forest))
+        || is_aboard(player.avatar, id, forest);
+    (!needs_none && plan::admits(record, attempt).is_ok()).then_some(target)
+}
+
+/// The same for a turn or a sale, if an earlier change of its batch has taken the object far away.
+fn judge_after_a_long_move(attempt: Attempt, forest: &Forest, site: Site) -> Option<RegionId> {
+    let (id, edit, record) = (attempt.id(), attempt.edit(), &forest[attempt.id()]);
+    let is_judged_in_place = matches!(edit, Edit::Update(_)) && edit.place().is_none();
+    if !is_judged_in_place || record.is_avatar() || record.parent().is_some() {
+        return None;
+    }
+    let place = record.pose()?.place;
+    let target = site.land.region_at(place);
+    (target != site.here && !knows(site, reach(id, place, forest))).then_some(target)
+}
+
+/// Judges where a player's change leaves an object, and gives that `state` its passage.
+pub(crate) fn check(
+    player: &Player,
+    attempt: Attempt,
+    state: &mut State,
+    forest: &Forest,
+    site: Site,
+) -> Result<(), Refusal> {
+    let (id, record) = (attempt.id(), &forest[attempt.id()]);
+    let Pose { place, rotation, .. } = state.pose;
+    let is_a_wheel = !record.has_load();
+    let stays = |old: Pose| old.place == place && (old.rotation == rotation || is_a_wheel);
+    // The world's first parcel may come while a thing is held, and being carried is no change to it.
+    let is_a_hand =
+        |parent| forest[parent].is_avatar() || forest.transform_if_put_back(parent).is_some();
+    let is_handled = || record.passage().is_some() || state.parent.is_some_and(is_a_hand);
+    if record.is_avatar()
+        || matches!(attempt.edit(), Edit::Login(..))
+        || !(site.parcels.are_in_use() || is_handled())
+        || (state.parent == record.parent() && record.pose().is_some_and(stays))
+    {
+        return Ok(());
+    }
+    let after = Placement { parent: state.parent, place, rotation }.transform(forest);
+    let is_known = state.parent.is_some()
+        || !site.parcels.are_in_use()
+        || attempt.edit().place().is_none()
+        || knows(site, reach(id, place, forest));
+    let (account, layer) = (player.account.as_ref(), layer_after(id, state, forest));
+    let is_far_from_all = record.is_root()
+        && !site.parcels.are_closed_to(account, reach(id, after.place(site.land), forest), layer);
+    let mut is_clear = is_known
+        && (is_far_from_all
+            || !trespasses_without(&[], (id, layer), &after, account, forest, site));
+    let comes_off =
+        record.parent().is_some() && state.parent.is_none() && attempt.edit().place().is_none();
+    if !is_clear && comes_off {
+        state.left_behind.extend(shifted_in_its_fall(id, forest, site));
+        is_clear =
+            !trespasses_without(&state.left_behind, (id, layer), &after, account, forest, site);
+    }
+    let is_taken_along = match state.parent {
+        Some(parent) => forest[parent].is_avatar(),
+        None => is_aboard(player.avatar, id, forest) && !is_left_behind(player, state, forest),
+    };
+    let origin = match (is_taken_along, is_clear) {
+        (false, false) => return Err(Refusal::OnParcel),
+        (false, true) => match state.parent {
+            Some(parent) => new_origin(player, (id, state.pose), parent, forest, site)?,
+            None => None,
+        },
+        (true, true) => Some(Spot::of(&after, site.ground())),
+        (true, false) => Some(forest.last_clear_spot(id, site).ok_or(Refusal::OnParcel)?),
+    };
+    // What is in a hand goes by that player, whoever has changed it.
+    let mut above = state.parent.into_iter().flat_map(|parent| forest.upward(parent));
+    let hand =
+        above.find(|it| it.record.is_avatar()).filter(|it| it.record.saved.account().is_some());
+    let (account, avatar) =
+        hand.map_or((account, player.avatar), |it| (it.record.saved.account(), Some(it.id)));
+    state.passage = Some(origin.map(|origin| Passage::new(account, avatar, origin)));
+    Ok(())
+}
+
+/// The [layer](Forest::group_layer) by which an object is judged once it has this `state`.
+fn layer_after(id: ObjectId, state: &State, forest: &Forest) -> Layer {
+    let own = state.data.as_ref().map_or(forest[id].layer(), |it| it.extras().layer);
+    state.parent.map(|it| forest.group_layer(it)).filter(|&it| it != Layer::CAMERA).unwrap_or(own)
+}
+
+/// Refuses a change that brings things to another layer, where they stand on a parcel that only that layer has, or would
+/// be put back onto one. What is in a hand counts too, since it has never been clear on that layer.
+pub(crate) fn check_new_layer(
+    player: &Player,
+    id: ObjectId,
+    state: &State,
+    forest: &Forest,
+    site: Site,
+) -> Result<(), Refusal> {
+    if !site.parcels.are_in_use() || state.data.is_none() || forest[id].body.is_none() {
+        return Ok(());
+    }
+    let layer = layer_after(id, state, forest);
+    if layer == forest.group_layer(id) {
+        return Ok(());
+    }
+    let is_closed = |at: &Transform| {
+        let mut plots = site.parcels.closed_to(
+            player.account.as_ref(),
+            Area::under(at.place(site.land)),
+            layer,
+        );
+        plots.any(|it| it.only_layer.is_some())
+    };
+    let Pose { place, rotation, .. } = state.pose;
+    let mut next =
+        vec![(id, Placement { parent: state.parent, place, rotation }.transform(forest))];
+    while let Some((id, at)) = next.pop() {
+        if !forest[id].is_avatar()
+            && (is_closed(&at) || forest.transform_if_put_back(id).is_some_and(|it| is_closed(&it)))
+        {
+            return Err(Refusal::OnParcel);
+        }
+        let children = forest[id].children().iter().filter(|it| !state.left_behind.contains(it));
+        next.extend(children.filter_map(|&it| Some((it, at.of_child(&forest[it].pose()?)))));
+    }
+    Ok(())
+}
+
+/// A service may have seated the player's avatar on a guest.
+fn is_left_behind(player: &Player, state: &State, forest: &Forest) -> bool {
+    let avatar = player.avatar.filter(|&it| forest.has(it));
+    avatar.is_some_and(|it| forest.upward(it).any(|above| state.left_behind.contains(&above.id)))
+}
+
+/// Where the thing that `parent` is a part of must go back to, if the old place won't do with this child on it.
+fn new_origin(
+    player: &Player,
+    (child, pose): (ObjectId, Pose),
+    parent: ObjectId,
+    forest: &Forest,
+    site: Site,
+) -> Result<Option<Spot>, Refusal> {
+    let (account, whole) = (player.account.as_ref(), forest.whole_of(parent));
+    let changes_passage = || {
+        let bearer = forest.passage_bearer(child);
+        forest.whole_of(child) != whole
+            || bearer != Some(child) && bearer != forest.passage_bearer(parent)
+    };
+    let fits = match forest.transform_if_put_back(parent) {
+        // Going back would be no move that its rule has allowed.
+        Some(_) if forest.has_movement_rule_under(child) && changes_passage() => false,
+        Some(above) => {
+            let there = above.of_child(&pose);
+            knows(site, reach(child, there.place(site.land), forest))
+                && !trespasses_without(
+                    &[],
+                    (child, forest.group_layer(parent)),
+                    &there,
+                    account,
+                    forest,
+                    site,
+                )
+        }
+        None => forest[whole].parent().is_none(),
+    };
+    if fits {
+        return Ok(None);
+    }
+    let here = forest.transform(whole).filter(|it| !trespasses(whole, it, account, forest, site));
+    here.map(|it| Some(Spot::of(&it, site.ground()))).ok_or(Refusal::OnParcel)
+}
+
+/// Gives a service's change its passage. What it puts in a player's hand is as if that player had picked it up, and
+/// a part that falls off by a change of control is as if its parent had been deleted.
+pub(crate) fn follow_service(attempt: Attempt, state: &mut State, forest: &Forest, site: Site) {
+    let (id, edit, record) = (attempt.id(), attempt.edit(), &forest[attempt.id()]);
+    let is_placed = edit.is_a_move() || !matches!(edit, Edit::Update(_));
+    if !is_placed && state.parent != record.parent() {
+        // Putting it back must not undo a turn in the very version that acknowledges it.
+        let is_turned = matches!(edit, Edit::Update(patch) if patch.rotation.is_some());
+        let passage = forest.passage_of(id, site.ground());
+        state.passage =
+            Some(passage.map(|it| if is_turned { it.facing(state.pose.rotation) } else { it }));
+        state.left_behind.extend(forest.unshiftable(id, site.ground()));
+        state.left_behind.extend(shifted_in_its_fall(id, forest, site));
+    }
+    follow_sale(attempt, state, forest, site);
+    follow_slow_part(attempt, state, forest, site);
+    let Some(hand) = state.parent.filter(|&it| is_placed && forest[it].is_avatar()) else { return };
+    let Pose { place, rotation, .. } = state.pose;
+    let after = Placement { parent: Some(hand), place, rotation }.transform(forest);
+    let here = Spot::of(&after, site.ground());
+    let owner = state.data.as_ref().map_or(record.rules(), |it| &it.extras().rules).owner.as_ref();
+    if !record.is_avatar()
+        && !matches!(edit, Edit::Login(..))
+        && forest[hand].login().is_some_and(|it| it.is_player)
+    {
+        // A login from before format 11 has left no account.
+        let account = forest[hand].saved.account().or(owner);
+        let is_clear = !trespasses_without(
+            &[],
+            (id, layer_after(id, state, forest)),
+            &after,
+            account,
+            forest,
+            site,
+        );
+        let earlier = forest.last_clear_spot(id, site).filter(|_| !is_clear);
+        state.passage = Some(Some(Passage::new(account, Some(hand), earlier.unwrap_or(here))));
+    }
+}
+
+/// What is sold where only its buyer may leave it goes back no farther.
+fn follow_sale(attempt: Attempt, state: &mut State, forest: &Forest, site: Site) -> Option<()> {
+    let (id, buyer) =
+        (attempt.id(), attempt.edit().extras_patch()?.rules.owner.as_ref()?.as_ref()?);
+    let passage = state.passage.clone().unwrap_or_else(|| forest.passage_of(id, site.ground()))?;
+    let here =
+        forest.spot(id, site.ground()).filter(|_| passage.delivers(id, buyer, forest, site))?;
+    match state.parent.filter(|&it| !forest[it].is_avatar()) {
+        Some(_) => state.own_passage = Some(passage.begun_at(here)),
+        None => state.passage = Some(Some(passage.begun_at(here))),
+    }
+    Some(())
+}
+
+/// For a service that hangs a part with a movement rule on a thing, moves it within that, or gives a part one.
+/// Going back to the thing's old place would be no move that the rule has allowed.
+/// So the thing's passage begins again here, or else the part gets its own, as if it had been handed over.
+fn follow_slow_part(
+    attempt: Attempt,
+    state: &mut State,
+    forest: &Forest,
+    site: Site,
+) -> Option<()> {
+    let (id, parent) = (attempt.id(), state.parent?);
+    let is_a_rider = forest[id].is_avatar() || matches!(attempt.edit(), Edit::Login(..));
+    let whole = (!is_a_rider && !forest[parent].is_avatar()).then(|| forest.whole_of(parent))?;
+    let (passage, old) = (forest[whole].passage()?, forest[id].rules().movement);
+    let rule = state.data.as_ref().map_or(old, |it| it.extras().rules.movement);
+    let is_moved = forest[id].parent() != state.parent
+        || forest[id].pose().is_some_and(|it| it.place != state.pose.place);
+    // The forest still has the object's old rule, which this change may lift.
+    let has_slow_load =
+        || forest[id].children().iter().any(|&it| forest.has_movement_rule_under(it));
+    if rule == old && !is_moved || rule == Movement::NONE && !has_slow_load() {
+        return None;
+    }
+    let at = forest.transform(whole)?;
+    let is_slowed_here = forest.whole_of(id) == whole && rule != old && rule != Movement::NONE;
+    if passage.may_end(whole, &at, forest, site) {
+        state.passage = Some(Some(passage.begun_at(Spot::of(&at, site.ground()))));
+    } else if is_moved || is_slowed_here {
+        let Pose { place, rotation, .. } = state.pose;
+        let after = Placement { parent: state.parent, place, rotation }.transform(forest);
+        let is_brought_in = !is_slowed_here && !passage.may_end(id, &after, forest, site);
+        let earlier = forest.last_clear_spot(id, site).filter(|_| is_brought_in);
+        state.own_passage =
+            Some(passage.begun_at(earlier.unwrap_or(Spot::of(&after, site.ground()))));
+    }
+    Some(())
+}
+
+/// Whether this region can tell that a root is on no parcel of others.
+pub(crate) fn is_known_to_be_clear(
+    id: ObjectId,
+    account: Option<&Account>,
+    forest: &Forest,
+    site: Site,
+) -> bool {
+    forest.transform(id).is_some_and(|at| {
+        knows(site, reach(id, at.place(site.land), forest))
+            && !trespasses(id, &at, account, forest, site)
+    })
+}
+
+fn shifted_in_its_fall(id: ObjectId, forest: &Forest, site: Site) -> Vec<ObjectId> {
+    let at = forest.transform(id).expect("it is a live object");
+    site.ground().shifted_onto_parcels(id, &at, forest)
+}
+
+/// Whether an object with this `transform`, or anything that it carries but for riders, is on a parcel of others.
+pub(crate) fn trespasses(
+    id: ObjectId,
+    transform: &Transform,
+    account: Option<&Account>,
+    forest: &Forest,
+    site: Site,
+) -> bool {
+    trespasses_without(&[], (id, forest.group_layer(id)), transform, account, forest, site)
+}
+
+/// The same on any layer, once some of its children are `gone`.
+fn trespasses_without(
+    gone: &[ObjectId],
+    (id, layer): (ObjectId, Layer),
+    transform: &Transform,
+    account: Option<&Account>,
+    forest: &Forest,
+    site: Site,
+) -> bool {
+    let is_closed = |area| site.parcels.are_closed_to(account, area, layer);
+    is_closed(Area::under(transform.place(site.land)))
+        || forest[id].children().iter().any(|&it| {
+            !gone.contains(&it) && any_part(it, transform, &is_closed, forest, site.land)
+        })
+}
+
+/// Whether `test` holds under a child, or under anything that it carries, with its parent `above`. Riders don't count.
+fn any_part(
+    id: ObjectId,
+    above: &Transform,
+    test: &impl Fn(Area) -> bool,
+    forest: &Forest,
+    land: &Land,
+) -> bool {
+    let record = &forest[id];
+    record.pose().filter(|_| !record.is_avatar()).is_some_and(|pose| {
+        let own = above.of_child(&pose);
+        test(Area::under(own.place(land)))
+            || record.children().iter().any(|&it| any_part(it, &own, test, forest, land))
+    })
+}
+
+/// Where an object's descendants can be, if it is at `place`.
+fn reach(id: ObjectId, place: Place, forest: &Forest) -> Area {
+    let record = &forest[id];
+    let radius_mm = match record.parent().is_some() && record.has_load() {
+        true if absence::under(forest, &[id]).is_empty() => {
+            forest.reach_mm(id).min(MAX_GROUP_RADIUS_MM)
+        }
+        true => MAX_GROUP_RADIUS_MM,
+        false => record.bounds().map_or(0, |it| it.radius_mm),
+    };
+    Area::under(place).widened(radius_mm)
+}
+
+fn knows(site: Site, area: Area) -> bool {
+    let known = site.land.area_of(site.here).widened(Parcel::KNOWN_WITHIN_MM);
+    [area.min, area.max].into_iter().all(|[x, y]| known.contains(Place::new(x, y, 0)))
+}
