@@ -295,6 +295,17 @@ impl Effects for Edition<'_> {
         self.add_event(emitter, event);
     }
 
+    fn landed(&mut self, child: ObjectId, bounds: [Option<Bounds>; 2], landing: &Emitted) {
+        let reaches = bounds.map(|it| it.map(|it| self.ruler.reach(it)));
+        for (rank, at) in self.audience.within(0, u64::MAX) {
+            let them = &mut self.subscribers[at];
+            if reaches.iter().any(|&it| them.interest().is_reached_by(it)) {
+                Event::Landed(child, Cow::Borrowed(landing)).append_to(them.events());
+                self.reached = self.reached.max(rank + 1);
+            }
+        }
+    }
+
     fn answered(&mut self, _: ServerId, _: u64, _: Vec<Answer>) {}
     fn received(&mut self, _: RegionId, _: Admission) {}
 }

@@ -20,8 +20,8 @@
 //!   otherwise go unnoticed. An owner renews the lease only once a majority has confirmed that it still
 //!   leads. In an overload, frames are written first, and withheld until a lease covers them.
 //!   (`journal/feed-leases.md`)
-//! - **An event carries the state in which it was emitted**: its emitter's, its ancestors', and who rode
-//!   within range. So any view can judge who should hear it. (`journal/bugs/w9-lost-events.md`)
+//! - **An event carries the state in which it was emitted**: its emitter's, its ancestors', what else hung in
+//!   its group, and who rode within range. So any view can judge who should hear it, and show that state. (`journal/bugs/w9-lost-events.md`)
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 

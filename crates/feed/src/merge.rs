@@ -83,6 +83,8 @@ pub trait Scene {
     fn hear_from_versions(&mut self, id: ObjectId, event: Emitted, _versions: &[Version]) {
         self.hear(id, event, false);
     }
+    /// It has just come off its parent, and stood as the origin of this event with no payload says.
+    fn note_landing(&mut self, _id: ObjectId, _landing: Emitted) {}
     /// The scene has everything that `region` did up to `stamp`.
     fn set_passed(&mut self, region: RegionId, stamp: Stamp);
 }
@@ -348,6 +350,7 @@ impl<K: Copy> Merge<K> {
             }
             Event::Repeated(_, ref event) if event.has_expired(page.stamp) => {}
             Event::Repeated(id, ref event) => scene.hear(id, Emitted::clone(event), true),
+            Event::Landed(id, ref landing) => scene.note_landing(id, Emitted::clone(landing)),
         }
     }
 

@@ -195,6 +195,8 @@ pub(crate) enum Event<'a> {
     Emitted(ObjectId, Cow<'a, Emitted>, Vec<Version>),
     /// It did so before a handoff or a snapshot. The mirror may have heard of that already.
     Repeated(ObjectId, Cow<'a, Emitted>),
+    /// The object has just come off its parent, and stands as the origin of this says. Nothing was emitted.
+    Landed(ObjectId, Cow<'a, Emitted>),
 }
 
 /// All of an object that a move leaves as it is.
@@ -281,13 +283,16 @@ impl<'a> Event<'a> {
             Self::Present { id, .. }
             | Self::Gone(id, ..)
             | Self::Emitted(id, ..)
-            | Self::Repeated(id, _) => *id,
+            | Self::Repeated(id, _)
+            | Self::Landed(id, _) => *id,
         }
     }
 
     fn fits(&self, land: &Land) -> bool {
         match self {
-            Self::Emitted(_, event, _) | Self::Repeated(_, event) => event.fits(land),
+            Self::Emitted(_, event, _) | Self::Repeated(_, event) | Self::Landed(_, event) => {
+                event.fits(land)
+            }
             Self::Gone(_, last, _) => last.pose.is_none_or(|pose| pose.fits(land)),
             Self::Present { pose, details, departure, .. } => {
                 let fits_either = || pose.fits(land) || pose.fits_a_child();

@@ -185,6 +185,10 @@ impl Effects for Consequences<'_> {
         self.edition.add_event(emitter, event);
     }
 
+    fn landed(&mut self, child: ObjectId, bounds: [Option<Bounds>; 2], landing: &Emitted) {
+        self.edition.landed(child, bounds, landing);
+    }
+
     fn answered(&mut self, gateway: ServerId, batch: u64, answers: Vec<Answer>) {
         self.counters.requests += answers.len() as u64;
         self.answers.push((gateway, batch, answers));

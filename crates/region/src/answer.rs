@@ -92,6 +92,8 @@ pub struct Found {
     pub world: Pose,
     /// Those of its group.
     pub bounds: Bounds,
+    /// What hangs from it, in rising order.
+    pub children: Vec<ObjectId>,
     /// Its root's layer, which counts instead of its own.
     pub layer: Layer,
     /// The owner of the hidden thing that it has fallen off. Its place would tell others where that was.
@@ -109,6 +111,7 @@ impl From<Object> for Found {
             private: Properties::NONE,
             world: object.pose,
             bounds: object.pose.into(),
+            children: Vec::new(),
             layer: object.data.extras().layer,
             object,
         }

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use meridian_world::{
-    Bounds, Land, Layer, ObjectId, Outcome, Pose, Refusal, RegionId, Stamp, Version,
+    Bounds, Emission, EventOrder, Land, Layer, ObjectId, Outcome, Pose, Refusal, RegionId, Stamp,
+    Version,
 };
 
 use crate::{
-    DealCheck, Effects, InGroup, Transition, absence,
+    DealCheck, Effects, Emitted, InGroup, Transition, absence,
     exchange::Exchange,
     expiry::{Passers, Uptime},
     forest::Forest,
@@ -30,6 +31,8 @@ pub(crate) struct Commit<'a, E> {
     pub here: RegionId,
     pub land: Land,
     pub stamp: Stamp,
+    /// How many events the entry has had so far.
+    pub event_count: &'a mut u32,
     pub uptime: Uptime,
     pub forest: &'a mut Forest,
     pub exchange: &'a mut Exchange,
@@ -68,6 +71,8 @@ pub(crate) struct Before(BTreeMap<ObjectId, Earlier>);
 struct Earlier {
     version: Version,
     parent: Option<ObjectId>,
+    /// The same, or the one that it is away from.
+    named_parent: Option<ObjectId>,
     child_count: usize,
     absent_count: usize,
     pose: Option<Pose>,
@@ -112,6 +117,7 @@ impl Before {
                 Earlier {
                     version,
                     parent,
+                    named_parent: it.record.parent(),
                     child_count,
                     absent_count,
                     pose,
@@ -130,6 +136,11 @@ impl<E: Effects> Commit<'_, E> {
     pub fn site(&mut self) -> (&mut Forest, Site<'_>) {
         let Self { here, stamp, .. } = *self;
         (self.forest, Site { here, stamp, land: &self.land, parcels: self.rulebook.parcels() })
+    }
+
+    /// That of the entry's next event.
+    pub fn next_order(&self) -> EventOrder {
+        EventOrder { stamp: self.stamp, index: *self.event_count }
     }
 
     /// The other region to ask about `id`, unless this one has the last word.
@@ -341,6 +352,13 @@ impl<E: Effects> Commit<'_, E> {
             let group =
                 step.group.map(|it| InGroup { before: bounds, is_unchanged, is_visitor, ..it });
             self.effects.changed(Transition { before: pose, sets_data, group, ..step });
+            let (id, order) = (step.id, self.next_order());
+            if before[&id].named_parent.is_some_and(|it| self.forest[id].parent() != Some(it))
+                && let Some(landing) =
+                    Emitted::new(id, &Emission::default(), order, self.forest, &self.land)
+            {
+                self.effects.landed(id, [bounds, step.bounds_after()], &landing);
+            }
         }
         if departure.is_some() {
             self.send_group(root, before[&root].bounds, target, visit);

@@ -30,6 +30,9 @@ pub trait Effects {
     }
     /// An object emitted an event.
     fn emitted(&mut self, _emitter: Emitter<'_>, _event: &Emitted) {}
+    /// A child has come off its parent, and lives on. Its group had these `bounds` before, and has these now.
+    /// The `landing` is an event with no payload, which comes before any other with its order.
+    fn landed(&mut self, _child: ObjectId, _bounds: [Option<Bounds>; 2], _landing: &Emitted) {}
     /// A gateway's batch was served, with one answer for each request.
     fn answered(&mut self, gateway: ServerId, batch: u64, answers: Vec<Answer>);
     /// `command` is for `region`. Like any command, it may be dropped.

@@ -14,7 +14,7 @@ use crate::{Found, Line, forest::Forest};
 /// An event, and the moment of its emission.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Emitted {
-    /// Its place among its object's events.
+    /// Its place among its object's events, and among all of its entry.
     pub order: EventOrder,
     /// The object's pose in the world at that moment, which decides who gets the event.
     pub pose: Pose,
@@ -43,9 +43,26 @@ pub struct Origin {
     pub riders: Vec<Rider>,
     /// The versions at which the emitter and each of its ancestors were created.
     pub lives: Vec<Version>,
+    /// Each object of the group but its root, in rising order of id. A repeat from a large group may lack them.
+    pub ties: Vec<Tie>,
+}
+
+/// Proof that a child hung from its parent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Tie {
+    /// The child.
+    pub id: ObjectId,
+    /// It had done so without a break since this version.
+    pub since: Version,
 }
 
 impl Origin {
+    /// Whether a `child` is known to have still hung from the parent that it had at an earlier `version`.
+    pub fn has_tie(&self, child: ObjectId, version: Version) -> bool {
+        let at = self.ties.binary_search_by_key(&child, |it| it.id);
+        at.is_ok_and(|at| self.ties[at].since <= version)
+    }
+
     /// The version at which the object so many `levels` above the emitter was created, or 0 if that is not known.
     pub fn created(&self, levels: usize) -> Version {
         self.lives.get(levels).copied().unwrap_or_default()
@@ -68,17 +85,17 @@ impl Emitted {
     /// reached every viewer long before.
     const LIFE_US: u64 = 1_000_000;
 
-    /// What `id` emits now, in the entry that has this `stamp`, unless it is deleted.
+    /// What `id` emits now, at this place in the `order`, unless it is deleted.
     pub(crate) fn new(
         id: ObjectId,
         emission: &Emission,
-        stamp: Stamp,
+        order: EventOrder,
         forest: &Forest,
         land: &Land,
     ) -> Option<Self> {
         let Found { object, world, bounds, layer, .. } = forest.read(id, land)?;
         let mut event = Self {
-            order: forest[id].events.next_order(stamp),
+            order,
             pose: world,
             layer,
             group: forest[id].has_load().then_some(bounds),
@@ -90,15 +107,22 @@ impl Emitted {
                 line: Line::of(forest, id),
                 riders: Vec::new(),
                 lives: forest.upward(id).map(|it| it.record.created).collect(),
+                ties: Vec::new(),
             },
         };
         if forest[id].is_in_group() {
-            let others = forest.downward(forest.root_of(id).id).filter(|it| it.id != id);
-            let avatars = others.filter(|it| it.record.is_avatar());
-            let riders = avatars.filter_map(|it| {
-                event.rider(&it.record.object(it.id)?, forest.world_place(it.id, land)?)
-            });
-            event.origin.riders = riders.collect();
+            for other in forest.downward(forest.root_of(id).id) {
+                let links = other.record.links.as_ref().filter(|_| other.depth > 0);
+                event.origin.ties.extend(links.map(|it| Tie { id: other.id, since: it.hung_at }));
+                if other.id != id
+                    && other.record.is_avatar()
+                    && let Some(avatar) = other.record.object(other.id)
+                    && let Some(place) = forest.world_place(other.id, land)
+                {
+                    event.origin.riders.extend(event.rider(&avatar, place));
+                }
+            }
+            event.origin.ties.sort_unstable_by_key(|it| it.id);
         }
         Some(event)
     }
@@ -123,7 +147,9 @@ impl Emitted {
     /// What is kept of it where there is room only to count it.
     pub fn as_count(&self) -> Self {
         let stands_for = self.stands_for.max(1);
-        Self { payload: Blob::default(), stands_for, ..self.without_states().0 }
+        let mut count = Self { payload: Blob::default(), stands_for, ..self.without_states().0 };
+        count.origin.ties = Vec::new();
+        count
     }
 
     /// Has a count stand for an `earlier` one of its object too, and reach as far as either.
@@ -147,7 +173,8 @@ impl Emitted {
 
     /// About how much memory it takes, beyond its own size.
     pub fn bytes(&self) -> usize {
-        self.payload.len() + self.origin.line.bytes() + size_of_val(&self.origin.riders[..])
+        let Origin { line, riders, ties, .. } = &self.origin;
+        self.payload.len() + line.bytes() + size_of_val(&riders[..]) + size_of_val(&ties[..])
     }
 
     /// Whether it can have happened on `land`.

@@ -200,6 +200,7 @@ impl Forest {
             created,
             world,
             bounds: root.bounds()?,
+            children: self[id].children().to_vec(),
             layer: root.layer(),
             fell_from,
             private: self[id].saved.private().clone(),

@@ -155,7 +155,7 @@ pub use cut_step::CutStep;
 pub use deal_check::DealCheck;
 pub use deal_step::{DealAnswer, DealStep};
 pub use effects::{Departure, Effects, Emitter, InGroup, Transition, Unheard};
-pub use emitted::{Emitted, Origin, Rider};
+pub use emitted::{Emitted, Origin, Rider, Tie};
 pub use encoding::append;
 pub use expiry::{Attendance, Roll};
 pub use finding::{FindAnswer, FindStep, Finding};

@@ -192,6 +192,9 @@ impl<'a> Permit<'a> {
                 if attempt.edit().parent().is_some() {
                     record.links_mut().hung_by_holder = rights::hanging_holder(attempt, record);
                 }
+                if parent.is_some() && parent != old_parent {
+                    record.links_mut().hung_at = version;
+                }
                 forest.relink(id, old_parent, parent);
                 if let Some((old_whole, passage)) = passage {
                     forest.set_passage(id, old_whole, passage, site);

@@ -3,10 +3,10 @@
 //! Two regions' feeds reach a mirror in either order. So a region that takes an object over repeats
 //! its recent events, and a mirror can't hear of a later one first. A snapshot repeats them too.
 
-use meridian_world::{EventOrder, HashMap, Stamp};
+use meridian_world::{HashMap, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Emitted, Line, line::STATE_BYTES};
+use crate::{Emitted, Line, Origin, line::STATE_BYTES};
 
 /// Each object keeps this much, however many others of its group have events.
 const MAX_KEPT: usize = 32;
@@ -19,7 +19,9 @@ const MAX_RUNS: usize = 256;
 const EVENT_BYTES: usize = 128;
 /// Beyond this, older events lose the states that they came from. A later state will do as well.
 const MAX_STATE_BYTES: usize = 8 << 10;
-/// So many events' states are more than that.
+/// And beyond this they lose their ties, which leaves room for those of four of the largest groups.
+const MAX_TIES: usize = 4 * meridian_world::MAX_GROUP_OBJECTS;
+/// So many events' states are more than they may be.
 const MAX_STATES: usize = MAX_STATE_BYTES / STATE_BYTES + 1;
 
 /// Oldest first. It is one pointer, since nearly every record has none.
@@ -28,12 +30,6 @@ const MAX_STATES: usize = MAX_STATE_BYTES / STATE_BYTES + 1;
 pub(crate) struct RecentEvents(Option<Box<Vec<Emitted>>>);
 
 impl RecentEvents {
-    /// The order of the next event, in the entry that has this `stamp`.
-    pub fn next_order(&self, stamp: Stamp) -> EventOrder {
-        let last = self.all().last().filter(|last| last.order.stamp == stamp);
-        EventOrder { stamp, index: last.map_or(0, |last| last.order.index + 1) }
-    }
-
     pub fn push(&mut self, event: Emitted) {
         // A long list is gone through only now and then, so that a burst doesn't take quadratic time.
         let (count, stamp) = (self.all().len(), event.order.stamp);
@@ -42,13 +38,8 @@ impl RecentEvents {
             self.trim(stamp);
         }
         let events = self.0.get_or_insert_default();
-        let mut state_bytes = event.origin.line.bytes();
-        for line in events.iter_mut().rev().map(|it| &mut it.origin.line).take(MAX_STATES) {
-            state_bytes += line.bytes();
-            if state_bytes > MAX_STATE_BYTES {
-                *line = Line::default();
-            }
-        }
+        let taken = (event.origin.line.bytes(), event.origin.ties.len());
+        limit_origins(taken, events.iter_mut().rev().map(|it| &mut it.origin).take(MAX_STATES));
         events.push(event);
         if is_due {
             self.limit(BURST_BYTES);
@@ -89,19 +80,27 @@ impl RecentEvents {
             lists.into_iter().flat_map(|it| it.0.iter_mut().flat_map(|it| it.iter_mut())),
         );
         all.sort_by_key(|it| std::cmp::Reverse(it.order));
-        let mut bytes = 0;
-        for line in all.into_iter().map(|it| &mut it.origin.line) {
-            bytes += line.bytes();
-            if bytes > MAX_STATE_BYTES {
-                *line = Line::default();
-            }
-        }
+        limit_origins((0, 0), all.into_iter().map(|it| &mut it.origin));
     }
 
     /// Drops those that have expired by `now`.
     pub fn trim(&mut self, now: Stamp) {
         self.0.iter_mut().for_each(|events| events.retain(|event| !event.has_expired(now)));
         self.0.take_if(|events| events.is_empty());
+    }
+}
+
+/// Takes the states and the ties from the oldest of these origins, which come newest first. A newer one has `taken` some room.
+fn limit_origins<'a>(taken: (usize, usize), origins: impl Iterator<Item = &'a mut Origin>) {
+    let (mut bytes, mut ties) = taken;
+    for origin in origins {
+        (bytes, ties) = (bytes + origin.line.bytes(), ties + origin.ties.len());
+        if bytes > MAX_STATE_BYTES {
+            origin.line = Line::default();
+        }
+        if bytes > MAX_STATE_BYTES || ties > MAX_TIES {
+            origin.ties = Vec::new();
+        }
     }
 }
 
@@ -140,7 +139,7 @@ fn count_of(run: &[Emitted]) -> Emitted {
 
 #[cfg(test)]
 mod tests {
-    use meridian_world::Layer;
+    use meridian_world::{EventOrder, Layer};
 
     use super::*;
 
@@ -149,7 +148,7 @@ mod tests {
         let mut events = RecentEvents::default();
         for number in 0..4000 {
             let event = Emitted {
-                order: events.next_order(Stamp(1)),
+                order: EventOrder { stamp: Stamp(1), index: number },
                 pose: Default::default(),
                 layer: Layer(number % 2),
                 group: None,

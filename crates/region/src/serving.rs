@@ -334,8 +334,10 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
     }
 
     fn emit(&mut self, id: ObjectId, emission: &Emission) {
-        let Commit { forest, effects, land, stamp, .. } = &mut *self.commit;
-        let Some(event) = Emitted::new(id, emission, *stamp, forest, land) else { return };
+        let order = self.commit.next_order();
+        let Commit { forest, effects, land, event_count, .. } = &mut *self.commit;
+        let Some(event) = Emitted::new(id, emission, order, forest, land) else { return };
+        **event_count += 1;
         let Some(bounds) = forest.root_of(id).record.bounds() else { return };
         let record = &mut forest[id];
         let run = self.unpublished.as_ref().filter(|_| record.parent().is_none());

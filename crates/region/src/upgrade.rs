@@ -11,10 +11,11 @@ mod tests;
 use std::collections::BTreeMap;
 
 use meridian_format13 as old;
-use meridian_world::ObjectId;
+use meridian_world::{ObjectId, Version};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
+    Emitted, Tie,
     absence::Absence,
     append,
     arrival::Duplicates,
@@ -25,6 +26,7 @@ use crate::{
     group::Group,
     handoff::{Handoff, Note},
     outbox::Outbox,
+    recent_events::RecentEvents,
     record::{Body, Links, Login, Record},
 };
 
@@ -135,9 +137,9 @@ fn record(old: old::record::Record) -> Record {
         }),
         receipts: unchanged(&receipts),
         gait: unchanged(&gait),
-        links: links.map(|it| Box::new(self::links(*it))),
+        links: links.map(|it| Box::new(self::links(*it, version))),
         saved: unchanged(&saved),
-        events: unchanged(&events),
+        events: self::events(events),
         progress_on_arrival,
         retention: unchanged(&retention),
         created,
@@ -150,7 +152,27 @@ fn login(old::record::Login { writer, is_player, silence }: old::record::Login) 
     Login { writer: unchanged(&writer), is_player, silence: unchanged(&silence) }
 }
 
-fn links(old: old::record::Links) -> Links {
+/// An earlier event names no ties, so a view takes it to prove none.
+fn events(old: old::recent_events::RecentEvents) -> RecentEvents {
+    let event = |old| {
+        let old::emitted::Emitted {
+            order,
+            pose,
+            layer,
+            group,
+            payload,
+            radius_mm,
+            origin,
+            stands_for,
+        } = old;
+        let origin = unchanged(&(origin, Vec::<Tie>::new()));
+        Emitted { order, pose, layer, group, payload, radius_mm, origin, stands_for }
+    };
+    unchanged(&old.0.map(|all| Vec::from_iter(all.into_iter().map(event))))
+}
+
+/// Nothing says when a child was attached, so that counts as its present `version`.
+fn links(old: old::record::Links, version: Version) -> Links {
     let old::record::Links {
         children,
         size_mm,
@@ -191,6 +213,7 @@ fn links(old: old::record::Links) -> Links {
         hung_by_holder: unchanged(&hung_by_holder),
         fell_from,
         sold_at: unchanged(&sold_at),
+        hung_at: version,
         cargo: Cargo::Unknown,
     }
 }

@@ -257,8 +257,7 @@ impl MirrorState {
             return;
         };
         tracing::debug!(%id, is_found = found.is_some(), "has read an object by id");
-        let reading = Reading { found: Observation::of_read(found), asked, clock };
-        self.view.handle_reading(id, reading);
+        self.view.handle_reading(id, Reading::of(found, asked, clock));
         // A viewer's floor may rise to that reading, and after a restart some log must show that it got so far.
         self.mirror.await_stamp_at_home(id, clock);
         if let Some(orphan) = orphan {

@@ -1,7 +1,8 @@
 //! Whether an event is for one viewer.
 //!
 //! It is judged like a state: the viewer must see its object as that was when it was emitted. And the
-//! object must be in the set, before the frame or after it. Another life of its id doesn't count.
+//! object must be in the set, before the frame or after it. Another life of its id doesn't count. One that has come and
+//! gone between two frames is [shown](crate::prelude) for the event's sake.
 //!
 //! The frame is seen from where the viewer is now, which may be far from where it was at the emission.
 //! So an event is also for a viewer who has come with its object: one that had the object in its set,
@@ -12,13 +13,14 @@ use std::cell::OnceCell;
 
 use meridian_index::{Eye, Index};
 use meridian_region::Emitted;
-use meridian_world::{Area, Bounds, HashMap, ObjectId, Threshold, Viewpoint};
+use meridian_world::{Bounds, HashMap, Object, ObjectId, Stamp, Threshold, Viewpoint};
 
 use crate::{
-    Key, Life, Source, Standpoint, Step,
-    admission::{Admission, Feeds, Moves},
+    Key, Life, Standpoint, Step, View,
+    admission::{Admission, Moves},
     event_log::Logged,
-    groups::Groups,
+    groups::{Groups, may_be_in_sight},
+    hearing::Audibility,
     key_set::KeySet,
     objects::Objects,
 };
@@ -28,16 +30,14 @@ const ROUNDING_MM: u64 = 10;
 
 /// One viewer, once its frame's enters and leaves are decided.
 pub(crate) struct Earshot<'a> {
+    pub view: &'a View,
     pub objects: &'a Objects,
     pub index: &'a Index,
     pub groups: &'a Groups,
-    pub feeds: &'a Feeds,
     pub avatar: ObjectId,
     pub from: &'a Viewpoint,
     /// Where it was at its last two looks, as far as that is known.
     pub trail: [Option<Standpoint>; 2],
-    /// The world's.
-    pub threshold: Threshold,
     /// A planted bug.
     pub ignores_layers: bool,
     pub eye: &'a Eye,
@@ -45,8 +45,10 @@ pub(crate) struct Earshot<'a> {
     pub moves: &'a Moves,
     /// The step of its last look.
     pub looked: Step,
-    /// An object that enters with this frame brings only the events that came after this step.
+    /// An object that enters with this frame brings only the events that are dated after this step.
     pub latecomer_until: Step,
+    /// Or for a subscriber, all that it has emitted in the area after this stamp, since which that has been watched.
+    pub watched_since: Option<Stamp>,
     pub lists: Lists,
     /// The brought lives that end in this frame. Few frames need them.
     pub ended_lives: OnceCell<HashMap<ObjectId, Life>>,
@@ -64,18 +66,61 @@ pub(crate) struct Lists {
 }
 
 impl Earshot<'_> {
-    /// The squared distance to the event, if it is for this viewer.
     #[inline]
-    pub fn distance_to(&self, logged: &Logged) -> Option<u64> {
-        let (Logged { id, event, .. }, from) = (logged, self.from);
-        let distance = if *id == self.avatar {
-            0
-        } else if from.allows(event.layer) || self.ignores_layers {
-            self.distance_to_emission(logged).or_else(|| self.distance_to_emitter(logged))?
+    pub fn judge(&self, logged: &Logged) -> Audibility {
+        // A subscriber is promised an object's state before the events that came from that state.
+        let is_subscriber = self.from.area.is_some();
+        if is_subscriber && self.admission.has_unnamed(logged.id) {
+            return Audibility::Undecided;
+        }
+        let (distance, is_followed) = if logged.id == self.avatar {
+            (0, false)
+        } else if !self.from.allows(logged.event.layer) && !self.ignores_layers {
+            return Audibility::Unheard;
+        } else if let Some(distance) = self.distance_to_emission(logged) {
+            (distance, false)
+        } else if let Some(distance) = self.distance_to_emitter(logged) {
+            (distance, !self.has_ridden_in_range(&logged.event))
         } else {
-            return None;
+            return Audibility::Unheard;
         };
-        self.has_object_of(logged).then_some(distance)
+        let is_ahead = |own: &Object| own.version < logged.event.origin.version;
+        if !self.has_object_of(logged) {
+            self.judge_stranger(logged, distance)
+        } else if is_subscriber && self.view.get(logged.id).is_some_and(is_ahead) {
+            Audibility::Undecided
+        } else if is_followed {
+            Audibility::Followed(distance)
+        } else {
+            Audibility::Held(distance)
+        }
+    }
+
+    /// For an event whose emitter is in the set neither before the frame nor after it.
+    #[cold]
+    fn judge_stranger(&self, logged: &Logged, distance: u64) -> Audibility {
+        let Logged { id, ref event, .. } = *logged;
+        let is_in_range =
+            self.from.sees(&event.pose, event.layer) && logged.is_in_range_of(self.from);
+        if !is_in_range || id == self.avatar || self.is_old(logged) {
+            return Audibility::Unheard;
+        }
+        let state = (event.origin.version, Life::created_at(event.origin.created(0)));
+        match self
+            .objects
+            .last_key(id)
+            .is_some_and(|it| self.view.has_seen_go(it, state, self.from))
+        {
+            true => Audibility::Passing(distance),
+            false => Audibility::Undecided,
+        }
+    }
+
+    /// Whether a viewer that gets its emitter only now has come too late for an event.
+    #[inline]
+    fn is_old(&self, Logged { dated, event, .. }: &Logged) -> bool {
+        let was_watched = |since| event.order.stamp > since && self.from.reaches(&event.pose);
+        *dated <= self.latecomer_until && !self.watched_since.is_some_and(was_watched)
     }
 
     fn distance_to_emission(&self, Logged { id, event, .. }: &Logged) -> Option<u64> {
@@ -113,14 +158,14 @@ impl Earshot<'_> {
 
     /// Whether the mirror's state may be from before the event, which another region's feed has brought.
     fn may_predate(&self, key: Key, logged: &Logged) -> bool {
-        let Source { region, stamp } = self.objects.entry(key).source;
-        region.map_or(stamp, |it| stamp.max(self.feeds.0[it.index()])) < logged.event.order.stamp
+        !self.view.feeds.vouch_for(self.objects.entry(key).source, logged.event.order.stamp)
     }
 
     /// Whether the viewer was in the emitter's group, and in range by the threshold that it had then.
     fn has_ridden_in_range(&self, event: &Emitted) -> bool {
         event.origin.riders.iter().find(|it| it.id == self.avatar).is_some_and(|rider| {
-            let threshold = rider.threshold.map_or(self.threshold, |own| own.max(self.threshold));
+            let threshold =
+                rider.threshold.map_or(self.view.threshold, |own| own.max(self.view.threshold));
             rider.distance_mm <= range_mm(event, threshold)
         })
     }
@@ -150,21 +195,13 @@ impl Earshot<'_> {
 
     /// Whether an object that couldn't be seen itself is in the set, and its group may have been seen.
     fn is_held_for_a_child(&self, id: ObjectId, group: Bounds) -> bool {
-        let gap_squared = match self.from.area {
-            Some(area) => area.gap_squared(Area::under(group.place)),
-            None => group.place.distance_squared(self.from.place),
-        };
-        let sight_mm = self.from.threshold.sight(group.size_mm).radius_mm();
-        gap_squared <= u64::from(sight_mm.saturating_add(group.radius_mm)).pow(2)
+        may_be_in_sight(group, self.from)
             && self.objects.last_key(id).is_some_and(|key| self.has_handle(key))
     }
 
-    fn has_object_of(&self, &Logged { id, came, is_repeat, ref event, .. }: &Logged) -> bool {
-        let is_old = is_repeat || came <= self.latecomer_until;
-        // A subscriber is [shown](crate::last_states) a later life than it holds, for the sake of its events.
-        let is_shown = |life: Life| {
-            life.has_emitted(event) || self.from.area.is_some() && life.0 <= event.origin.version
-        };
+    fn has_object_of(&self, logged: &Logged) -> bool {
+        let (id, event, is_old) = (logged.id, &logged.event, self.is_old(logged));
+        let is_emitter = |life: Life| life.has_emitted(event);
         let is_named = |key| {
             let is_held =
                 || self.admission.is_complete() && self.is_in_sight(key) || self.has_handle(key);
@@ -175,11 +212,11 @@ impl Earshot<'_> {
             let stays = || self.has_handle(key) && !self.leaves(key);
             match is_mirrored && stays() {
                 true => !(is_old && self.enters(key, event)),
-                false => self.life_under_handle(key).is_some_and(is_shown),
+                false => self.life_under_handle(key).is_some_and(is_emitter),
             }
         };
         self.objects.last_key(id).is_some_and(is_named)
-            || self.brought_life(id).is_some_and(is_shown)
+            || self.brought_life(id).is_some_and(is_emitter)
     }
 
     /// The life that the client had under this handle before the frame.

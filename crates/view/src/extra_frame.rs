@@ -1,9 +1,7 @@
 //! A frame with states that no eye sees: those that came with an event.
 
-use std::ops::Range;
-
 use meridian_protocol::frame::{Carry, Handle, Rebind, Values, Writer};
-use meridian_world::{Object, ObjectId};
+use meridian_world::{Object, ObjectId, Version};
 
 use crate::{DigestKey, Life};
 
@@ -22,12 +20,6 @@ pub(crate) struct Member {
     pub life: Life,
 }
 
-impl Member {
-    pub fn has_handle(self) -> bool {
-        matches!(self.name, Name::Handle(_))
-    }
-}
-
 #[derive(Debug, Default)]
 pub(crate) struct ExtraFrame<'a> {
     drops: Vec<u32>,
@@ -41,15 +33,14 @@ pub(crate) struct ExtraFrame<'a> {
 
 impl<'a> ExtraFrame<'a> {
     /// Sends the whole state of an object that may be a `member` already. Unless it has a handle, it gets
-    /// the `spare` one. Returns the member that it then is.
+    /// this one. Returns the member that it then is.
     pub fn send(
         &mut self,
         (object, life): (&'a Object, Life),
         member: Option<Member>,
-        spare: Handle,
+        mut handle: Handle,
         key: DigestKey,
     ) -> Member {
-        let mut handle = spare;
         match member.map(|it| it.name) {
             None => self.enters.push((handle, object)),
             Some(Name::Position(position)) => {
@@ -79,16 +70,15 @@ impl<'a> ExtraFrame<'a> {
             self.digest.wrapping_sub(key.term(id)).wrapping_sub(key.link(id, member.parent));
     }
 
-    /// Appends it, as seen from `avatar`, and brings the client's `digest` up to date. Returns where it is.
+    /// Appends it, as seen from a `version` that has the settings of this `avatar`, and brings the client's `digest` up to date.
     pub fn write(
         &self,
-        avatar: &Object,
+        (avatar, version): (&Object, Version),
         values: Values,
         digest: &mut u64,
         out: &mut Vec<u8>,
-    ) -> Range<usize> {
-        let start = out.len();
-        let mut writer = Writer::new(out, avatar.version)
+    ) {
+        let mut writer = Writer::new(out, version)
             .for_viewer(avatar.id)
             .with_values(values)
             .drops(&self.drops)
@@ -99,6 +89,5 @@ impl<'a> ExtraFrame<'a> {
         // It may be the first frame of a view, or the first from this version of the avatar.
         writer.settings(&avatar.data.extras().settings);
         *digest = digest.wrapping_add(self.digest);
-        start..out.len()
     }
 }

@@ -14,8 +14,8 @@ use std::collections::VecDeque;
 
 use meridian_index::{Index, prefetch};
 use meridian_world::{
-    HashMap, Land, Layer, MAX_GROUP_DEPTH, Object, ObjectId, Offset, Place, Pose, Threshold,
-    Transform, Version, Viewpoint,
+    Area, Bounds, HashMap, Land, Layer, MAX_GROUP_DEPTH, Object, ObjectId, Offset, Place, Pose,
+    Threshold, Transform, Version, Viewpoint,
 };
 
 use crate::{
@@ -66,6 +66,16 @@ struct Child {
     cover_mm: u32,
     has_children: bool,
     is_avatar: bool,
+}
+
+/// Whether anything of a group with these bounds may be in sight, on a layer that the viewer may see.
+pub(crate) fn may_be_in_sight(group: Bounds, from: &Viewpoint) -> bool {
+    let gap_squared = match from.area {
+        Some(area) => area.gap_squared(Area::under(group.place)),
+        None => group.place.distance_squared(from.place),
+    };
+    let sight_mm = from.threshold.sight(group.size_mm).radius_mm();
+    gap_squared <= u64::from(sight_mm.saturating_add(group.radius_mm)).pow(2)
 }
 
 impl Groups {
@@ -130,7 +140,7 @@ impl Groups {
     }
 
     /// Whether the last list of a `parent` has this `child`.
-    pub fn lists(&self, parent: ObjectId, child: ObjectId) -> bool {
+    fn lists(&self, parent: ObjectId, child: ObjectId) -> bool {
         self.listed.get(&parent).is_some_and(|all| all.binary_search(&child).is_ok())
     }
 
@@ -153,18 +163,6 @@ impl Groups {
     /// Since when a child has been away, if it is.
     pub fn awaited_since(&self, key: Key) -> Option<Step> {
         self.trips.get(&key).map(|trip| trip.began)
-    }
-
-    /// Of the objects that name this parent: those that a new list of its children takes off, and those that it adds.
-    pub fn changes_of_list(&self, id: ObjectId, listed: &[ObjectId]) -> [Vec<Key>; 2] {
-        let mut changes = [Vec::new(), Vec::new()];
-        for child in self.children.get(&id).into_iter().flatten() {
-            let is_listed = listed.binary_search(&child.id).is_ok();
-            if is_listed != self.lists(id, child.id) {
-                changes[usize::from(is_listed)].push(child.key);
-            }
-        }
-        changes
     }
 
     /// Takes the list of an object's children.

@@ -1,10 +1,10 @@
 //! How far one viewer has come through the mirror's events, and how many it can afford.
 //!
 //! Each is considered once, in the first frame after it came, and is sent then or never. The exception is
-//! a subscriber's, which waits until its object has been sent the state that it came from, or leaves.
+//! one that waits for news of its object: any viewer must have that first, and a subscriber the state that it came from.
 
 use meridian_protocol::frame::{append_events, event_bytes};
-use meridian_world::{EventOrder, ObjectId, Stamp};
+use meridian_world::{EventOrder, HashSet, ObjectId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -27,14 +27,14 @@ pub struct Heard {
     /// How far the last view's mirror had come when that view last listened. A view may end some time
     /// after that, with a higher floor.
     listened: Stamp,
-    /// The client has been shown nothing above this. It may be above `listened`, for news from a read.
-    shown: Stamp,
+    /// As in [`Hearing::dropped_until`]. It may be above `listened`, for news from a read.
+    dropped_until: Stamp,
 }
 
 impl Heard {
     /// For a client of which only its floor is known.
     pub(crate) fn below(floor: Stamp) -> Self {
-        Self { until: floor, newest: Vec::new(), listened: floor, shown: floor }
+        Self { until: floor, newest: Vec::new(), listened: floor, dropped_until: floor }
     }
 
     fn has(&self, &Logged { id, ref event, .. }: &Logged) -> bool {
@@ -54,9 +54,9 @@ pub(crate) struct Hearing {
     credit_bytes: (f32, Step),
     /// How far the mirror had come at the viewer's last look.
     pub listened: Stamp,
-    /// The client has been shown nothing above this, but for what this mirror has had.
-    pub shown: Stamp,
-    /// How often its [preludes](crate::last_states) have looked at an object or an event.
+    /// A frame may have dropped a brought object for a deletion up to this stamp, of which the mirror has yet to hear.
+    pub dropped_until: Stamp,
+    /// How often its [preludes](crate::prelude) have looked at an object.
     pub visits: usize,
     earlier: Box<Earlier>,
 }
@@ -77,6 +77,30 @@ impl Earlier {
     }
 }
 
+/// What an event is to one viewer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Audibility {
+    Unheard,
+    /// It is so far away, squared, and its emitter is in the set before the frame or after it.
+    Held(u64),
+    /// The same, but only because the viewer has lately come a long way with its emitter.
+    Followed(u64),
+    /// Its emitter has come and gone, so a [prelude](crate::prelude) must show that.
+    Passing(u64),
+    /// That depends on news of its emitter.
+    Undecided,
+}
+
+/// What becomes of an event that had been chosen for a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    Send,
+    /// It has gone in an earlier frame, or is not for this viewer after all.
+    PassOver,
+    Wait,
+    Drop,
+}
+
 /// The events for one frame.
 #[derive(Debug, Default)]
 pub(crate) struct Audible {
@@ -84,6 +108,10 @@ pub(crate) struct Audible {
     chosen: Vec<(u64, u64)>,
     /// How many more there was no room for.
     dropped: usize,
+    /// Whether the emitter of any has come and gone.
+    pub has_passers: bool,
+    /// The emitters of those that are [`Audibility::Followed`].
+    pub followed: Vec<ObjectId>,
 }
 
 impl Audible {
@@ -97,20 +125,27 @@ impl Audible {
         self.chosen.iter().map(|&(_, number)| log.get(number))
     }
 
-    /// So many more can't be sent.
-    pub fn count_dropped(&mut self, count: usize) {
-        self.dropped += count;
+    /// The same, each after its number in the log.
+    pub fn numbered<'a>(&self, log: &'a EventLog) -> impl Iterator<Item = (u64, &'a Logged)> {
+        self.chosen.iter().map(|&(_, number)| (number, log.get(number)))
     }
 
-    /// Leaves out the events that may not be sent after all.
-    pub fn retain(&mut self, log: &EventLog, is_kept: impl Fn(&Logged) -> bool) {
-        self.chosen.retain(|&(_, number)| is_kept(log.get(number)));
+    /// Leaves out the events that are not to be sent after all. Returns the numbers of those that wait.
+    pub fn sift(&mut self, log: &EventLog, judge: impl Fn((u64, &Logged)) -> Verdict) -> Vec<u64> {
+        let mut waiting = Vec::new();
+        self.chosen.retain(|&(_, number)| {
+            let verdict = judge((number, log.get(number)));
+            self.dropped += usize::from(verdict == Verdict::Drop);
+            waiting.extend((verdict == Verdict::Wait).then_some(number));
+            verdict == Verdict::Send
+        });
+        waiting
     }
 
     /// Takes out the events that are `meant`, and the count of those that are dropped.
     pub fn split_off(&mut self, log: &EventLog, is_meant: impl Fn(&Logged) -> bool) -> Self {
         let chosen = self.chosen.extract_if(.., |(_, it)| is_meant(log.get(*it))).collect();
-        Self { chosen, dropped: std::mem::take(&mut self.dropped) }
+        Self { chosen, dropped: std::mem::take(&mut self.dropped), ..Self::default() }
     }
 
     /// Ends a frame with them, if there are any.
@@ -127,14 +162,14 @@ impl Audible {
 
 impl Hearing {
     pub fn new(heard: Heard, passed_by: Step) -> Self {
-        let (listened, shown) = (heard.listened, heard.shown);
+        let Heard { listened, dropped_until, .. } = heard;
         let earlier = Earlier { heard, passed_by }.into();
         Self {
             next: 0,
             waiting: Vec::new(),
             credit_bytes: (f32::MAX, 0),
             listened,
-            shown,
+            dropped_until,
             visits: 0,
             earlier,
         }
@@ -142,44 +177,57 @@ impl Hearing {
 
     /// The client's earlier views have shown it nothing above this.
     pub fn shown_before(&self) -> Stamp {
-        self.earlier.heard.shown
+        self.earlier.heard.listened.max(self.earlier.heard.dropped_until)
     }
 
-    /// Considers the events that have come since the last call. `distance_to` says how far each is,
-    /// squared, if it is for this viewer. Those that `must_wait` are put off.
+    /// Considers the events that have come since the last call, and those that wait.
     #[inline]
     pub fn listen(
         &mut self,
         log: &EventLog,
         audible: &mut Audible,
-        distance_to: impl Fn(&Logged) -> Option<u64>,
-        must_wait: impl Fn(&Logged) -> bool,
+        judge: impl Fn(&Logged) -> Audibility,
     ) {
         audible.chosen.clear();
-        audible.dropped = 0;
+        audible.followed.clear();
+        (audible.dropped, audible.has_passers) = (0, false);
         if self.next == log.end() && self.waiting.is_empty() {
             return;
         }
         for (_, count) in log.counts_since(self.next) {
-            if distance_to(count).is_some() && !self.earlier.has(count) {
+            let is_heard = !matches!(judge(count), Audibility::Unheard | Audibility::Undecided);
+            if is_heard && !self.earlier.has(count) {
                 audible.dropped += count.event.stands_for as usize;
             }
         }
         let waiting = std::mem::take(&mut self.waiting).into_iter();
         let waiting = waiting.filter_map(|it| log.since(it).next().filter(|(kept, _)| *kept == it));
+        let mut held_up = HashSet::default();
         for (number, logged) in
             waiting.chain(log.since(std::mem::replace(&mut self.next, log.end())))
         {
-            if must_wait(logged) {
-                // The list of what the client has had may be gone by the end of the wait.
-                self.waiting.extend((!self.earlier.has(logged)).then_some(number));
-                continue;
-            }
-            let distance = distance_to(logged).filter(|_| !self.earlier.has(logged));
-            match (distance, logged.event.stands_for) {
-                (None, _) => {}
-                (Some(distance), 0) => audible.chosen.push((distance, number)),
-                (Some(_), count) => audible.dropped += count as usize,
+            match judge(logged) {
+                Audibility::Unheard => {}
+                // The list of what the client has had may be gone by the end of a wait.
+                _ if self.earlier.has(logged) => {}
+                it @ (Audibility::Held(distance)
+                | Audibility::Followed(distance)
+                | Audibility::Passing(distance))
+                    if held_up.is_empty() || !held_up.contains(&logged.id) =>
+                {
+                    audible.has_passers |= matches!(it, Audibility::Passing(_));
+                    audible
+                        .followed
+                        .extend(matches!(it, Audibility::Followed(_)).then_some(logged.id));
+                    match logged.event.stands_for {
+                        0 => audible.chosen.push((distance, number)),
+                        count => audible.dropped += count as usize,
+                    }
+                }
+                _ => {
+                    held_up.insert(logged.id);
+                    self.waiting.push(number);
+                }
             }
         }
         // From here on, the log itself turns away all that the list would.
@@ -188,13 +236,25 @@ impl Hearing {
         }
     }
 
+    /// Whether an event of a child may have to be considered.
+    #[inline]
+    pub fn may_meet_a_child(&self, log: &EventLog) -> bool {
+        self.next < log.end_of_children() || !self.waiting.is_empty()
+    }
+
+    /// Has the events with these `numbers` considered again for the next frame.
+    pub fn put_off(&mut self, numbers: Vec<u64>) {
+        self.waiting.extend(numbers);
+        self.waiting.sort_unstable();
+    }
+
     /// Drops the farthest events, until the rest fit their share of the viewer's budget.
     pub fn ration(
         &mut self,
         (now, step_ms): (Step, u32),
         budget_bytes_per_s: f32,
         log: &EventLog,
-        Audible { chosen, dropped }: &mut Audible,
+        Audible { chosen, dropped, .. }: &mut Audible,
     ) {
         let bytes_of = |number| {
             let Logged { id, event, .. } = log.get(number);
@@ -232,7 +292,7 @@ impl Hearing {
         let mut newest = Vec::from_iter(all.filter(|(_, order)| order.stamp > until));
         newest.sort_unstable_by_key(|&(id, order)| (id, std::cmp::Reverse(order)));
         newest.dedup_by_key(|(id, _)| *id);
-        Heard { until, newest, listened: self.listened, shown: self.shown.max(self.listened) }
+        Heard { until, newest, listened: self.listened, dropped_until: self.dropped_until }
     }
 }
 

@@ -19,8 +19,8 @@
 //! - **A parent that has parted with a held child waits for that child's news.** Otherwise the client would
 //!   draw the child where it has never been. If a fault keeps the news away for 3 s, the child is *lost*, and
 //!   leaves without evidence. (`admission/former_parents.rs`, `admission/lost_children.rs`)
-//! - **A subscriber may be shown an older state of a parent**, for an event's sake. A short log says which
-//!   children the parent had then. (`parting_log.rs`)
+//! - **An emitter that has gone is shown as it was, for its event's sake.** A child stays on such an older state of
+//!   its parent only if a commit proves that it hung there. (`prelude.rs`; `journal/replayed-moments.md`)
 //! - **A new life is no move.** Each state comes with the version of its object's creation, and a viewer that
 //!   holds an earlier life gets a leave and an enter. (`life.rs`; `journal/respawns.md`)
 //! - **A shared encoding remembers nothing from a layer that its viewer could not see.** A predictor begins
@@ -47,12 +47,12 @@ mod hearing;
 mod held;
 mod inspection;
 mod key_set;
-mod last_states;
+mod landings;
 mod life;
 mod loads;
 mod objects;
-mod parting_log;
 mod portions;
+mod prelude;
 mod property_changes;
 mod radix;
 mod ration;

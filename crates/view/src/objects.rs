@@ -301,6 +301,12 @@ impl Objects {
         Some(Pose { place, ..pose })
     }
 
+    /// The step in which an object was removed, if it is known to have been deleted after this `version`.
+    pub fn deleted_after(&self, key: Key, version: Version) -> Option<Step> {
+        let is_later = |last: &Observation| last.pose.is_none() && last.version > version;
+        self.lives[key as usize].removed.filter(|_| is_later(&self.last_seen[&key]))
+    }
+
     pub fn is_removed(&self, key: Key) -> bool {
         self.lives[key as usize].removed.is_some()
     }

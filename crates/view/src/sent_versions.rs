@@ -1,6 +1,6 @@
 //! Exactly which version a subscriber has of each object, which the mirror may long have gone past.
 //!
-//! Other viewers keep no such list, since only a subscriber is promised [states before events](crate::last_states).
+//! Other viewers keep no such list, since only a subscriber is promised [states before events](crate::prelude).
 
 use meridian_world::{HashMap, ObjectId, Version};
 
@@ -13,6 +13,10 @@ pub(crate) struct SentVersions(Option<Box<HashMap<ObjectId, Version>>>);
 impl SentVersions {
     pub fn new(versions: &[(ObjectId, Version)]) -> Self {
         Self((!versions.is_empty()).then(|| Box::new(versions.iter().copied().collect())))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_none()
     }
 
     pub fn get(&self, id: ObjectId) -> Option<Version> {

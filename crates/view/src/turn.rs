@@ -14,6 +14,7 @@ use crate::{
     admission::{Awaited, Claims, Moves},
     frame::Draft,
     hearing::Audible,
+    key_set::mask_of,
     ration::{LARGEST, Share, rota::Offer},
     seating::{districts::District, row::Row},
     updates::{
@@ -34,6 +35,8 @@ pub struct Scratch {
     pub(crate) awaited: Awaited,
     pub(crate) audible: Audible,
     pub(crate) missed: Vec<Key>,
+    /// What a prelude has had brought up to date, whatever the viewer's ration.
+    pub(crate) repaid: Vec<Key>,
     pub(crate) pieces: Vec<Piece>,
     /// It is taken out while it is in use.
     desk: Option<Box<Desk>>,
@@ -83,6 +86,8 @@ struct Sheet {
     missing: Vec<ObjectId>,
     /// The steps at which its fresh and its aged objects were last all current.
     since: [Step; 2],
+    /// What it was still owed after its last look. It is noted only if a prelude may need it.
+    arrears: Option<Mask>,
     tally: Tally,
     share: Option<Share>,
 }
@@ -236,7 +241,7 @@ impl Turn<'_> {
             moves(2).into_iter().for_each(|later| view.expect_entries(later));
             moves(1).into_iter().for_each(|next| view.expect_moves(next));
             let sheet = &mut desk.sheets[at];
-            let Sheet { seat, ref mut moves, since, .. } = *sheet;
+            let Sheet { seat, ref mut moves, since, ref arrears, .. } = *sheet;
             scratch.frames.clear();
             let written = sheet.stand.take().map(|(avatar, from)| {
                 let mut plain = std::mem::take(&mut desk.updates.plain.0[seat]);
@@ -247,6 +252,7 @@ impl Turn<'_> {
                     moves,
                     plain: &mut plain,
                     since,
+                    arrears: arrears.as_ref(),
                     scripts,
                     seat,
                     news,
@@ -255,6 +261,9 @@ impl Turn<'_> {
                 desk.updates.plain.0[seat] = plain;
                 written
             });
+            if !scratch.repaid.is_empty() {
+                row.debts.forgive(seat, item.as_mut(), &mask_of(scratch.repaid.drain(..)));
+            }
             scratch.awaited.missing.append(&mut sheet.missing);
             done(item, written.unwrap_or_default(), scratch, out);
         }
@@ -306,6 +315,11 @@ impl<'a> Turn<'a> {
             row.debts.owed.clear();
         }
         row.debts.owed.intersect(in_view);
+        for (viewer, sheet) in viewers.iter().zip(sheets) {
+            let is_needed = viewer.hearing.may_meet_a_child(&view.events)
+                && viewer.ration.oldest() < viewer.looked;
+            sheet.arrears = is_needed.then(|| row.debts.of(sheet.seat).unwrap_or_default());
+        }
         updates.aged.trace(&row.debts.owed);
         updates.all_aged = 0;
         updates.urgent.clear();
@@ -357,7 +371,7 @@ impl<'a> Turn<'a> {
             } else {
                 // Now, or a whole crowd would search its sets in the tick in which it starts to move.
                 viewer.find_avatar(avatar);
-                sheet.tally = view.own_debts(viewer, look, spare);
+                sheet.tally = view.own_debts(viewer, look, spare, sheet.arrears.as_mut());
                 let own = std::mem::take(&mut viewer.owed);
                 if settled | holders == 0 {
                     owed.add_to_all(&spare[1]);
@@ -507,9 +521,13 @@ impl View {
         viewer: &mut Viewer,
         look: &Look,
         [reparented, aged]: &mut [Mask; 2],
+        arrears: Option<&mut Mask>,
     ) -> Tally {
         look.carry(&viewer.eye, &mut viewer.owed);
         aged.copy(&viewer.owed);
+        if let Some(arrears) = arrears {
+            arrears.copy(aged);
+        }
         self.index.changed(&viewer.eye, look, reparented);
         self.drop_unchanged(reparented, viewer.looked, |slot| viewer.eye.key(slot));
         let changed = reparented.len();

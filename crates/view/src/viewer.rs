@@ -2,7 +2,7 @@
 
 use meridian_index::{Eye, Mask, SEATS, Slot, Square};
 use meridian_protocol::frame::Values;
-use meridian_world::{Layers, ObjectId, Stamp};
+use meridian_world::{Layers, ObjectId, Pose, Stamp, Version, ViewSettings};
 
 use crate::{
     Beats, Key, Standpoint, Step,
@@ -25,8 +25,10 @@ pub struct Viewer {
     pub(crate) ration: Ration,
     pub(crate) hearing: Hearing,
     pub(crate) sent_versions: SentVersions,
-    /// The private layers in the settings of its last frame.
-    pub(crate) layers: Layers,
+    /// The settings of its last frame.
+    pub(crate) settings: ViewSettings,
+    /// The version and the pose that its avatar had at its last look.
+    pub(crate) last_seen: (Version, Pose),
     pub(crate) clearance: Clearance,
     pub(crate) reveals: Reveals,
     /// Of the set that the client holds.
@@ -165,7 +167,7 @@ impl Viewer {
 
     /// The private layers that it may see, as of its last frame.
     pub fn layers(&self) -> &Layers {
-        &self.layers
+        &self.settings.layers
     }
 
     /// Gives it a frame once in so many steps, from 1 to the view's own `steps_per_tick`.

@@ -123,14 +123,20 @@ impl<'a> Normal<'a> {
         late_enough.any(|it| excused.touches(it.clone()) || self.splits.touches(it))
     }
 
-    /// Whether a stopped region may have kept all news of this object from a server `at` some time. To a server on
-    /// the other side of a split, a region that runs is as good as stopped.
-    pub fn may_be_beyond_a_stop(&self, track: &Track, at: Time, truth: &Truth) -> bool {
-        self.is_a_stop_planned(track, at) && self.may_need_a_vacant_region(track, at, truth)
+    /// Whether a stopped region or a failed server may have kept a `child`'s own news away for all of the last 3 s of its `wait`.
+    pub fn may_have_lost(&self, child: &Track, wait: Span, truth: &Truth) -> bool {
+        let (at, run) = (wait.end, self.run);
+        let last = at - CHILD_LOST_AFTER..at;
+        let concerns_it =
+            |all: &Option<_>, since| self.may_need_one_of(all.as_deref(), child, since..at, truth);
+        // To a server on the other side of a split, a region that runs is as good as stopped.
+        wait.start <= last.start
+            && (self.is_a_stop_planned(child, at) && concerns_it(&run.vacancies, at)
+                || self.has_failures_throughout(last.clone())
+                    && concerns_it(&run.failed_owners, last.start))
     }
 
-    /// Whether a failed server or link may have kept some news away for all of the last 3 s of its `wait`.
-    pub fn may_be_behind_a_failure(&self, wait: Span) -> bool {
+    fn has_failures_throughout(&self, span: Span) -> bool {
         let is_overload =
             |at| self.run.excuses.iter().any(|it| it.from == at && it.scope == Scope::Overload);
         let faults =
@@ -138,14 +144,21 @@ impl<'a> Normal<'a> {
         let lasting = self.run.splits.iter().chain(&self.run.stops).copied();
         let failures: Spans =
             faults.chain(lasting).map(|(from, until)| time(from)..time(until) + RECOVERY).collect();
-        let last = wait.end - CHILD_LOST_AFTER..wait.end;
-        wait.start <= last.start && failures.outside(last).next().is_none()
+        failures.outside(span).next().is_none()
     }
 
+    /// Whether an object's news may be in a region that was among the `vacancies`, or recovering, for all of a `span`.
+    ///
     /// An object's news is in its own region, or in that of whatever it hangs from or has set out for. Their homes
     /// say where those are.
-    fn may_need_a_vacant_region(&self, track: &Track, at: Time, truth: &Truth) -> bool {
-        let Some(vacancies) = &self.run.vacancies else { return true };
+    fn may_need_one_of(
+        &self,
+        vacancies: Option<&[Vacancy]>,
+        track: &Track,
+        span: Span,
+        truth: &Truth,
+    ) -> bool {
+        let (Some(vacancies), at) = (vacancies, span.end) else { return true };
         let land = &self.run.world.land;
         let mut lineage = vec![track];
         for next in 0.. {
@@ -156,7 +169,8 @@ impl<'a> Normal<'a> {
                 }
             }
         }
-        let is_current = |it: &&Vacancy| (time(it.from)..time(it.until) + RECOVERY).contains(&at);
+        let is_current =
+            |it: &&Vacancy| time(it.from) <= span.start && at < time(it.until) + RECOVERY;
         vacancies.iter().filter(is_current).any(|&Vacancy { region, from, .. }| {
             lineage.iter().any(|it| {
                 land.home_of(it.id) == region

@@ -51,15 +51,19 @@ pub struct Run {
     /// as lost only in one of these.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub vacancies: Option<Vec<Vacancy>>,
+    /// Each time in which a region's owner was down, paused or on either side of a cut, if the harness can tell. It narrows
+    /// the plan likewise, for a child whose news is behind a failure.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub failed_owners: Option<Vec<Vacancy>>,
 }
 
-/// A time in which some server had known of no owner of a region for so long that it may have given up on its news.
+/// A time in which a region's news may not have reached some server.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Vacancy {
-    /// The region that had no owner.
+    /// The region.
     pub region: RegionId,
-    /// When it had first lasted that long.
+    /// When that was first seen.
     pub from: Moment,
     /// When it was last seen.
     pub until: Moment,
@@ -153,6 +157,7 @@ impl Run {
             splits: Vec::new(),
             stops: Vec::new(),
             vacancies: None,
+            failed_owners: None,
         }
     }
 }

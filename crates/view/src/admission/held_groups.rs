@@ -30,20 +30,19 @@ impl Link {
 pub(super) struct HeldGroups {
     /// Once they have been [located](Self::locate), they are in order of child.
     links: Vec<Link>,
-    /// How long some of the children had waited in earlier views.
-    waits: HashMap<ObjectId, Step>,
+    /// For each child that is known to have come off: how long that had been known at some step, and that step.
+    waits: HashMap<ObjectId, [Step; 2]>,
     /// When a read last found each of them in sight.
     pub found_at: HashMap<ObjectId, Step>,
-    /// When a read of each of their parents was first answered.
-    pub answered_at: HashMap<ObjectId, Step>,
 }
 
 impl HeldGroups {
-    pub fn new(held: &HeldSet) -> Option<Box<Self>> {
+    pub fn new(held: &HeldSet, now: Step) -> Option<Box<Self>> {
         let unlisted = |id| Held { id, at: None };
         let link = |&(child, parent): &_| Link { child: unlisted(child), parent: unlisted(parent) };
         let links = Vec::from_iter(held.parents.iter().map(link));
-        let waits = HashMap::from_iter(held.waits.iter().copied());
+        let waits =
+            HashMap::from_iter(held.waits.iter().map(|&(child, steps)| (child, [steps, now])));
         (!links.is_empty()).then(|| Box::new(Self { links, waits, ..Self::default() }))
     }
 
@@ -73,12 +72,18 @@ impl HeldGroups {
         successors(Some(first), |below| self.link_of(below.parent)).take(MAX_GROUP_DEPTH)
     }
 
-    pub fn earlier_wait(&self, child: ObjectId) -> Step {
-        self.waits.get(&child).copied().unwrap_or(0)
+    /// For how long a child has been known to have come off, if it is.
+    pub fn wait_of(&self, child: ObjectId, now: Step) -> Option<Step> {
+        self.waits.get(&child).map(|[earlier, then]| earlier.saturating_add(now - then))
     }
 
-    pub fn longest_earlier_wait(&self) -> Step {
-        self.waits.values().copied().max().unwrap_or(0)
+    pub fn has_waits(&self) -> bool {
+        !self.waits.is_empty()
+    }
+
+    /// A child has been known to have come off since this step, if not before.
+    pub fn note_parting(&mut self, child: ObjectId, since: Step) {
+        self.waits.entry(child).or_insert([0, since]);
     }
 
     /// All that the `waiting` children hang from. The line ends at a parent that `is_rebound`, since

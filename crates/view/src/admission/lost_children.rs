@@ -3,29 +3,45 @@
 //! Usually that news comes in a moment, and [the parent waits for it](super::former_parents). But a fault may keep it
 //! away for good. The child is then *lost*: it leaves with all that hangs from it, and enters again when the mirror can place it.
 //!
-//! As a fault ends, reads are answered before feeds are back, and in any order. A parent that they find out of sight
-//! may only be small. So a read that finds the child in sight counts as its news, and is given time to follow its parent's.
+//! As a fault ends, reads are answered before feeds are back, and in any order. A parent that is out of sight may only
+//! be small, so that is no sign that it has gone on. Its reading says which children it has.
 
-use meridian_protocol::frame::Carry;
+use meridian_feed::Observation;
 use meridian_world::ObjectId;
 
-use super::{Admission, Gate, Link, READ_STEPS, links_of};
+use super::{Admission, Gate, Link, links_of};
 use crate::{Known, Step, key_set::Handles};
 
-/// 3 s. A child is lost after so long without news, counted from the end of any overload of most servers.
+/// 3 s. A child is lost so long after it was known to have come off, counted from the end of any overload of most servers.
 const LOST_AFTER_STEPS: Step = 150;
 /// Or after so long, if a region has been stopped for 3 s already and all others are heard. That is time enough for a read.
 const LOST_IN_A_STOP_AFTER_STEPS: Step = 25;
 
 impl Admission {
-    /// For how many steps each child that no frame has named has been waiting.
+    /// For how many steps each child that no frame has named has been known to have come off.
     pub fn waits(&self, now: Step) -> impl Iterator<Item = (ObjectId, Step)> {
-        self.unnamed_parents().map(move |(child, _)| (child, self.wait_of(child, now)))
+        self.unnamed_parents()
+            .filter_map(move |(child, _)| Some((child, self.wait_of(child, now)?)))
     }
 
-    fn wait_of(&self, child: ObjectId, now: Step) -> Step {
-        let earlier = self.groups.as_ref().map_or(0, |groups| groups.earlier_wait(child));
-        earlier.saturating_add(now - self.began)
+    fn wait_of(&self, child: ObjectId, now: Step) -> Option<Step> {
+        self.groups.as_ref()?.wait_of(child, now)
+    }
+
+    /// Starts the wait of each child that has set out, or whose parent has gone on. A group that has only been silent
+    /// may part just as its news comes again, and its children's is then no later than usual.
+    pub(super) fn note_partings(&mut self, looked: Step, gate: &mut Gate) {
+        for at in 0..links_of(&self.groups).len() {
+            let link = links_of(&self.groups)[at];
+            let set_out =
+                self.key_of(link.child, gate).and_then(|it| gate.groups.awaited_since(it));
+            if self.wait_of(link.child.id, gate.now).is_none()
+                && (set_out.is_some() || self.has_gone_on(link, looked, gate))
+                && let Some(groups) = &mut self.groups
+            {
+                groups.note_parting(link.child.id, set_out.unwrap_or(gate.now - 1));
+            }
+        }
     }
 
     /// Has this frame drop each brought child that is lost.
@@ -36,8 +52,7 @@ impl Admission {
             Some(then) if gate.now < then + LOST_AFTER_STEPS => return,
             _ => LOST_AFTER_STEPS,
         };
-        let earlier = self.groups.as_ref().map_or(0, |groups| groups.longest_earlier_wait());
-        if earlier.saturating_add(gate.now - self.began) < patience {
+        if !self.groups.as_ref().is_some_and(|it| it.has_waits()) {
             return;
         }
         let mut lost = links_of(&self.groups).to_vec();
@@ -53,12 +68,9 @@ impl Admission {
         let Some(groups) = self.groups.as_mut().filter(|_| !gate.readings.is_empty()) else {
             return;
         };
-        for [child, parent] in Vec::from_iter(groups.links().iter().map(|it| it.ends())) {
+        for child in Vec::from_iter(groups.links().iter().map(|it| it.child)) {
             if gate.readings.after(child.id, self.began).is_some_and(|it| gate.sees(it.found)) {
                 groups.found_at.insert(child.id, gate.now);
-            }
-            if gate.readings.after(parent.id, self.began).is_some() {
-                groups.answered_at.entry(parent.id).or_insert(gate.now);
             }
         }
     }
@@ -77,7 +89,7 @@ impl Admission {
         }
         let mut is_overdue = false;
         for link in Vec::from_iter(groups.upward(first)) {
-            is_overdue |= self.wait_of(link.child.id, gate.now) >= patience;
+            is_overdue |= self.wait_of(link.child.id, gate.now) >= Some(patience);
             if is_overdue && self.has_gone_on(link, looked, gate) {
                 return true;
             } else if self.is_about_to_be_rebound(link.parent, eye, gate) {
@@ -97,26 +109,33 @@ impl Admission {
                 || (is_hidden || !self.is_intact(link, looked, gate))
                     && gate.passes(gate.objects.entry(key).source, self.floor);
         }
-        let answered_at =
-            self.groups.as_ref().and_then(|groups| groups.answered_at.get(&parent.id));
-        let is_just_read = answered_at.is_some_and(|&then| gate.now < then + READ_STEPS);
         // One that has a handle has just left the mirror.
         let Some(brought) = parent.at().map(|at| &mut self.brought[at]) else {
             return true;
         };
-        let known = brought.known(&self.held);
-        let has_changed = matches!(known, Known::Observed { lacks, .. } if lacks != Carry::Nothing);
-        match known {
-            _ if brought.gone_by(&self.held, self.floor, self.began, gate).is_none() => false,
-            _ if is_just_read && !has_changed => false,
-            // That it was last seen out of sight is no news: a small parent is sent only for its child's sake.
-            Known::Observed { last, .. } if last.pose.is_some() && gate.from.allows(last.layer) => {
-                let has_news = gate.objects.has_news_after(parent.id, self.floor)
-                    || gate.readings.after(parent.id, self.began).is_some();
-                gate.awaited.missing.extend((!has_news).then_some(parent.id));
-                has_news
-            }
-            _ => true,
+        if brought.gone_by(&self.held, self.floor, self.began, gate).is_none() {
+            return false;
         }
+        let has_vanished = |it: Observation| it.pose.is_none() || !gate.from.allows(it.layer);
+        if matches!(brought.known(&self.held), Known::Observed { last, .. } if has_vanished(last)) {
+            return true;
+        }
+        let (objects, child) = (gate.objects, link.child.id);
+        let key =
+            objects.last_key(parent.id).filter(|_| objects.has_news_after(parent.id, self.floor));
+        // A mirror is told of a whole group as that goes out of its reach.
+        let has_gone_alone = key.is_some_and(|key| {
+            let is_with_it = |it| objects.entry(it).source.stamp >= objects.entry(key).source.stamp;
+            has_vanished(objects.observe_key(key, gate.index))
+                || !objects
+                    .last_key(child)
+                    .is_some_and(|it| objects.is_removed(it) && is_with_it(it))
+        });
+        let fresh = gate.readings.after(parent.id, self.began);
+        let reading = fresh.or(brought.read.as_ref().and_then(|it| it.1.as_ref()));
+        let has_gone_on =
+            has_gone_alone || reading.is_some_and(|it| !it.may_show(child, &gate.from));
+        gate.awaited.missing.extend((!has_gone_on && fresh.is_none()).then_some(parent.id));
+        has_gone_on
     }
 }

@@ -50,6 +50,17 @@ impl Debts {
         }
     }
 
+    /// The seat's viewer is no longer owed the objects with these `keys`.
+    #[cold]
+    pub fn forgive(&mut self, seat: Seat, Viewer { eye, owed, .. }: &mut Viewer, keys: &Mask) {
+        for slot in eye.seen().iter().filter(|&it| keys.contains(eye.key(it) as usize)) {
+            match self.holders >> seat & 1 {
+                1 => self.owed.remove(slot, 1 << seat),
+                _ => owed.remove(slot),
+            }
+        }
+    }
+
     /// Swaps seats that are free, or were in the turn that is just over.
     pub fn exchange(&mut self, other: &mut Self, exchange: Exchange) {
         self.owed.exchange(&mut other.owed, exchange);

@@ -119,8 +119,8 @@ fn a_subscriber_gets_each_short_life_as_an_enter_with_its_own_events() {
             let held = stage.export(&client);
             stage.open(&mut client, &held);
         }
-        let expected = "hear first, leave, enter second, hear second, leave, enter third, leave, \
-            hear third, enter fourth, hear fourth";
+        let expected = "hear first, leave, enter second, hear second, leave, enter third, \
+            hear third, leave, enter fourth, hear fourth";
         assert_eq!(story(&mut stage, &mut client).join(", "), expected);
 
         respawn(&mut stage, "fifth");
@@ -181,17 +181,20 @@ fn a_child_that_stays_only_for_its_own_child_is_not_hung_on_the_new_life() {
 }
 
 #[test]
-fn a_player_hears_nothing_of_a_life_that_never_enters() {
+fn a_player_is_shown_a_life_that_begins_and_ends_between_two_frames_for_its_event() {
     let (mut stage, mut client) = scene(false, &[]);
     respawn(&mut stage, "second");
     speak(&mut stage);
     stage.remove(CART);
-    assert_eq!(story(&mut stage, &mut client), ["leave"]);
+    assert_eq!(story(&mut stage, &mut client), ["leave", "enter second", "leave", "hear second"]);
 
     create(&mut stage, CART, "third");
     speak(&mut stage);
     respawn(&mut stage, "fourth");
-    assert_eq!(story(&mut stage, &mut client), ["enter fourth"]);
+    assert_eq!(
+        story(&mut stage, &mut client),
+        ["enter third", "hear third", "leave", "enter fourth"]
+    );
 }
 
 #[test]
@@ -208,8 +211,8 @@ fn last_words_come_before_the_next_life_enters() {
             stage.open(&mut client, &held);
         }
         assert_eq!(
-            story(&mut stage, &mut client),
-            ["leave", "hear first", "enter third", "hear third"]
+            story(&mut stage, &mut client).join(", "),
+            "hear first, leave, enter second, hear second, leave, enter third, hear third"
         );
     }
 }

@@ -186,10 +186,13 @@ fn a_child_stays_on_a_tiny_parent_that_is_in_the_stopped_region_too() {
 /// Reads are answered before the feed is back, and the van's may come first. It finds the van out of sight, as it always was.
 #[test]
 fn nor_does_it_blink_as_that_region_comes_back() {
-    for (has_reconnected, lag) in [(false, 0), (true, 0), (false, 4), (true, 4)] {
+    let ways =
+        [0, 4, 30].into_iter().flat_map(|lag| (0..4).map(move |it| (lag, it & 1 > 0, it > 1)));
+    for (lag, has_reconnected, lacks_last_change) in ways {
         let (mut stage, mut client) = scene(Layer::PUBLIC);
         stage.edit(VAN, |van| van.pose.size_mm = 1);
         pass(&mut stage, &mut client, 1);
+        lacks_last_change.then(|| stage.put(VAN, east(2)));
         let (mut next, floor) = (stage.twin(), stage.source.stamp);
         next.tick_clock();
         next.insert(stage.live[&BYSTANDER].1.clone());
@@ -206,10 +209,24 @@ fn nor_does_it_blink_as_that_region_comes_back() {
             for id in next.missing().into_iter().filter(is_answered) {
                 let found = stage.view.observe(id).unwrap();
                 let (asked, clock) = (next.view.steps(), next.source.stamp);
-                next.view.handle_reading(id, Reading { found, asked, clock });
+                next.view.handle_reading(id, Reading { found, clock, ..stage.reading(id, asked) });
             }
         }
     }
+}
+
+#[test]
+fn nor_because_the_mirror_has_given_up_that_land_since_the_clients_last_frame() {
+    let (mut stage, mut client) = scene(Layer::PUBLIC);
+    stage.edit(VAN, |van| van.pose.size_mm = 1);
+    pass(&mut stage, &mut client, 1);
+    let floor = stage.source.stamp;
+    stage.tick_clock();
+    for (id, last) in [VAN, FRIEND].map(|id| (id, stage.view.observe(ObjectId(id)).unwrap())) {
+        stage.view.remove(stage.live[&id].0, last, stage.source.stamp);
+    }
+    reconnect(&mut stage, &mut client, floor);
+    (0..200).for_each(|_| assert_eq!(size_after_a_step(&mut stage, &mut client), 3));
 }
 
 #[test]

@@ -13,6 +13,7 @@ mod lost_children;
 mod moves;
 mod neighbours;
 mod partings;
+mod passers;
 mod portions;
 mod properties;
 mod rationing;

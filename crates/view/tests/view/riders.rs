@@ -249,7 +249,10 @@ fn frame_of_the_drop(wait: u64, delay: u64) -> Option<u64> {
         reads.extend(stage.missing().pop().filter(|_| reads.is_empty()).map(|_| now));
         if let Some(asked) = reads.pop_if(|asked| now >= *asked + delay) {
             let found = Observation { version: Version(2), ..Observation::of(None) };
-            stage.view.handle_reading(ObjectId(VAN), Reading { found, asked, clock: Stamp(1) });
+            stage.view.handle_reading(
+                ObjectId(VAN),
+                Reading { found, load: None, asked, clock: Stamp(1) },
+            );
         }
         viewer.set_size() == 1
     })

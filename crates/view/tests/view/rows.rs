@@ -31,6 +31,13 @@ const CHECKED_ONE_IN: u64 = 8;
 /// Where each object is in the world, and on which layer.
 type Truth = BTreeMap<u64, (Pose, Layer)>;
 
+/// No object is sent with its settings.
+fn as_seen(object: &Object) -> Object {
+    let mut object = as_sent(object);
+    object.data.edit_extras(|it| it.settings = Default::default());
+    object
+}
+
 struct Fair {
     stage: Stage,
     /// Their avatars are the first objects.
@@ -40,13 +47,16 @@ struct Fair {
     draws: u64,
     /// The version at which each object's life began.
     born: BTreeMap<u64, Version>,
+    /// The states that came with an event or a landing, by id and version. An extra frame may show one.
+    moments: BTreeMap<(u64, Version), Object>,
 }
 
 impl Fair {
     fn new(seed: u64, viewers: u64, objects: u64) -> Self {
         let mut stage = Stage::new();
         let clients = (1..=viewers).map(|id| stage.connect(id, 0, Set::default())).collect();
-        let mut fair = Self { stage, clients, objects, seed, draws: 0, born: BTreeMap::new() };
+        let (born, moments) = Default::default();
+        let mut fair = Self { stage, clients, objects, seed, draws: 0, born, moments };
         (1..=objects).for_each(|id| fair.create(id));
         (0..150).for_each(|_| fair.upset_an_object());
         fair
@@ -96,6 +106,12 @@ impl Fair {
         let place = self.pose_of(id).place;
         self.stage
             .edit(id, |it| (it.pose.place, it.data) = (place, it.data.clone().with_parent(None)));
+        self.note_moment(id);
+    }
+
+    fn note_moment(&mut self, id: u64) {
+        let line = Vec::from_iter(self.line(id).map(|it| ((it.id.0, it.version), as_seen(it))));
+        self.moments.extend(line);
     }
 
     fn attach(&mut self, id: u64, parent: u64) {
@@ -113,6 +129,7 @@ impl Fair {
             (it.pose.place, it.data) =
                 (offset.into(), it.data.clone().with_parent(Some(ObjectId(parent))));
         });
+        self.note_moment(id);
     }
 
     fn upset_an_object(&mut self) {
@@ -156,6 +173,7 @@ impl Fair {
                 let mut event = self.stage.emission(id, self.stage.source.stamp.0, None);
                 event.layer = self.layer_of(id);
                 self.stage.view.hear(ObjectId(id), event, false);
+                self.note_moment(id);
             }
             _ => {}
         }
@@ -234,14 +252,18 @@ impl Fair {
         seen.flat_map(|(&id, _)| self.line(id)).map(|it| it.id.0).collect()
     }
 
-    /// No object is sent with its settings.
     fn is_current(&self, held: &Object) -> bool {
-        let mut object = as_sent(&self.stage.live[&held.id.0].1);
-        object.data.edit_extras(|it| it.settings = Default::default());
-        *held == object
+        *held == as_seen(&self.stage.live[&held.id.0].1)
     }
 
-    fn read(&self, client: &mut Client, frame: &[u8], digest: u64, truth: &Truth) {
+    /// Reads one of a turn's frames. Only one before the last may have an older state, for an event's sake.
+    fn read(
+        &self,
+        client: &mut Client,
+        (frame, digest): (&[u8], u64),
+        is_last: bool,
+        truth: &Truth,
+    ) {
         let Client { viewer, set, reached, floor, .. } = client;
         let avatar = viewer.avatar().0;
         let from = self.viewpoint(avatar, truth);
@@ -249,11 +271,14 @@ impl Fair {
             // A subscriber is also sent the last state of what emits and leaves.
             Event::Enter(object) | Event::Update(object) if from.area.is_none() => {
                 let id = object.id.0;
-                assert!(self.is_current(object), "{avatar} is sent {object:?}");
+                let is_of_a_moment =
+                    !is_last && self.moments.get(&(id, object.version)) == Some(object);
+                assert!(is_of_a_moment || self.is_current(object), "{avatar} is sent {object:?}");
                 let before = reached.insert(id, object.version);
                 if matches!(event, Event::Update(_)) {
                     assert!(before < Some(object.version), "{object:?} follows {before:?}");
-                    assert!(before >= Some(self.born[&id]), "{id} has a new life");
+                    let born = self.born[&id];
+                    assert!(object.version < born || before >= Some(born), "{id} has a new life");
                 }
             }
             Event::Enter(object) | Event::Update(object) => {
@@ -267,7 +292,9 @@ impl Fair {
             }
             _ => {}
         });
-        assert_eq!(applied, Ok(self.stage.live[&avatar].1.version));
+        let own =
+            if is_last { &self.stage.live[&avatar].1 } else { set.get(ObjectId(avatar)).unwrap() };
+        assert_eq!(applied, Ok(own.version));
         assert_eq!(digest, digest_of(set));
         assert_eq!(*set.settings(), self.stage.live[&avatar].1.data.extras().settings);
         *floor = self.stage.source.stamp.max(viewer.floor()).max(*floor);
@@ -286,7 +313,9 @@ impl Fair {
         due.sort_by_key(|client| client.viewer.neighbourhood());
         let mut scratch = std::mem::take(&mut self.stage.scratch);
         let read = |client: &mut &mut Client, _, scratch: &mut Scratch, out: &mut Vec<u8>| {
-            scratch.frames().for_each(|(at, digest)| self.read(client, &out[at], digest, truth));
+            for (at, digest) in scratch.frames() {
+                self.read(client, (&out[at.clone()], digest), at.end == out.len(), truth);
+            }
             out.clear();
             let avatar = client.viewer.avatar().0;
             if !mix([self.seed, avatar, self.stage.view.steps()]).is_multiple_of(CHECKED_ONE_IN) {

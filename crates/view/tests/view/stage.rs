@@ -1,21 +1,22 @@
 //! A view, the truth that it is told, and clients that check all that they are sent.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},
     iter::successors,
     rc::Rc,
+    sync::Arc,
 };
 
 use meridian_feed::{Hanging, Scene};
 use meridian_protocol::frame::{Event, Set};
-use meridian_region::{Emitted, Line, Origin};
+use meridian_region::{Emitted, Line, Origin, Tie};
 use meridian_view::{
     Config, DigestKey, HeldSet, Key, Observation, Reading, Scratch, Source, View, Viewer, Written,
 };
 use meridian_world::{
-    EventOrder, HashMap, Layer, MAX_GROUP_DEPTH, Object, ObjectId, Place, Pose, RegionId, Stamp,
-    Version, World, world_pose,
+    Bounds, EventOrder, HashMap, Layer, MAX_GROUP_DEPTH, Object, ObjectId, Place, Pose, RegionId,
+    Stamp, Version, World, world_pose,
 };
 
 pub const AVATAR: u64 = 1;
@@ -35,8 +36,12 @@ pub struct Stage {
     pub created: HashMap<u64, Version>,
     /// All that have ever had a parent.
     attached: BTreeSet<u64>,
+    /// The version at which each got its present parent.
+    hung_at: HashMap<u64, Version>,
     /// Children that have come off their parents, though the view has yet to be told of that.
     pub parted: BTreeSet<u64>,
+    /// That of the last event, which a landing follows.
+    last_stamp: Cell<u64>,
     /// Shared by the mirrors of one world.
     accepted: Rc<RefCell<Accepted>>,
 }
@@ -89,7 +94,9 @@ impl Stage {
             versions: HashMap::default(),
             created: HashMap::default(),
             attached: BTreeSet::new(),
+            hung_at: HashMap::default(),
             parted: BTreeSet::new(),
+            last_stamp: Cell::new(0),
             accepted: Rc::default(),
         }
     }
@@ -138,8 +145,19 @@ impl Stage {
         if parent != old_parent {
             self.parted.remove(&id);
             old_parent.into_iter().chain(parent).for_each(|parent| self.list_children(parent.0));
+            self.hung_at.insert(id, version);
+            if old_parent.is_some() && self.is_whole(id) {
+                let landing = self.emission(id, self.last_stamp.get(), None);
+                let order = EventOrder { index: 1, ..landing.order };
+                self.view.note_landing(ObjectId(id), Emitted { order, ..landing });
+            }
         }
         self.accepted.borrow_mut().insert((id, version), Some(self.live[&id].1.pose));
+    }
+
+    fn is_whole(&self, id: u64) -> bool {
+        let get = |id: ObjectId| self.live.get(&id.0).map(|(_, object)| object);
+        world_pose(&self.live[&id].1, &self.world.land, get).is_some()
     }
 
     pub fn put(&mut self, id: u64, place: Place) {
@@ -219,6 +237,7 @@ impl Stage {
         let line_of = |id| successors(get(id), move |below| get(below.data.parent()?));
         let pose_of = |object| world_pose(object, &self.world.land, get).unwrap();
         let (object, line) = (&self.live[&id].1, Vec::from_iter(line_of(ObjectId(id)).cloned()));
+        self.last_stamp.set(stamp);
         let mut event = Emitted {
             stands_for: 0,
             order: EventOrder { stamp: Stamp(stamp), index: 0 },
@@ -229,19 +248,35 @@ impl Stage {
             radius_mm,
             origin: Origin::default(),
         };
-        let others = self.live.values().map(|(_, other)| other).filter(|it| it.id != object.id);
-        let fellows = others.filter(|it| line_of(it.id).last() == line.last());
+        let all = self.live.values().map(|(_, other)| other);
+        let group = all.filter(|it| line_of(it.id).take(MAX_GROUP_DEPTH + 1).last() == line.last());
+        let fellows = group.clone().filter(|it| it.id != object.id);
         let riders = fellows.filter_map(|it| event.rider(it, pose_of(it).place)).collect();
+        let is_aboard = |it: &&Object| line_of(it.id).all(|it| !self.parted.contains(&it.id.0));
+        let tie = |it: &Object| Tie {
+            id: it.id,
+            since: self.hung_at.get(&it.id.0).copied().unwrap_or(it.version),
+        };
+        let ties =
+            group.filter(|it| it.data.parent().is_some()).filter(is_aboard).map(tie).collect();
         let created = |it: &Object| self.created.get(&it.id.0).copied().unwrap_or_default();
         let lives = line.iter().map(created).collect();
-        event.origin = Origin { version: object.version, line: Line(line), riders, lives };
+        event.origin = Origin { version: object.version, line: Line(line), riders, lives, ties };
         event
     }
 
     /// What a read of `id` would find now, for a view that has taken so many steps.
     pub fn reading(&self, id: ObjectId, asked: u64) -> Reading {
         let found = Observation::of(self.live.get(&id.0).map(|(_, object)| object));
-        Reading { found, asked, clock: self.source.stamp }
+        let objects = self.live.values().map(|(_, object)| object);
+        let children =
+            objects.filter(|it| it.data.parent() == Some(id) && !self.parted.contains(&it.id.0));
+        let size_mm = children.clone().map(|it| it.pose.size_mm).max();
+        let load = found.pose.zip(size_mm).map(|(pose, size_mm)| {
+            let bounds = Bounds { size_mm: size_mm.max(pose.size_mm), ..pose.into() };
+            Arc::new((children.map(|it| it.id).collect(), bounds))
+        });
+        Reading { found, load, asked, clock: self.source.stamp }
     }
 
     /// The held objects that the view has asked to have read.

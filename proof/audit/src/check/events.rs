@@ -179,8 +179,9 @@ impl<'a> Hearing<'a> {
             if !is_owed {
                 continue;
             }
-            let scene = self.truth.scene(|it: &History| it.owed_at(from_us)..=it.true_at(due_us));
-            let Some(eyes) = scene.eyes(&self.truth.histories[&log.avatar], *session) else {
+            let recent = |it: &History| it.owed_at(from_us)..=it.true_at(due_us);
+            let avatar = &self.truth.histories[&log.avatar];
+            let Some(eyes) = self.truth.scene(recent).eyes(avatar, *session) else {
                 continue;
             };
             let is_for = |look: Look, eye: &Eye| {
@@ -188,6 +189,11 @@ impl<'a> Hearing<'a> {
                     eye.sees(change.id, it) && eye.is_within(change.radius_mm, it.place)
                 })
             };
+            // Only the state that it came from counts, however briefly the object was in that.
+            let scene = self.truth.scene(|it: &History| match emission.outcome() {
+                Some(version) if it.id == change.id && it.id != log.avatar => version..=version,
+                _ => recent(it),
+            });
             let mut looks = scene.looks(&self.truth.histories[&change.id]);
             if !looks.all(|look| eyes.iter().all(|eye| is_for(look, eye))) {
                 continue;

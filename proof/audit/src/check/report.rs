@@ -168,9 +168,15 @@ impl Report {
         wide.any(|it| (it.start_us + NEWS_LOST_US..it.end_us + EXCUSED_US).contains(&at_us))
     }
 
-    /// Whether one failure, or the recovery from it, has lasted all this while.
-    pub(super) fn has_a_failure_throughout(&self, from_us: u64, until_us: u64) -> bool {
-        let mut faults = self.faults.iter().filter(|it| !it.is_drain);
+    /// Whether one failure, or the recovery from it, has lasted all this while, and may have kept news from a client.
+    /// A region outlives one machine, so that does only if the client `has_used` it.
+    pub(super) fn has_a_failure_throughout(
+        &self,
+        [from_us, until_us]: [u64; 2],
+        has_used: impl Fn(&String) -> bool,
+    ) -> bool {
+        let concerns_it = |it: &Fault| it.victims.is_empty() || it.victims.iter().any(&has_used);
+        let mut faults = self.faults.iter().filter(|it| !it.is_drain && concerns_it(it));
         faults.any(|it| it.start_us <= from_us && until_us < it.end_us + EXCUSED_US)
     }
 

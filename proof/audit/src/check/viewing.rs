@@ -310,11 +310,17 @@ impl<'a> Viewing<'a> {
     /// So may all that hangs from them.
     fn lost_children(&self, leaves: &HashSet<u64>, at_us: u64) -> HashSet<u64> {
         let parent_of = |id: &u64| Some(self.traces.get(id)?.parent).filter(|&it| it != 0);
+        let since_us = at_us.saturating_sub(CHILD_LOST_US);
+        let has_used = |server: &String| {
+            let mut entries = self.transcript.log.entries.iter().take_while(|it| it.0 <= at_us);
+            entries.any(|(_, it)| {
+                matches!(it, Entry::Greeted { url, .. } | Entry::Transferred { url, .. } if url == server)
+            })
+        };
         let is_lost = |id: u64| {
-            let since_us = at_us.saturating_sub(CHILD_LOST_US);
-            self.report.may_have_a_stop(at_us) && self.has_parted(id, at_us)
-                || self.report.has_a_failure_throughout(since_us, at_us)
-                    && self.has_parted(id, since_us)
+            self.has_parted(id, since_us)
+                && (self.report.may_have_a_stop(at_us)
+                    || self.report.has_a_failure_throughout([since_us, at_us], has_used))
         };
         let is_taken_out = |id: &u64| {
             let line = std::iter::successors(Some(*id), parent_of).take(MAX_ANCESTORS);

@@ -164,6 +164,7 @@ impl Simulation<'_> {
             }
         }
         run.vacancies = Some(self.clients.outages.vacancies.clone());
+        run.failed_owners = Some(self.clients.outages.failed_owners.clone());
         if let (Weather::Storm, Some(first)) = (self.scenario.weather, run.faults.first()) {
             run.excuses.push(Excuse {
                 from: first.at,

@@ -2,15 +2,20 @@
 //!
 //! The checker can't tell, since a history doesn't say which regions each server could reach.
 
-use std::{collections::BTreeSet, iter::successors, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter::successors,
+    time::Duration,
+};
 
 use meridian_checker::Vacancy;
 use meridian_world::{
     Change, ControlChange, Edit, HashMap, Layer, MAX_GROUP_DEPTH, Moment, ObjectId, Outcome,
-    Refusal, RegionId, timing::REGION_STOPPED_AFTER,
+    Refusal, RegionId, ServerId, timing::REGION_STOPPED_AFTER,
 };
 
 use super::{Simulation, contacts::GLANCE};
+use crate::scenario::faults::Fault;
 
 /// A region that runs again may hand an object off before every server has heard that it does. So a
 /// change may need the region that its object left this long before.
@@ -24,6 +29,9 @@ const NEWS_LOST_AFTER: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub(super) struct Outages {
     pub vacancies: Vec<Vacancy>,
+    pub failed_owners: Vec<Vacancy>,
+    /// The owner of each region that each server last knew of.
+    last_owners: BTreeMap<(RegionId, usize), ServerId>,
     /// Since when each server has known of no owner for each region.
     ownerless_since: HashMap<(usize, RegionId), Moment>,
     /// When each client may last have used a server for which each region had stopped.
@@ -40,14 +48,25 @@ struct Submitted {
     was_unavailable: bool,
 }
 
-impl Outages {
-    fn note_vacancy(&mut self, region: RegionId, now: Moment) {
-        match self.vacancies.iter_mut().rfind(|it| it.region == region) {
-            Some(last) if now <= last.until + GLANCE => last.until = now,
-            _ => self.vacancies.push(Vacancy { region, from: now, until: now }),
-        }
+/// Notes that a `region` is in trouble `now`, which began no earlier than `from`.
+fn prolong(all: &mut Vec<Vacancy>, region: RegionId, [from, now]: [Moment; 2]) {
+    match all.iter_mut().rfind(|it| it.region == region) {
+        Some(last) if now <= last.until + GLANCE => last.until = now,
+        _ => all.push(Vacancy { region, from, until: now }),
     }
+}
 
+/// Whether a fault keeps a server's news from some other.
+fn silences(fault: &Fault, server: usize) -> bool {
+    match fault {
+        Fault::Crash { servers, .. } | Fault::Pause { servers } => servers.contains(&server),
+        Fault::Cut { from, to, .. } => from.contains(&server) || to.contains(&server),
+        Fault::FailingDisk { server: it } => *it == server,
+        _ => false,
+    }
+}
+
+impl Outages {
     pub fn note_change(&mut self, client: usize, sequence: u64, at: Moment, change: &Change) {
         let change = change.clone();
         let submitted =
@@ -105,7 +124,31 @@ fn awaited_creations<'a>(
 }
 
 impl Simulation<'_> {
+    /// Notes the regions that a failed server owns, by any server's last word on that.
+    fn note_failed_owners(&mut self) {
+        let (now, outages) = (self.agenda.now, &mut self.clients.outages);
+        let processes =
+            self.servers.iter().enumerate().filter_map(|(at, it)| Some((at, it.process.as_ref()?)));
+        for (server, process) in processes {
+            outages
+                .last_owners
+                .extend(process.front.owners().map(|(region, owner)| ((region, server), owner)));
+        }
+        let faults = self.scenario.faults.iter();
+        for (span, fault) in
+            faults.filter(|(span, _)| (span.start..span.end + GLANCE).contains(&now))
+        {
+            for (&(region, _), owner) in &outages.last_owners {
+                if silences(fault, owner.0 as usize) {
+                    let earliest = Moment(now.0.saturating_sub(GLANCE.as_micros() as u64));
+                    prolong(&mut outages.failed_owners, region, [span.start.max(earliest), now]);
+                }
+            }
+        }
+    }
+
     pub(super) fn note_outages(&mut self) {
+        self.note_failed_owners();
         let (now, mut stopped) = (self.agenda.now, Vec::new());
         for (server, process) in self.servers.iter().map(|it| &it.process).enumerate() {
             let mut is_owned = vec![process.is_none(); self.scenario.world.land.region_count()];
@@ -119,7 +162,7 @@ impl Simulation<'_> {
                     let since = *ownerless_since.entry((server, region)).or_insert(now);
                     self.commits.stock.excursions.troubled_at = now;
                     if now - since + UNNOTICED >= NEWS_LOST_AFTER {
-                        self.clients.outages.note_vacancy(region, now);
+                        prolong(&mut self.clients.outages.vacancies, region, [now; 2]);
                     }
                     let has_stopped = now - since + UNNOTICED >= REGION_STOPPED_AFTER;
                     stopped.extend(has_stopped.then_some((server, region)));

@@ -75,30 +75,32 @@ fn neither_a_change_of_parent_nor_a_parents_deletion_is_a_cause_for_a_leave() {
 }
 
 #[test]
-fn a_child_that_has_come_off_its_parent_leaves_only_while_a_region_may_have_stopped() {
-    let outage = |from_ms: i64| Fault { end_us: fault_at(2300).start_us, ..fault_at(from_ms) };
-    for (fault, is_deleted, is_together, broken) in [
-        (outage(-500), true, true, &[][..]),
-        (outage(-300), true, true, &[Flicker]),
-        (fault_at(-500), true, true, &[Flicker]),
-        (Fault { victims: vec!["one that flaps".into()], ..outage(-500) }, true, true, &[Flicker]),
-        (outage(-500), true, false, &[]),
-        (outage(-500), false, true, &[Flicker]),
+fn a_child_leaves_only_three_seconds_after_it_has_come_off_in_a_failure_that_may_concern_it() {
+    let outage = |from_ms: i64| Fault { end_us: fault_at(5300).start_us, ..fault_at(from_ms) };
+    let elsewhere = |it| Fault { victims: vec!["one that it has never used".into()], ..it };
+    for (fault, deleted_ms, is_together, broken) in [
+        (outage(1500), Some(2000), true, &[][..]),
+        (outage(1500), Some(2000), false, &[]),
+        (fault_at(1500), Some(2000), true, &[]),
+        (outage(1500), Some(2200), true, &[Flicker]),
+        (outage(1500), None, true, &[Flicker]),
+        (elsewhere(fault_at(1500)), Some(2000), true, &[Flicker]),
+        (elsewhere(outage(1500)), Some(2000), true, &[Flicker]),
     ] {
         cart(20_000).expect(broken, |it| {
             let (parent, rotation) = (Some(0), Some(facing_back()));
             it.faults.push(fault);
             it.frames.extend(match is_together {
-                true => vec![sent(2100, 1, &[], &[CART, LAMP])],
-                false => vec![sent(2100, 1, &[], &[LAMP]), sent(2101, 1, &[], &[CART])],
+                true => vec![sent(5100, 1, &[], &[CART, LAMP])],
+                false => vec![sent(5100, 1, &[], &[LAMP]), sent(5101, 1, &[], &[CART])],
             });
-            if is_deleted {
-                it.changes.push((2000, 1, Change::new(Verb::Delete, CART), 2));
+            if let Some(at_ms) = deleted_ms {
+                it.changes.push((at_ms, 1, Change::new(Verb::Delete, CART), 2));
                 it.worked_out
                     .push((2, Change { parent, rotation, ..put(Verb::Update, LAMP, 40_000) }));
-                it.frames.push(sent(2400, 1, &[(LAMP, 2)], &[]));
+                it.frames.push(sent(5400, 1, &[(LAMP, 2)], &[]));
             } else {
-                it.frames.push(sent(2400, 1, &[(LAMP, 1), (CART, 1)], &[]));
+                it.frames.push(sent(5400, 1, &[(LAMP, 1), (CART, 1)], &[]));
             }
         });
     }
@@ -108,7 +110,7 @@ fn a_child_that_has_come_off_its_parent_leaves_only_while_a_region_may_have_stop
 fn a_lost_child_may_leave_with_a_parent_that_has_gone_out_of_sight() {
     cart(20_000).expect(&[], |it| {
         let (parent, rotation) = (Some(0), Some(facing_back()));
-        it.faults.push(Fault { end_us: fault_at(2300).start_us, ..fault_at(-500) });
+        it.faults.push(Fault { end_us: fault_at(5300).start_us, ..fault_at(1500) });
         it.changes.push((
             1950,
             1,
@@ -121,7 +123,7 @@ fn a_lost_child_may_leave_with_a_parent_that_has_gone_out_of_sight() {
             Change { size_mm: Some(1), ..Change::new(Verb::Update, CART) },
             2,
         ));
-        it.frames.extend([sent(2100, 1, &[], &[CART, LAMP]), sent(2400, 1, &[(LAMP, 2)], &[])]);
+        it.frames.extend([sent(5100, 1, &[], &[CART, LAMP]), sent(5400, 1, &[(LAMP, 2)], &[])]);
     });
 }
 

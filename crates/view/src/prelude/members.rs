@@ -1,18 +1,18 @@
-//! A subscriber's set, as a prelude has left it so far.
+//! A viewer's set, as a prelude has left it so far.
 //!
 //! A set may have a million objects, of which a prelude touches few. So only those that differ from the mirror are
 //! listed here, and the rest are looked up there.
 
-use std::collections::BTreeSet;
+use std::{cell::Cell, collections::BTreeSet};
 
 use meridian_index::Mask;
 use meridian_world::{HashMap, ObjectId};
 
-use super::Visits;
 use crate::{
     Key, Step, View, Viewer,
     admission::Moves,
     digest::SentParents,
+    event_log::Logged,
     extra_frame::{Member, Name},
     key_set::mask_of,
 };
@@ -28,7 +28,8 @@ pub(super) struct Members<'a> {
     /// Those of them that are members and have a parent, after that parent.
     links: BTreeSet<(ObjectId, ObjectId)>,
     staying_count: usize,
-    pub visits: Visits,
+    /// Counts looks at an object.
+    visits: Cell<usize>,
 }
 
 impl<'a> Members<'a> {
@@ -43,7 +44,7 @@ impl<'a> Members<'a> {
             listed: HashMap::default(),
             links: BTreeSet::new(),
             staying_count: eye.count(),
-            visits: Visits::default(),
+            visits: Cell::new(0),
         };
         let id_of = |key: Key| objects.entry(key).object.id;
         let reparented = view.groups.reparented_since(viewer.looked);
@@ -71,8 +72,16 @@ impl<'a> Members<'a> {
         members
     }
 
+    fn visit(&self) {
+        self.visits.update(|it| it + 1);
+    }
+
+    pub fn visits(&self) -> usize {
+        self.visits.get()
+    }
+
     pub fn get(&self, id: ObjectId) -> Option<Member> {
-        self.visits.add(1);
+        self.visit();
         self.listed.get(&id).copied().unwrap_or_else(|| Some(self.mirrored(self.kept_key(id)?)))
     }
 
@@ -102,24 +111,30 @@ impl<'a> Members<'a> {
         self.staying_key(id).is_some()
     }
 
-    /// The same for one that doesn't enter with it.
+    /// Whether the set after the main frame has the life that emitted an event.
+    pub fn keeps_emitter_of(&self, Logged { id, event, .. }: &Logged) -> bool {
+        self.staying_key(*id).is_some_and(|key| self.view.objects.life(key).has_emitted(event))
+    }
+
+    /// Whether the main frame counts on the client's having an object.
+    pub fn keeps(&self, id: ObjectId) -> bool {
+        self.kept_key(id).is_some()
+    }
+
+    /// The key of one that is in the set after the main frame, and doesn't enter with it.
     fn kept_key(&self, id: ObjectId) -> Option<Key> {
         self.staying_key(id).filter(|&key| !self.entering.contains(key as usize))
     }
 
     pub fn children_of(&self, id: ObjectId) -> impl Iterator<Item = ObjectId> {
         let listed = self.links.range((id, ObjectId(0))..=(id, ObjectId(u64::MAX)));
-        let mirrored = self.view.groups.children_of(id).inspect(|_| self.visits.add(1));
+        let mirrored = self.view.groups.children_of(id).inspect(|_| self.visit());
         let is_unlisted =
             |it: &ObjectId| !self.listed.contains_key(it) && self.kept_key(*it).is_some();
         listed
             .map(|&(_, child)| child)
-            .inspect(|_| self.visits.add(1))
+            .inspect(|_| self.visit())
             .chain(mirrored.filter(is_unlisted))
-    }
-
-    pub fn has_children(&self, id: ObjectId) -> bool {
-        self.children_of(id).next().is_some()
     }
 
     /// A member and its ancestors.

@@ -1,0 +1,336 @@
+//! All that must change together, for a client to be shown one moment.
+//!
+//! Whatever the client has hanging from the moment's line moves with it. So each such child needs *proof* that it still
+//! hung there: a commit that names its tie. Any other gets its next news in the same frame, and so on from there.
+
+use meridian_feed::Observation;
+use meridian_world::{HashMap, Layer, Object, ObjectId, Pose, Version, Viewpoint, world_pose};
+
+use super::{Prelude, history::Moment, versions::Standing};
+use crate::{Key, Life};
+
+/// Why a moment can't be shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Hindrance {
+    /// Some news is still to come.
+    Passing,
+    /// The client has gone past it.
+    Lasting,
+    /// No set with its emitter would be right, since neither that nor anything on it was in sight.
+    Unseen,
+}
+
+/// A state that the client is to have.
+#[derive(Clone, Copy)]
+pub(super) struct Shown<'a> {
+    pub state: &'a Object,
+    pub life: Life,
+    pub standing: Standing,
+    /// How it stood in the world.
+    pose: Pose,
+    layer: Layer,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Fate<'a> {
+    Stays(Shown<'a>),
+    /// No state that is older than this one, which is the cause, may follow.
+    Leaves(Version),
+}
+
+pub(super) struct Plan<'p, 'a> {
+    prelude: &'p Prelude<'a>,
+    fates: HashMap<ObjectId, Fate<'a>>,
+    order: Vec<ObjectId>,
+    /// For each parent, what the plan has hung from it. Some of that may leave after all.
+    hung: HashMap<ObjectId, Vec<ObjectId>>,
+    /// Where its frame is seen from.
+    pub from: Viewpoint,
+}
+
+impl<'p, 'a> Plan<'p, 'a> {
+    /// For a `moment`, or with none for a frame that has only events.
+    pub fn of(prelude: &'p Prelude<'a>, moment: Option<Moment<'a>>) -> Result<Self, Hindrance> {
+        let (fates, order, hung) = Default::default();
+        let mut plan = Self { prelude, fates, order, hung, from: prelude.seen_from.clone() };
+        if let Some(moment) = moment {
+            if plan.is_hidden(moment) {
+                return Err(Hindrance::Unseen);
+            }
+            plan.add(plan.line_of(moment)?, Some(moment))?;
+        }
+        if prelude.must_send_avatar {
+            let avatar = prelude.viewer.avatar_key.ok_or(Hindrance::Passing)?;
+            plan.add(plan.newest_line(avatar)?, None)?;
+        } else {
+            plan.follow_avatar()?;
+        }
+        plan.let_go()?;
+        let emitter = moment.filter(|it| it.logged.is_emitted).map(|it| it.logged.id);
+        match emitter.map(|id| plan.fates[&id]) {
+            Some(Fate::Leaves(_)) => Err(Hindrance::Unseen),
+            _ => Ok(plan),
+        }
+    }
+
+    /// In the order in which they were decided.
+    pub fn into_fates(self) -> Vec<(ObjectId, Fate<'a>)> {
+        self.order.iter().map(|id| (*id, self.fates[id])).collect()
+    }
+
+    fn set(&mut self, id: ObjectId, fate: Fate<'a>) {
+        if self.fates.insert(id, fate).is_none() {
+            self.order.push(id);
+        }
+    }
+
+    fn is_hidden(&self, moment: Moment) -> bool {
+        !self.from.allows(moment.logged.event.layer)
+    }
+
+    fn line_of(&self, moment: Moment<'a>) -> Result<Vec<Shown<'a>>, Hindrance> {
+        let (event, line) = (&moment.logged.event, moment.line);
+        let shown = |(level, state): (usize, &'a Object)| {
+            let pose = self.prelude.pose_at(moment, state.id).ok_or(Hindrance::Lasting)?;
+            let life = Life::created_at(event.origin.created(level));
+            let standing = self.standing((state, life), Some((moment, level)))?;
+            Ok(Shown { state, life, standing, pose, layer: event.layer })
+        };
+        line.iter().enumerate().map(shown).collect()
+    }
+
+    /// The mirror's states of an object and of its ancestors.
+    fn newest_line(&self, key: Key) -> Result<Vec<Shown<'a>>, Hindrance> {
+        let (objects, index) = (&self.prelude.view.objects, &self.prelude.view.index);
+        let shown = |key| {
+            let (state, life) = (&objects.entry(key).object, objects.life(key));
+            let pose = objects.placed(key, index).ok_or(Hindrance::Passing)?;
+            let standing = self.standing((state, life), None)?;
+            Ok(Shown { state, life, standing, pose, layer: index.layer(key) })
+        };
+        index.upward(key).map(shown).collect()
+    }
+
+    fn standing(
+        &self,
+        of: (&Object, Life),
+        origin: Option<(Moment, usize)>,
+    ) -> Result<Standing, Hindrance> {
+        match self.fates.get(&of.0.id) {
+            None => self.prelude.standing(of, origin),
+            Some(Fate::Stays(it)) if it.state.version == of.0.version => Ok(Standing::Holds),
+            Some(_) => Err(Hindrance::Lasting),
+        }
+    }
+
+    /// Takes in a `line`, which is that of a `moment` or else the mirror's, and decides on all that it would move.
+    fn add(&mut self, line: Vec<Shown<'a>>, moment: Option<Moment>) -> Result<(), Hindrance> {
+        for &shown in &line {
+            let Object { id, data, .. } = shown.state;
+            if !self.fates.contains_key(id) {
+                self.set(*id, Fate::Stays(shown));
+                data.parent().into_iter().for_each(|it| self.hung.entry(it).or_default().push(*id));
+            }
+        }
+        let moving = line.iter().rev().skip_while(|it| it.standing == Standing::Holds);
+        let mut bearers = Vec::from_iter(moving.map(|it| it.state.id));
+        while let Some(bearer) = bearers.pop() {
+            for child in self.children_of(bearer)? {
+                match self.prelude.is_tied(child, moment) {
+                    true => bearers.push(child),
+                    false => self.add_news_of(child)?,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The members that hang from an object, and have no fate yet.
+    fn children_of(&self, id: ObjectId) -> Result<Vec<ObjectId>, Hindrance> {
+        if self.prelude.pinned.contains(&id) {
+            return Err(Hindrance::Passing);
+        }
+        let children = self.prelude.members.children_of(id);
+        Ok(children.filter(|it| !self.fates.contains_key(it)).collect())
+    }
+
+    /// Takes the earliest news of a `child` that is later than what the client has.
+    fn add_news_of(&mut self, child: ObjectId) -> Result<(), Hindrance> {
+        if self.fates.contains_key(&child) {
+            return Ok(());
+        }
+        let Prelude { view, history, members, .. } = self.prelude;
+        let held = self.prelude.version_on_parent(child);
+        let mut later = history.ahead(child).filter(|it| it.version_of(child) > Some(held));
+        let next = later.find(|&it| self.is_hidden(it) || self.line_of(it).is_ok());
+        let until = next.and_then(|it| it.version_of(child));
+        // Where its ancestors had taken it is no cause, once the client may have later states of those.
+        let is_carried = self.prelude.viewer.looked == 0
+            || members.upward(child).skip(1).any(|it| self.prelude.version_sent(it).is_some());
+        let is_cause = |it: &&Observation| {
+            held > Version(0)
+                && (it.version > held || it.version == held && !is_carried)
+                && until.is_none_or(|until| it.version <= until)
+                && !it.is_visible(&self.from)
+        };
+        let exit = history.exits_of(child).iter().find(is_cause);
+        if let Some(exit) = exit.filter(|_| self.prelude.may_leave(child)) {
+            return self.remove(child, exit.version);
+        } else if let Some(moment) = next {
+            return match self.is_hidden(moment) {
+                true => self.hide(child, moment),
+                false => self.add(self.line_of(moment)?, Some(moment)),
+            };
+        }
+        let key = view.objects.last_key(child);
+        let last = key.map(|key| view.objects.observe_key(key, &view.index));
+        let life = members.get(child).map_or(Life(Version(0)), |it| it.life);
+        let has_gone = key.is_some_and(|key| view.has_seen_go(key, (held, life), &self.from));
+        match key {
+            Some(key)
+                if life.is_before(view.objects.created(key)) && self.prelude.may_leave(child) =>
+            {
+                self.remove(child, view.objects.created(key))
+            }
+            // The main frame has a cause, which holds for any frame that is seen from the same place.
+            _ if !members.stays(child) && (has_gone || self.from == *self.prelude.from) => self
+                .remove(
+                    child,
+                    last.filter(|_| has_gone).map_or(Version(u64::MAX), |it| it.version),
+                ),
+            Some(key) if !view.objects.is_removed(key) => self.add(self.newest_line(key)?, None),
+            _ => Err(Hindrance::Passing),
+        }
+    }
+
+    /// Has a member leave for a `cause`. What hangs from it needs its own.
+    fn remove(&mut self, id: ObjectId, cause: Version) -> Result<(), Hindrance> {
+        self.set(id, Fate::Leaves(cause));
+        self.children_of(id)?.into_iter().try_for_each(|child| self.add_news_of(child))
+    }
+
+    /// Has a member leave with all that it carried at a `moment`, when they were on a layer that the viewer may not see.
+    fn hide(&mut self, id: ObjectId, moment: Moment) -> Result<(), Hindrance> {
+        if id == self.prelude.viewer.avatar || !self.prelude.may_leave(id) {
+            return Err(Hindrance::Lasting);
+        }
+        let cause = moment.version_of(id).unwrap_or_else(|| self.prelude.version_on_parent(id));
+        self.set(id, Fate::Leaves(cause));
+        self.children_of(id)?.into_iter().try_for_each(|child| {
+            match self.prelude.is_tied(child, Some(moment)) {
+                true => self.hide(child, moment),
+                false => self.add_news_of(child),
+            }
+        })
+    }
+
+    /// A player's frame is seen from its avatar as the client then has that, which the plan may move.
+    fn follow_avatar(&mut self) -> Result<(), Hindrance> {
+        let Prelude { view, viewer, members, shown, .. } = self.prelude;
+        let planned = |id| match self.fates.get(&id) {
+            Some(Fate::Stays(it)) => Some(it.state),
+            _ => None,
+        };
+        if members.upward(viewer.avatar).all(|id| planned(id).is_none()) {
+            return Ok(());
+        }
+        let unchanged = |id| {
+            let entry = view.objects.entry(view.objects.last_key(id)?);
+            (self.prelude.has_had(id, entry.history.changed) == Some(true)).then_some(&entry.object)
+        };
+        let find =
+            |id| planned(id).or_else(|| Some(shown.get(&id)?.state)).or_else(|| unchanged(id));
+        let last_seen = self.prelude.avatar_as_last_seen();
+        let avatar = find(viewer.avatar).or(last_seen.as_ref()).ok_or(Hindrance::Lasting)?;
+        let pose = world_pose(avatar, &view.land, find);
+        let pose = pose.filter(|_| avatar.data.extras().settings == viewer.settings);
+        self.from.place = pose.ok_or(Hindrance::Lasting)?.place;
+        Ok(())
+    }
+
+    /// Has all leave that the plan would leave in the set though it is out of sight, and carries nothing.
+    fn let_go(&mut self) -> Result<(), Hindrance> {
+        let prelude = self.prelude;
+        let former_parents = self.order.iter().filter_map(|&id| prelude.members.parent_of(id));
+        let mut suspects = Vec::from_iter(former_parents.chain(self.order.iter().copied()));
+        while let Some(id) = suspects.pop() {
+            if id == prelude.viewer.avatar || self.has_children(id) {
+                continue;
+            }
+            let (cause, parent) = match self.fates.get(&id) {
+                Some(Fate::Stays(it)) if !self.from.sees(&it.pose, it.layer) => {
+                    (it.state.version, it.state.data.parent())
+                }
+                None if prelude.is_only_a_bearer(id, &self.from) => {
+                    (prelude.version_held(id).unwrap_or_default(), prelude.members.parent_of(id))
+                }
+                _ => continue,
+            };
+            if prelude.may_leave(id) {
+                self.set(id, Fate::Leaves(cause));
+                suspects.extend(parent);
+            } else if matches!(self.fates.get(&id), Some(Fate::Stays(it)) if it.standing == Standing::Lacks)
+            {
+                return Err(Hindrance::Lasting);
+            }
+        }
+        Ok(())
+    }
+
+    fn has_children(&self, id: ObjectId) -> bool {
+        let mut hung = self.hung.get(&id).into_iter().flatten();
+        self.prelude.pinned.contains(&id)
+            || hung.any(|it| matches!(self.fates[it], Fate::Stays(_)))
+            || self.prelude.members.children_of(id).any(|it| !self.fates.contains_key(&it))
+    }
+}
+
+impl Prelude<'_> {
+    /// Whether some commit proves that a `child` still hung from the parent that the client has for it, at a `moment`
+    /// or else now.
+    fn is_tied(&self, child: ObjectId, moment: Option<Moment>) -> bool {
+        let (view, held) = (self.view, self.version_on_parent(child));
+        let is_mirrored = view.objects.find(child, None).is_some_and(|key| {
+            (view.objects.attached(key)..=view.objects.entry(key).object.version).contains(&held)
+                && match moment {
+                    None => view.objects.placed(key, &view.index).is_some(),
+                    Some(it) => {
+                        view.groups.awaited_since(key).is_none()
+                            && view.feeds.vouch_for(
+                                view.objects.entry(key).source,
+                                it.logged.event.order.stamp,
+                            )
+                    }
+                }
+        });
+        let names_it = |it: Moment| it.logged.event.origin.has_tie(child, held);
+        let next = |now: Moment| {
+            self.history.ahead(child).find(|it| it.logged.event.order >= now.logged.event.order)
+        };
+        is_mirrored || moment.is_some_and(|it| names_it(it) || next(it).is_some_and(names_it))
+    }
+
+    /// Whether a member is out of sight, and no later moment has it in sight.
+    fn is_only_a_bearer(&self, id: ObjectId, from: &Viewpoint) -> bool {
+        let view = self.view;
+        let Some((key, member)) = view.objects.last_key(id).zip(self.members.get(id)) else {
+            return false;
+        };
+        let is_in_sight = |it: Moment| self.pose_at(it, id).is_some_and(|it| from.reaches(&it));
+        let last_seen = view.groups.last_seen(key, &view.objects, &view.index);
+        view.has_seen_go(key, (self.version_held(id).unwrap_or_default(), member.life), from)
+            && !last_seen.is_some_and(|(pose, layer)| from.sees(&pose, layer))
+            && !self.history.ahead(id).any(is_in_sight)
+    }
+
+    /// A player's main frame can't bring back what it counts on keeping, since its lists may speak of that.
+    fn may_leave(&self, id: ObjectId) -> bool {
+        self.from.area.is_some() || !self.members.keeps(id)
+    }
+
+    /// Where an object of a moment's line was in the world.
+    fn pose_at(&self, moment: Moment, id: ObjectId) -> Option<Pose> {
+        let find = |id| moment.line.iter().find(|it| it.id == id);
+        world_pose(find(id)?, &self.view.land, find)
+    }
+}

@@ -1,0 +1,111 @@
+//! Whether a state may be shown: the client has had no later one, and the main frame can go on from it.
+
+use meridian_world::{Object, ObjectId, Version};
+
+use super::{Prelude, history::Moment, plan::Hindrance};
+use crate::{Key, Life, Step, Viewer, event_log::Precedence, extra_frame::Name};
+
+/// How the client stands to a state that may be shown.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Standing {
+    Holds,
+    Lacks,
+}
+
+impl Prelude<'_> {
+    /// The version that the client has of a member, if that is known. A subscriber's nearly always is.
+    pub(super) fn version_held(&self, id: ObjectId) -> Option<Version> {
+        let shown = self.shown.get(&id).map(|it| it.state.version);
+        shown.or_else(|| self.viewer.sent_versions.get(id)).filter(|_| self.members.has(id))
+    }
+
+    /// A version of a member since which it has had the parent that the client has for it.
+    pub(super) fn version_on_parent(&self, id: ObjectId) -> Version {
+        let objects = &self.view.objects;
+        // A new parent is always sent at once.
+        let mirrored = || match self.members.get(id)?.name {
+            Name::Handle(key) if objects.reparented(key) <= self.viewer.looked => {
+                Some(objects.attached(key))
+            }
+            Name::Handle(key) => self.view.landings.former_tie(key, self.viewer.looked),
+            Name::Position(_) => None,
+        };
+        self.version_held(id).or_else(mirrored).unwrap_or_default()
+    }
+
+    /// For a `state` of this `life`. It is that many levels up the line of a moment, or else is the mirror's.
+    pub(super) fn standing(
+        &self,
+        (state, life): (&Object, Life),
+        origin: Option<(Moment, usize)>,
+    ) -> Result<Standing, Hindrance> {
+        let (id, objects) = (state.id, &self.view.objects);
+        if self.viewer.admission.has_unnamed(id) || self.unsent.is_put_off(id) {
+            return Err(Hindrance::Passing);
+        }
+        let held = self.version_held(id);
+        if held == Some(state.version) {
+            return Ok(Standing::Holds);
+        }
+        let key = objects.last_key(id).ok_or(Hindrance::Passing)?;
+        let entry = objects.entry(key);
+        let is_mirrored = entry.object.version == state.version;
+        let name = self.members.get(id).map(|it| it.name);
+        let is_news = match (held, name, origin) {
+            (Some(held), ..) => held < state.version,
+            (None, Some(Name::Handle(_)), _) => {
+                let made = match origin.map(|(it, level)| (it.logged, it.logged.precedence(level)))
+                {
+                    _ if is_mirrored => entry.history.changed,
+                    Some((it, Precedence::NewestSince(step))) if it.came > self.viewer.looked => {
+                        step
+                    }
+                    _ => return Err(Hindrance::Lasting),
+                };
+                match self.has_had(id, made).ok_or(Hindrance::Lasting)? {
+                    true => return Ok(Standing::Holds),
+                    false => true,
+                }
+            }
+            (None, None, _) if self.left.contains_key(&id) => self.left[&id] <= state.version,
+            _ if is_mirrored && self.members.stays(id) => true,
+            (None, _, None) => false,
+            (None, Some(Name::Position(_)), Some((moment, _))) => {
+                moment.logged.event.order.stamp > self.viewer.hearing.shown_before()
+            }
+            (None, None, Some((moment, level))) => self.has_had_none_later(key, moment, level),
+        };
+        if !is_news {
+            return Err(Hindrance::Lasting);
+        }
+        let is_followed_up = self.members.stays(id) && entry.object.version >= state.version
+            || self.view.has_seen_go(key, (state.version, life), self.from);
+        is_followed_up.then_some(Standing::Lacks).ok_or(Hindrance::Passing)
+    }
+
+    /// Whether the client has been sent a state of a member that the mirror got in the step `made`, and had at least until the last look.
+    pub(super) fn has_had(&self, id: ObjectId, made: Step) -> Option<bool> {
+        let Viewer { looked, avatar, .. } = *self.viewer;
+        if made > looked || made <= self.arrears.paid || id == avatar {
+            return Some(made <= looked);
+        }
+        let key = self.members.staying_key(id)?;
+        Some(!self.arrears.owed.as_ref()?.contains(key as usize))
+    }
+
+    /// Whether the client has never had a later version of an object that it doesn't hold, nor seen it deleted since.
+    fn has_had_none_later(&self, key: Key, Moment { logged, .. }: Moment, level: usize) -> bool {
+        let (hearing, looked) = (&self.viewer.hearing, self.viewer.looked);
+        let (stamp, is_new) = (logged.event.order.stamp, self.view.objects.born(key) > looked);
+        let precedence = logged.precedence(level);
+        if stamp <= hearing.dropped_until {
+            return false;
+        }
+        // A mirror has each event no later than its emitter's next states, and a view sends it with those at the latest.
+        if level == 0 && logged.is_emitted {
+            return is_new || precedence != Precedence::Overtaken;
+        }
+        let is_fresh = matches!(precedence, Precedence::NewestSince(_)) && logged.came > looked;
+        (is_new || is_fresh || stamp > hearing.listened) && stamp > hearing.shown_before()
+    }
+}

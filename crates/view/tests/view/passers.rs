@@ -1,0 +1,172 @@
+//! An emitter that no main frame has is shown for its event's sake, and only as some commit had it.
+
+use meridian_feed::{Observation, Scene};
+use meridian_protocol::frame::Event;
+use meridian_region::Emitted;
+use meridian_world::{ObjectId, Stamp};
+
+use crate::{
+    events::hang,
+    late_children::watch,
+    stage::{AVATAR, Client, Stage, digest_of, east},
+    subscriptions::subscribe,
+};
+
+const SHOT: u64 = 2;
+const BUS: u64 = 3;
+const CRATE: u64 = 4;
+const LABEL: u64 = 5;
+
+/// A viewer holds a bus with a crate, which has a label.
+fn scene(is_subscriber: bool) -> (Stage, Client) {
+    let mut stage = Stage::new();
+    [AVATAR, BUS].into_iter().for_each(|id| stage.put(id, east(0)));
+    is_subscriber.then(|| subscribe(&mut stage, [-9, 200]));
+    hang(&mut stage, CRATE, BUS, 0);
+    hang(&mut stage, LABEL, CRATE, 0);
+    let client = watch(&mut stage, AVATAR);
+    (stage, client)
+}
+
+fn emission(stage: &mut Stage, id: u64) -> Emitted {
+    stage.tick_clock();
+    stage.emission(id, stage.source.stamp.0, None)
+}
+
+fn emit(stage: &mut Stage, id: u64) {
+    let event = emission(stage, id);
+    stage.view.hear(ObjectId(id), event, false);
+}
+
+/// What each frame of a step says.
+fn frames(stage: &mut Stage, client: &mut Client) -> Vec<String> {
+    let mut bytes = Vec::new();
+    stage.view.step(&mut [&mut client.viewer]);
+    stage.view.write_frame(&mut client.viewer, &mut stage.scratch, &mut bytes);
+    let read = |(range, digest)| {
+        let mut words = Vec::new();
+        let note = |event: Event| match event {
+            Event::Enter(it) => words.push(format!("+{}v{}", it.id, it.version)),
+            Event::Update(it) => words.push(format!("={}v{}", it.id, it.version)),
+            Event::Leave(id) => words.push(format!("-{id}")),
+            Event::Emitted(id, _) => words.push(format!("!{id}")),
+            Event::Dropped(count) => words.push(format!("dropped {count}")),
+            Event::Settings(_) => {}
+        };
+        let seen_from = client.set.apply(&bytes[range], note).unwrap();
+        assert_eq!(client.set.get(ObjectId(AVATAR)).unwrap().version, seen_from);
+        assert_eq!(digest, digest_of(&client.set));
+        words.join(" ")
+    };
+    stage.scratch.frames().map(read).collect()
+}
+
+#[test]
+fn an_object_that_lives_for_less_than_a_tick_or_only_passes_by_brings_its_event() {
+    let ends: [fn(&mut Stage); 2] = [|it| it.remove(SHOT), |it| it.put(SHOT, east(300))];
+    for (is_subscriber, end) in [false, true].into_iter().flat_map(|it| ends.map(|end| (it, end))) {
+        let (mut stage, mut client) = scene(is_subscriber);
+        stage.put(SHOT, east(10));
+        emit(&mut stage, SHOT);
+        end(&mut stage);
+        assert_eq!(frames(&mut stage, &mut client), ["+2v1", "-2 !2"]);
+    }
+}
+
+#[test]
+fn so_does_one_that_is_created_and_deleted_by_one_entry_and_is_never_in_the_mirror() {
+    for is_subscriber in [false, true] {
+        let (mut stage, mut client) = scene(is_subscriber);
+        let mut region = stage.twin();
+        region.put(SHOT, east(10));
+        stage.view.hear(ObjectId(SHOT), emission(&mut region, SHOT), false);
+        assert_eq!(frames(&mut stage, &mut client), [""; 0]);
+        let last = Observation { version: region.versions[&SHOT].next(), ..Observation::of(None) };
+        assert!(stage.view.remove_again(ObjectId(SHOT), last, region.source.stamp));
+        assert_eq!(frames(&mut stage, &mut client), ["+2v1", "-2 !2"]);
+    }
+}
+
+#[test]
+fn a_player_is_shown_no_passer_that_was_hidden_or_out_of_range() {
+    for (layer, radius_mm) in [(crate::riders::ROOM, None), (Default::default(), Some(9_999))] {
+        let (mut stage, mut client) = scene(false);
+        stage.put(SHOT, east(10));
+        let event = Emitted { layer, radius_mm, ..emission(&mut stage, SHOT) };
+        stage.view.hear(ObjectId(SHOT), event, false);
+        stage.remove(SHOT);
+        assert_eq!(frames(&mut stage, &mut client), [""; 0]);
+    }
+}
+
+#[test]
+fn a_short_lived_child_is_shown_on_the_state_that_its_parent_had_then() {
+    for parent in [BUS, AVATAR] {
+        let (mut stage, mut client) = scene(false);
+        stage.put(parent, east(1));
+        hang(&mut stage, SHOT, parent, 0);
+        emit(&mut stage, SHOT);
+        stage.remove(SHOT);
+        stage.put(parent, east(2));
+        let expected = [format!("={parent}v2 +2v1"), format!("-2 ={parent}v3 !2")];
+        assert_eq!(frames(&mut stage, &mut client), expected);
+    }
+}
+
+#[test]
+fn a_rationed_player_is_shown_it_too_and_is_sent_no_version_twice() {
+    let (mut stage, mut client) = scene(false);
+    client.viewer.set_budget(1_000);
+    for tick in 0..60 {
+        (100..400).for_each(|id| stage.put(id, east(1 + (id as i32 + tick) % 50)));
+        (tick % 4 == 0).then(|| stage.put(BUS, east(60 + tick % 8)));
+        let has_a_shot = tick >= 20 && tick % 3 == 0;
+        if has_a_shot {
+            hang(&mut stage, SHOT, BUS, 0);
+            emit(&mut stage, SHOT);
+            stage.remove(SHOT);
+        }
+        (0..4).for_each(|_| stage.step([]));
+        let before = client.set.get(ObjectId(BUS)).unwrap().version;
+        let told = frames(&mut stage, &mut client).join(" ");
+        assert_eq!(told.contains("!2"), has_a_shot, "{told}");
+        assert!(!told.contains(&format!("={BUS}v{before} ")), "{told}");
+        assert!(!has_a_shot || client.set.get(ObjectId(BUS)) == Some(&stage.live[&BUS].1));
+    }
+}
+
+#[test]
+fn an_object_that_enters_brings_a_repeated_event_unless_the_viewer_came_too_late_for_it() {
+    for (is_subscriber, age_ms, is_heard) in
+        [(false, 35, true), (false, 300, false), (true, 300, true)]
+    {
+        let (mut stage, mut client) = scene(is_subscriber);
+        stage.put(SHOT, east(10));
+        let event = emission(&mut stage, SHOT);
+        stage.view.set_clock(Stamp(event.order.stamp.0 + 1000 * age_ms));
+        stage.view.hear(ObjectId(SHOT), event, true);
+        assert_eq!(frames(&mut stage, &mut client), [if is_heard { "+2v1 !2" } else { "+2v1" }]);
+    }
+}
+
+/// The mirror is told nothing of the parting, and by its own lists the child is still aboard.
+#[test]
+fn a_child_stays_on_an_older_state_of_its_parent_only_if_the_event_names_its_tie() {
+    for first_untied in [CRATE, LABEL, LABEL + 1] {
+        let (mut stage, mut client) = scene(true);
+        stage.put(BUS, east(40));
+        let mut event = emission(&mut stage, BUS);
+        event.origin.ties.retain(|it| it.id.0 < first_untied);
+        stage.put(BUS, east(300));
+        for id in [LABEL, CRATE] {
+            let last = stage.view.observe(ObjectId(id)).unwrap();
+            stage.view.remove(stage.live[&id].0, last, stage.source.stamp);
+        }
+        stage.view.hear(ObjectId(BUS), event, true);
+        let told = frames(&mut stage, &mut client);
+        assert!(told[0].contains("=3v2"), "{told:?}");
+        assert_eq!(told[0].contains("-5"), first_untied <= LABEL, "{told:?}");
+        assert!(first_untied > CRATE || told[0].contains("-4"), "{told:?}");
+        assert!(told[1].ends_with("!3"), "{told:?}");
+    }
+}
