@@ -45,9 +45,9 @@ impl DealAnswer {
 }
 
 impl DealStep {
-    /// A verdict for a deal whose server may never bring one.
-    pub(crate) fn giving_up(deal: DealId, now: Stamp) -> Self {
-        Self::Decide(Verdict::refusing(deal, Refusal::Unavailable), now)
+    /// A verdict for a deal whose server may never bring one. No copy of it left its client before it was `born`.
+    pub fn giving_up(deal: DealId, born: Stamp) -> Self {
+        Self::Decide(Verdict::refusing(deal, Refusal::Unavailable), born)
     }
 
     /// The steps that settle the pledges which a `verdict` makes, and those that have been `met` besides.

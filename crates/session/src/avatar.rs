@@ -8,7 +8,7 @@ use meridian_world::{
     Change, Edit, Land, Moment, ObjectId, Outcome, Place, Refusal, RegionId, Version, timing,
 };
 
-use crate::{farewell::Farewell, held_changes::Fence, lease::Lease};
+use crate::{farewell::Farewell, gate::Fence, lease::Lease};
 
 /// After a move has been refused, the client's moves count only once accepted, for this long. So
 /// a player can't have its view carried to and fro by teleports that it isn't allowed.

@@ -6,8 +6,10 @@
 
 use std::{mem, time::Duration};
 
-use meridian_region::{Answer, BanPage, Operation};
+use meridian_region::{Answer, BanPage};
 use meridian_world::{Account, Ban, HashMap, HashSet, Land, Moment, RegionId, Stamp, TimeOfDay};
+
+use crate::query::Query;
 
 /// This leaves a second, of the two in which a ban must have ended every session.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -76,7 +78,7 @@ impl BanList {
         now: Moment,
         land: &Land,
         has_owner: impl Fn(RegionId) -> bool,
-    ) -> Option<(RegionId, (u64, Operation))> {
+    ) -> Option<(RegionId, (u64, Query))> {
         let is_due = |number: usize| match self.readers[number].poll {
             Poll::Resting { until } => now >= until,
             Poll::Awaited { .. } => false,
@@ -99,7 +101,7 @@ impl BanList {
         }
         let reader = &mut self.readers[number];
         reader.poll = Poll::Awaited { since: now };
-        Some((keeper, (number as u64, Operation::ReadBans(reader.cursor.unwrap_or_default()))))
+        Some((keeper, (number as u64, Query::ReadBans(reader.cursor.unwrap_or_default()))))
     }
 
     fn begin_round(&mut self, now: Moment, number: usize) {
@@ -165,7 +167,7 @@ mod tests {
     /// Polls at this second, while the regions from `first_running` on have owners. Returns the keeper and the cursor.
     fn ask(list: &mut BanList, second: u64, first_running: u32) -> Option<(u32, u64)> {
         match list.poll(Moment(second * 1_000_000), &LAND, |it| it.0 >= first_running)? {
-            (keeper, (_, Operation::ReadBans(cursor))) => Some((keeper.0, cursor.0)),
+            (keeper, (_, Query::ReadBans(cursor))) => Some((keeper.0, cursor.0)),
             other => panic!("{other:?} reads no bans"),
         }
     }

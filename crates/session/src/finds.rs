@@ -12,7 +12,7 @@ use meridian_gateway::Subject;
 use meridian_region::{Answer, Contents, FindAnswer, FindStep, Found, Operation, object_bytes};
 use meridian_world::{Filter, Land, Object, ObjectId, Refusal, RegionId};
 
-use crate::scans::Report;
+use crate::{query::Query, scans::Report};
 
 const FINDS_AT_ONCE: usize = 8;
 /// The pages on their way look at about so many records together. Even at one owner, that is a fraction of a step.
@@ -27,7 +27,7 @@ pub(crate) const REPORTS_A_STEP: usize = 2;
 const MAX_ATTEMPTS: u32 = 10;
 
 /// A region or an object to ask, the number of the attempt that asks, and what.
-pub(crate) type Question = (Subject, u64, Operation);
+pub(crate) type Question = (Subject, u64, Query);
 
 #[derive(Default)]
 pub(crate) struct Finds {
@@ -122,7 +122,7 @@ impl Finds {
             let mut ask = |subject, operation| questions.push((subject, attempt, operation));
             if find.unopened.is_none() {
                 find.unopened = Some(land.region_count());
-                let open = Operation::Find(Box::new(FindStep::Open(find.filter.clone())));
+                let open = Query::Find(Box::new(FindStep::Open(find.filter.clone())));
                 land.regions().for_each(|region| ask(Subject::Region(region), open.clone()));
             }
             while find.unopened == Some(0)
@@ -130,11 +130,11 @@ impl Finds {
                     find.pages.pop_front_if(|_| self.looks < LOOKS_AT_ONCE)
             {
                 self.looks += step.looks();
-                ask(Subject::Region(region), Operation::Find(Box::new(step)));
+                ask(Subject::Region(region), Query::Find(Box::new(step)));
             }
             let travellers = std::iter::from_fn(|| find.travellers.pop_first());
             for id in travellers.take(READS_AT_ONCE.saturating_sub(find.unanswered)) {
-                ask(Subject::Object(id), Operation::Read(id));
+                ask(Subject::Object(id), Query::Read(id));
             }
             find.unanswered += questions.len() - before;
         }

@@ -19,7 +19,7 @@ use meridian_world::{
     Change, Edit, HashSet, Layer, Layers, Moment, ObjectId, Proviso, Refusal, Stamp, Viewpoint,
 };
 
-use crate::view_link::Address;
+use crate::{gate::Fence, view_link::Address};
 
 /// By then a view whose server has failed has been opened elsewhere.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -52,13 +52,6 @@ pub(crate) struct Envelope {
     pub answers_read: u64,
     pub timestamp: Option<Stamp>,
     pub is_resent: bool,
-}
-
-/// Changes that came `from` then on wait for word that the `avatar` is still the session's.
-#[derive(Clone, Copy)]
-pub(crate) struct Fence {
-    pub avatar: ObjectId,
-    pub from: Moment,
 }
 
 /// The player's window bounds it.
@@ -101,7 +94,7 @@ impl HeldChanges {
 
     /// Whether a `change` that `came` then must wait at the `fence`. A logout would end the session, so it goes last.
     pub fn is_fenced(&self, fence: Option<Fence>, came: Moment, change: &Change) -> bool {
-        fence.filter(|it| came >= it.from).is_some_and(|it| {
+        fence.filter(|it| it.holds(came)).is_some_and(|it| {
             it.avatar != change.id || change.edit.is_deletion() && !self.is_empty()
         })
     }
@@ -117,7 +110,7 @@ impl HeldChanges {
     /// Whether the oldest change has waited for nothing but the `fence`, and is now past it.
     pub fn has_passed(&self, fence: Option<Fence>) -> bool {
         matches!(self.queue.first(), Some((change, came, Check::Done { .. }))
-            if fence.is_none_or(|it| *came < it.from) && !matches!(change.pin, Pin::Awaited(_)))
+            if fence.is_none_or(|it| !it.holds(*came)) && !matches!(change.pin, Pin::Awaited(_)))
     }
 
     pub fn layers(&self) -> &Layers {
@@ -252,7 +245,7 @@ impl HeldChanges {
     /// Gives up the changes that wait at the `fence`, since the avatar's region has stopped.
     pub fn refuse_fenced(&mut self, fence: Fence) {
         for (_, came, check) in &mut self.queue {
-            if *came >= fence.from && matches!(check, Check::Done { veto: None }) {
+            if fence.holds(*came) && matches!(check, Check::Done { veto: None }) {
                 *check = Check::Done { veto: Some(Refusal::Unavailable) };
             }
         }

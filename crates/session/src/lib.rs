@@ -6,6 +6,8 @@
 //!
 //! # Rules
 //!
+//! - **Whatever writes passes one gate**, which has the lease and the price. Nothing else can give a region a write.
+//!   (`gate.rs`; `journal/one-gate.md`)
 //! - **A slow client is sent what it can take.** It reports the frames that its game has taken, and its
 //!   budget follows what gets through. Nothing queues for it. (`pacer.rs`; `journal/pacing.md`)
 //! - **A player sees only its token's layers**, unless the avatar's last login was its own session's.
@@ -17,15 +19,15 @@
 mod attendance;
 mod avatar;
 mod ban_list;
+mod client;
 mod connection;
 mod context;
 mod counters;
-mod dealer;
 mod farewell;
 mod finds;
+mod gate;
 mod greeter;
 mod held_changes;
-mod journal;
 mod lease;
 mod line;
 mod logins;
@@ -35,11 +37,12 @@ mod pacer;
 mod padding;
 mod polls;
 mod push_back;
+mod queries;
+mod query;
 mod redirects;
 mod relayed_set;
 mod requests;
 mod round_trip;
-mod rulings;
 mod scans;
 mod session;
 mod sessions;

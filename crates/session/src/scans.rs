@@ -9,10 +9,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use meridian_gateway::{ConnectionId, Subject};
-use meridian_region::{Answer, Contents, Operation, Page};
+use meridian_region::{Answer, Contents, Page};
 use meridian_world::{Refusal, RegionId, limits};
 
-use crate::context::Context;
+use crate::{context::Context, query::Query};
 
 #[derive(Default)]
 pub(crate) struct Scans {
@@ -20,7 +20,7 @@ pub(crate) struct Scans {
     waiting: VecDeque<(RegionId, VecDeque<u64>)>,
     fetching: BTreeMap<RegionId, Fetching>,
     /// What to ask regions next.
-    questions: Vec<(RegionId, Operation)>,
+    questions: Vec<(RegionId, Query)>,
     sending: VecDeque<Sending>,
     is_backed_up: bool,
 }
@@ -60,16 +60,13 @@ impl Scans {
 
     /// Asks regions for the next pages, and for the scans that there is room for. A question's number is its region's.
     pub fn ask(&mut self, connection: ConnectionId, cx: &mut Context) {
-        for (region, operation) in self.take_questions(|it| cx.gateway.has_owner(it)) {
-            cx.ask((connection, Subject::Region(region)), (region.0.into(), operation), None);
+        for (region, query) in self.take_questions(|it| cx.gateway.has_owner(it)) {
+            cx.ask((connection, Subject::Region(region)), (region.0.into(), query), None);
         }
     }
 
     /// A region that has no owner takes no room, so it holds up no other.
-    fn take_questions(
-        &mut self,
-        has_owner: impl Fn(RegionId) -> bool,
-    ) -> Vec<(RegionId, Operation)> {
+    fn take_questions(&mut self, has_owner: impl Fn(RegionId) -> bool) -> Vec<(RegionId, Query)> {
         let used = self.fetching.keys().filter(|&&it| has_owner(it)).count() + self.sending.len();
         let room = if self.is_backed_up { 0 } else { limits::SCANS_AT_ONCE.saturating_sub(used) };
         for _ in 0..room {
@@ -82,7 +79,7 @@ impl Scans {
                 break;
             };
             self.fetching.insert(region, Fetching { requests, pages: Contents::default() });
-            self.questions.push((region, Operation::Scan));
+            self.questions.push((region, Query::Scan));
         }
         std::mem::take(&mut self.questions)
     }
@@ -97,9 +94,9 @@ impl Scans {
             Some(Answer::ScanPage(page)) => {
                 let Page { contents, next, is_last } = *page;
                 pages.append(contents);
-                (Ok(pages), (!is_last).then_some(Operation::ContinueScan(next)))
+                (Ok(pages), (!is_last).then_some(Query::ContinueScan(next)))
             }
-            Some(Answer::ScanNotKept(_)) => (Ok(Contents::default()), Some(Operation::Scan)),
+            Some(Answer::ScanNotKept(_)) => (Ok(Contents::default()), Some(Query::Scan)),
             _ => (Err(Refusal::Unavailable), None),
         };
         if let Some(next) = next {
@@ -154,15 +151,15 @@ mod tests {
     fn a_scan_that_its_owner_no_longer_has_starts_again_without_its_old_pages() {
         let mut scans = Scans::default();
         scans.add(RegionId(3), 7);
-        assert_eq!(scans.take_questions(|_| true), [(RegionId(3), Operation::Scan)]);
+        assert_eq!(scans.take_questions(|_| true), [(RegionId(3), Query::Scan)]);
         let mut answer = |answer| {
             assert!(scans.handle_answer(3, answer).is_none());
             scans.take_questions(|_| true).remove(0).1
         };
-        let Operation::ContinueScan(at) = answer(page(1, 10, false)) else {
+        let Query::ContinueScan(at) = answer(page(1, 10, false)) else {
             panic!("it doesn't go on");
         };
-        assert_eq!(answer(Some(Answer::ScanNotKept(at))), Operation::Scan);
+        assert_eq!(answer(Some(Answer::ScanNotKept(at))), Query::Scan);
         answer(page(2, 20, false));
         let report = scans.handle_answer(3, page(2, 21, true)).unwrap();
         assert_eq!(report.result.unwrap().away, [20, 21].map(ObjectId));

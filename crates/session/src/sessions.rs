@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, mem, time::Duration};
 
 use meridian_access::{Accounts, TokenKey};
 use meridian_balancer::{OverloadLevel, Policy};
-use meridian_gateway::{ConnectionId, Gateway, Pending, Subject};
+use meridian_gateway::{ConnectionId, Gateway, Pending};
 use meridian_region::{Answer, DealStep, Operation, Takeover, WriterId};
 use meridian_relay::{FromView, ToView, ViewId};
 use meridian_world::{HashMap, Moment, RegionId, ServerId, World, limits, timing};
@@ -26,8 +26,8 @@ pub struct Sessions<O> {
     /// Viewers that may have no view or no avatar. Their sets are growing old, so they are attended
     /// to in every step.
     unplaced: BTreeSet<ConnectionId>,
-    /// Connections with a large scan or a ruling under way.
-    scanning: BTreeSet<ConnectionId>,
+    /// Connections that have a scan or a find under way, or a write to send on.
+    busy: BTreeSet<ConnectionId>,
     closed: Vec<O>,
     /// What clients are to put up with, as of the last step.
     silence: Duration,
@@ -42,7 +42,7 @@ impl<O: Outlet> Sessions<O> {
             shared,
             strangers: BTreeSet::new(),
             unplaced: BTreeSet::new(),
-            scanning: BTreeSet::new(),
+            busy: BTreeSet::new(),
             closed: Vec::new(),
             silence: timing::CLIENT_SILENCE,
         }
@@ -150,7 +150,7 @@ impl<O: Outlet> Sessions<O> {
         if session.viewing().is_some_and(|viewing| viewing.needs_attention()) {
             self.unplaced.insert(to);
         }
-        self.scanning.extend(session.is_scanning().then_some(to));
+        self.busy.extend(session.is_busy().then_some(to));
         ordinal
     }
 
@@ -171,19 +171,7 @@ impl<O: Outlet> Sessions<O> {
 
     /// Gives the gateway the next steps of deals.
     pub fn send_deals_on(&mut self, cx: &mut Context) {
-        if self.shared.dealer.is_idle() {
-            return;
-        }
-        let can_decide = |keeper| cx.gateway.has_owner(cx.map.world.land.home_of(keeper));
-        let is_open = |id| self.table.get(id).is_some();
-        for (number, step) in self.shared.dealer.take_questions(cx.now, is_open, can_decide) {
-            let (id, is_awaited) = (step.subject(), !matches!(step, DealStep::Close(_)));
-            let operation = Operation::Deal(Box::new(step));
-            cx.ask((ConnectionId::SERVER, Subject::Object(id)), (number, operation), None);
-            if is_awaited {
-                cx.gateway.hasten(ConnectionId::SERVER, id);
-            }
-        }
+        self.shared.dealer.send_on(cx, |id| self.table.get(id).is_some());
     }
 
     /// A change of this client waits for a region that has stopped.
@@ -214,7 +202,7 @@ impl<O: Outlet> Sessions<O> {
 
     /// Between steps: sends on whatever has waited only for a region's answer.
     pub fn follow_up(&mut self, cx: &mut Context) {
-        for &id in &self.scanning {
+        for &id in &self.busy {
             if let Some((session, line)) = self.table.get_mut(id).and_then(Connection::session_mut)
             {
                 session.follow_up(&mut line.notice, cx, &mut self.shared);
@@ -236,11 +224,11 @@ impl<O: Outlet> Sessions<O> {
                 session.attend(line, cx, shared)
             });
         }
-        self.scanning.retain(|&id| {
+        self.busy.retain(|&id| {
             self.table.get_mut(id).and_then(Connection::session_mut).is_some_and(
                 |(session, line)| {
-                    session.tend_scans(line, cx, &mut self.shared);
-                    session.is_scanning()
+                    session.tend(line, cx, &mut self.shared);
+                    session.is_busy()
                 },
             )
         });
@@ -304,10 +292,11 @@ impl<O: Outlet> Sessions<O> {
         gateway: &Gateway,
         overload: OverloadLevel,
     ) -> bool {
-        let is_full = gateway.waiting() >= limits::MAX_WAITING_REQUESTS
+        let dealer = &self.shared.dealer;
+        let is_full = gateway.waiting() + dealer.waiting() >= limits::MAX_WAITING_REQUESTS
             || (overload >= OverloadLevel::PushingBack && Self::has_backlog(gateway));
         let has_room = (!is_full && self.shared.spare_intake > 0)
-            || gateway.waiting_for(id) < limits::LIGHT_WRITER_REQUESTS;
+            || gateway.waiting_for(id) + dealer.waiting_for(id) < limits::LIGHT_WRITER_REQUESTS;
         let accounts = &self.shared.accounts;
         let session = || self.table.get(id).and_then(Connection::session);
         let is_ahead = accounts.is_anyone_ahead(now)

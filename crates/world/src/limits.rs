@@ -17,6 +17,8 @@ pub const CHANGES_PER_STEP: usize = 16_384;
 pub const MAX_STEPS_OF_INTAKE: usize = 3;
 /// A writer with fewer than this waiting is never pushed back.
 pub const LIGHT_WRITER_REQUESTS: usize = 64;
+/// One server begins no more deals of heavy writers while so many parts are between their pledge and their end.
+pub const DEAL_PARTS_AT_ONCE: usize = 2048;
 /// So many requests waiting for running regions are an overload. Merged moves count as one.
 pub const BACKLOG_REQUESTS: usize = 1 << 17;
 /// With so many, heavy writers are not read at all.

@@ -14,6 +14,7 @@ mod drains;
 mod failover;
 mod former_children;
 mod forwarders;
+mod gate;
 mod handoff;
 mod healing;
 mod journey;

@@ -22,7 +22,7 @@ use self::copies::Copies;
 
 /// The limit on a connection's reads bounds it.
 #[derive(Default)]
-pub(crate) struct Rulings {
+pub(super) struct Rulings {
     /// Parcels that wait until every region has been told, oldest first.
     unannounced: Vec<Asked>,
     /// The regions that have been told.
@@ -37,7 +37,7 @@ pub(crate) struct Rulings {
 }
 
 /// A client's request.
-pub(crate) struct Asked {
+pub(super) struct Asked {
     pub request: u64,
     pub ruling: Ruling,
     pub unless_ruled_after: Option<Stamp>,
