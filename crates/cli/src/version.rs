@@ -6,7 +6,7 @@ use meridian_server::{FOLDER_FORMAT, LINK_FORMAT, OLDEST_FOLDER_FORMAT};
 
 /// The formats of the data folder and the links that go with each of the directory's, from 6 on.
 /// Never change a row that has been released.
-const BY_DIRECTORY_FORMAT: &[(u32, u32)] = &[(11, 20), (12, 21), (13, 22)];
+const BY_DIRECTORY_FORMAT: &[(u32, u32)] = &[(11, 20), (12, 21), (13, 22), (14, 23)];
 
 const _: () = assert!(
     matches!(

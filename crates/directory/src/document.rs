@@ -8,7 +8,7 @@ use crate::Error;
 
 /// Rises with any change that an older release would misread. A server waits for its cluster by this
 /// number (`upgrade.rs`), so it must also rise whenever the data folder's or the links' format does.
-pub(crate) const FORMAT: Format = Format(8);
+pub(crate) const FORMAT: Format = Format(9);
 /// That of the embedded store's own file and requests, which hold other documents as plain text. It
 /// stays behind, so that a server of a newer release can ask the store whether it is accepted.
 pub(crate) const STORE_FORMAT: Format = Format(4);
