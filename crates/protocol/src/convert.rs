@@ -209,7 +209,8 @@ impl TryFrom<wire::Change> for Change {
                 area: change.area.map(Into::into),
                 ..change.patch_with_rules(change.patch_of_rights()?)
             }
-            .boxed(),
+            .boxed()
+            .or_else(|| change.rules.as_ref().map(|_| Box::default())),
         };
         let whole = |patch: Patch, edit: fn(_, _) -> Edit| {
             let place = match (patch.place, parent.flatten(), attachment.offset) {

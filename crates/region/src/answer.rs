@@ -77,6 +77,8 @@ pub struct Dossier {
     pub revoked: Layers,
     /// The layer that it is pinned to, if it is an avatar.
     pub pin: Option<Layer>,
+    /// Whether the session that asks is logged in as it.
+    pub is_readers_avatar: bool,
     /// If there is no object, what is saved for an avatar with that id.
     pub saved: Vec<SavedRule>,
 }

@@ -7,8 +7,8 @@
 use std::ops::{Index, IndexMut};
 
 use meridian_world::{
-    Area, CutId, CutPage, Land, Layer, Layers, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, ObjectId, Place,
-    Pose, RegionId, Stamp, Transform, Version,
+    Account, Area, CutId, CutPage, Land, Layer, Layers, MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS,
+    ObjectId, Place, Pose, RegionId, Stamp, Transform, Version,
 };
 use serde::Deserialize;
 use smallvec::SmallVec;
@@ -296,14 +296,19 @@ impl Forest {
         if goes_back { own } else { self.group_layer(id) }
     }
 
-    /// Whether the object must come off its parent as control of it passes to `holder`, or to nobody.
+    /// Whether the object must come off its parent as control of it passes to `holder`, or to nobody, under this `owner`.
     /// Otherwise the player that hung it there, or that wears it, would go on moving it.
-    pub fn comes_off_for(&self, id: ObjectId, holder: Option<ObjectId>) -> bool {
+    pub fn comes_off_for(
+        &self,
+        id: ObjectId,
+        holder: Option<ObjectId>,
+        owner: &Option<Account>,
+    ) -> bool {
         let record = &self[id];
         let is_worn_by_another = |it| self[it].is_avatar() && holder.is_some_and(|new| new != it);
         record.control().holder != holder
             && (record.is_hung_by_player() || record.parent().is_some_and(is_worn_by_another))
-            && (holder.is_some() || !rights::would_tell_its_owner(id, self))
+            && (holder.is_some() || !rights::would_tell_its_owner(id, owner, self))
     }
 }
 
@@ -494,6 +499,13 @@ impl Forest {
     /// Being put back from a parcel would be such a teleport for riders.
     pub fn let_off_capped_riders(&mut self, id: ObjectId, ground: Ground) {
         for rider in self.lowest_first(id, |it| self.is_a_capped_rider(it, ground)) {
+            self.let_off(rider, ground);
+        }
+    }
+
+    /// Being put back to another layer would hide them or reveal them.
+    pub fn let_off_riders(&mut self, id: ObjectId, ground: Ground) {
+        for rider in self.lowest_first(id, |it| it.record.is_avatar()) {
             self.let_off(rider, ground);
         }
     }

@@ -4,16 +4,19 @@
 //! would leave those things there. So an object that a player drives, or that anyone has put in a player's hand, has a
 //! [`Passage`]. If it is left on a parcel that is closed to that player, it is put back with all that hangs from it.
 //!
+//! It may have come to another layer meanwhile, where that place has a parcel of its own. Then it goes back to its layer too.
+//!
 //! A part has a share in that passage. But one that a service has slowed or sold since has a passage of its own. If the
 //! thing is put back, such a part comes off first.
 
-use meridian_world::{Account, Land, ObjectId, Place, Pose, Rotation, Transform};
+use meridian_world::{Account, Land, Layer, ObjectId, Place, Pose, Rotation, Transform};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     absence,
     forest::Forest,
     permit::Site,
+    record::Record,
     record_notes::Sweep,
     trespass::{Ground, is_known_to_be_clear, trespasses},
 };
@@ -23,10 +26,18 @@ use crate::{
 pub(crate) struct Passage {
     account: Option<Account>,
     avatar: Option<ObjectId>,
-    origin: Spot,
+    origin: Origin,
 }
 
-/// Where in the world a player found an object, or last had it clear of others' parcels.
+/// Where a player found an object, or last had it clear of others' parcels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    spot: Spot,
+    /// The layer that it was on there. It is absent if a service has chosen the object's layer since.
+    layer: Option<Layer>,
+}
+
+/// How an object stands in the world.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Spot {
     place: Place,
@@ -36,18 +47,37 @@ pub(crate) struct Spot {
 }
 
 impl Passage {
-    pub fn new(account: Option<&Account>, avatar: Option<ObjectId>, origin: Spot) -> Box<Self> {
+    pub fn new(account: Option<&Account>, avatar: Option<ObjectId>, origin: Origin) -> Box<Self> {
         Box::new(Self { account: account.cloned(), avatar, origin })
     }
 
     /// The same, but the object will go back facing this way.
     pub fn facing(mut self: Box<Self>, rotation: Rotation) -> Box<Self> {
-        self.origin.rotation = rotation;
+        self.origin.spot.rotation = rotation;
         self
     }
 
+    /// The same, but the object will stay on whichever layer it then is.
+    pub fn keeping_layer(mut self: Box<Self>) -> Box<Self> {
+        self.origin.layer = None;
+        self
+    }
+
+    /// The layer that the object goes back to, if its origin is not known to be clear on its present one.
+    pub fn layer(&self) -> Option<Layer> {
+        self.origin.layer
+    }
+
+    /// Whether going back may take this object to another layer, as its player could.
+    fn may_relayer(&self, record: &Record) -> bool {
+        let is_players = record.parent().is_none()
+            || record.is_hung_by_player()
+            || self.account.is_some() && record.rules().owner == self.account;
+        is_players && record.tenure().is_none() && !record.rules().reserved.layer
+    }
+
     /// The same, but the object goes back to `origin`.
-    pub fn begun_at(&self, origin: Spot) -> Box<Self> {
+    pub fn begun_at(&self, origin: Origin) -> Box<Self> {
         Box::new(Self { origin, ..self.clone() })
     }
 
@@ -74,7 +104,17 @@ impl Passage {
 
     /// Whether one that has come from another server is safe to work with on `land`.
     pub fn fits(&self, land: &Land) -> bool {
-        land.contains(self.origin.place)
+        land.contains(self.origin.spot.place) && self.origin.layer != Some(Layer::CAMERA)
+    }
+}
+
+impl Origin {
+    pub fn of(transform: &Transform, layer: Layer, ground: Ground) -> Self {
+        Self::at(Spot::of(transform, ground), layer)
+    }
+
+    fn at(spot: Spot, layer: Layer) -> Self {
+        Self { spot, layer: Some(layer).filter(|&it| it != Layer::CAMERA) }
     }
 }
 
@@ -122,7 +162,19 @@ fn end(root: ObjectId, forest: &mut Forest, site: Site) -> Option<()> {
     let (passage, ground) = (forest[root].links_mut().passage.take()?, site.ground());
     let at = forest.transform(root).filter(|it| !passage.may_end(root, it, forest, site))?;
     let is_locked = |id, forest: &Forest| forest[id].rules().reserved.place;
-    if Spot::of(&at, ground) == passage.origin
+    let (origin, present) = (passage.origin.spot, forest[root].layer());
+    let layer = passage.origin.layer.filter(|&it| {
+        it != present
+            && passage.may_relayer(&forest[root])
+            && !is_known_to_be_clear(
+                root,
+                &origin.transform(),
+                passage.account.as_ref(),
+                forest,
+                site,
+            )
+    });
+    if Spot::of(&at, ground) == origin && layer.is_none()
         || passage.has_delivered(root, forest, site)
         || is_locked(root, forest)
     {
@@ -133,15 +185,18 @@ fn end(root: ObjectId, forest: &mut Forest, site: Site) -> Option<()> {
         if forest.root_of(part).id == root
             && (forest[part].passage().is_some()
                 || is_locked(part, forest)
+                || layer.is_some() && !passage.may_relayer(&forest[part])
                 || passage.has_delivered(part, forest, site))
         {
             forest.let_off(part, ground);
         }
     }
+    if layer.is_some() {
+        forest.let_off_riders(root, ground);
+    }
     forest.let_off_capped_riders(root, ground);
-    forest.let_off_before_shift(root, &passage.origin.transform(), ground);
-    let record = &mut forest[root];
-    record.put_down(passage.origin.place, passage.origin.rotation, record.layer());
+    forest.let_off_before_shift(root, &origin.transform(), ground);
+    forest[root].put_down(origin.place, origin.rotation, layer.unwrap_or(present));
     Some(())
 }
 
@@ -159,7 +214,7 @@ pub(crate) fn begin_missing(forest: &mut Forest, site: Site) {
     let lacking = held.filter(|&(_, id)| !forest[id].is_avatar() && forest[id].passage().is_none());
     for (hand, id) in Vec::from_iter(lacking) {
         let account = forest[hand].saved.account().or(forest[id].rules().owner.as_ref());
-        let origin = forest.last_clear_spot(id, site);
+        let origin = forest.last_clear_origin(id, site);
         forest[id].links_mut().passage = origin.map(|it| Passage::new(account, Some(hand), it));
     }
 }
@@ -169,9 +224,14 @@ impl Forest {
     pub fn passage_of(&self, id: ObjectId, ground: Ground) -> Option<Box<Passage>> {
         let mut passage = Box::new(self[self.passage_bearer(id)?].passage()?.clone());
         if self[id].passage().is_none() {
-            passage.origin = Spot::of(&self.transform_if_put_back(id)?, ground);
+            passage.origin.spot = Spot::of(&self.transform_if_put_back(id)?, ground);
         }
-        Some(passage)
+        let mut things = self.upward(id).take_while(|it| !it.record.is_avatar());
+        Some(if things.all(|it| passage.may_relayer(it.record)) {
+            passage
+        } else {
+            passage.keeping_layer()
+        })
     }
 
     /// The object, or else its nearest ancestor short of any avatar, that has a passage of its own.
@@ -185,22 +245,34 @@ impl Forest {
         self.transform(id).map(|at| Spot::of(&at, ground))
     }
 
+    /// The same, as a place to go back to.
+    pub fn origin_here(&self, id: ObjectId, ground: Ground) -> Option<Origin> {
+        Some(Origin::at(self.spot(id, ground)?, self.group_layer(id)))
+    }
+
     /// Where the object would go back to, or else where it is.
-    pub fn last_clear_spot(&self, id: ObjectId, site: Site) -> Option<Spot> {
+    pub fn last_clear_origin(&self, id: ObjectId, site: Site) -> Option<Origin> {
         // A long drive can end beyond the parcels that its region knew, and then leaves the passage as it was.
         let is_outdated = |it: &Passage| {
-            self[id].parent().is_none() && is_known_to_be_clear(id, it.account.as_ref(), self, site)
+            let at = self.transform(id).filter(|_| self[id].parent().is_none());
+            at.is_some_and(|at| is_known_to_be_clear(id, &at, it.account.as_ref(), self, site))
         };
         let passage = self.passage_of(id, site.ground()).filter(|it| !is_outdated(it));
         passage.map(|it| it.origin).or_else(|| {
             let rotation = self.world_pose(id, site.land)?.rotation;
-            Some(Spot { rotation, ..self.spot(id, site.ground())? })
+            Some(Origin::at(
+                Spot { rotation, ..self.spot(id, site.ground())? },
+                self.group_layer(id),
+            ))
         })
     }
 
     /// Whether the object is just where its own passage would take it back to.
     pub fn is_at_its_origin(&self, id: ObjectId, ground: Ground) -> bool {
-        self[id].passage().is_some_and(|it| self.spot(id, ground) == Some(it.origin))
+        self[id].passage().is_some_and(|Passage { origin, .. }| {
+            self.spot(id, ground) == Some(origin.spot)
+                && origin.layer.is_none_or(|it| it == self.group_layer(id))
+        })
     }
 
     /// Gives any new passage to the thing that `id` is a part of. The object's own ends, unless it is still a part
@@ -255,7 +327,7 @@ impl Forest {
         let record = &self[id];
         let pose = record.pose().filter(|_| !record.is_avatar())?;
         Some(match record.passage() {
-            Some(passage) => passage.origin.transform(),
+            Some(passage) => passage.origin.spot.transform(),
             None => self.transform_if_put_back(record.parent_here()?)?.of_child(&pose),
         })
     }

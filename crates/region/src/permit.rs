@@ -9,7 +9,7 @@ use crate::{
     expiry::{Silence, Uptime},
     forest::Forest,
     gait::{self, Limit},
-    pins,
+    holder_check, pins,
     plan::{self, Plan, State},
     pledge,
     record::{Body, Links, Login, Record},
@@ -162,6 +162,7 @@ impl<'a> Permit<'a> {
             }
         }
         let (id, record) = (attempt.id(), &mut forest[attempt.id()]);
+        holder_check::note_use(attempt, record, site.stamp);
         record.is_unused &= matches!(plan, Plan::Private(_));
         match plan {
             Plan::Emit => record.version,
@@ -231,7 +232,8 @@ fn swings_nothing(root: &Record) -> bool {
 
 #[inline]
 fn put(record: &mut Record, state: State, attempt: Attempt, now: Uptime) {
-    let State { version, pose, data, saved, .. } = state;
+    let State { version, pose, data, saved, is_kept_on, .. } = state;
+    let was_held = record.tenure().is_some();
     record.version = version;
     if let Some(saved) = saved {
         record.saved = saved;
@@ -254,9 +256,11 @@ fn put(record: &mut Record, state: State, attempt: Attempt, now: Uptime) {
             *body = Some(Body { pose, data: data.unwrap_or_default(), login });
         }
     }
-    let is_held = record.tenure().is_some();
+    let is_held = was_held || record.tenure().is_some();
     if attempt.edit().parent().is_some() {
         record.links_mut().is_hung_by_player = attempt.player().is_some();
+    } else if is_kept_on {
+        record.links_mut().is_hung_by_player = false;
     } else if let Some(links) = &mut record.links
         && attempt.edit().extras_patch().is_some_and(|it| it.rules.owner.is_some())
     {

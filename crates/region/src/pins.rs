@@ -2,9 +2,23 @@
 //!
 //! A player is held to more: see [locks](crate::locks).
 
-use meridian_world::{Layer, ObjectId, Refusal};
+use meridian_world::{Edit, Layer, ObjectId, Refusal};
 
-use crate::{forest::Forest, plan::State, request::Attempt};
+use crate::{Player, forest::Forest, plan::State, request::Attempt};
+
+/// The pin that decides on which layer a creation or a login appears.
+pub(crate) fn at_birth(attempt: Attempt, forest: &Forest) -> Option<Layer> {
+    match attempt.edit() {
+        Edit::Create(..) => of_player(attempt.player()?, forest),
+        Edit::Login(..) => forest[attempt.id()].saved.pin(),
+        _ => None,
+    }
+}
+
+/// The layer that a player is pinned to, as far as this region knows.
+pub(crate) fn of_player(player: &Player, forest: &Forest) -> Option<Layer> {
+    player.avatar.and_then(|it| forest.get(it)).map_or(player.pin, |it| it.saved.pin())
+}
 
 /// Refuses a service's change that would make a pinned avatar itself public. A pinned rider of the object is left
 /// behind instead, since any player may board, and that must not keep a service from its own vehicle.

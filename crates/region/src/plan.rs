@@ -1,8 +1,8 @@
 //! What a change would do, worked out in full before anything is altered.
 
 use meridian_world::{
-    Control, Data, Edit, Land, Layer, ObjectId, Patch, Pose, Properties, Refusal, SavedAvatar,
-    Stamp, Version,
+    Control, ControlChange, Data, Edit, Land, Layer, ObjectId, Patch, Pose, Properties, Refusal,
+    SavedAvatar, Stamp, Version,
 };
 
 use crate::{
@@ -10,6 +10,7 @@ use crate::{
     inheritance::{Inheritance, pinned_place},
     passage::Passage,
     permit::Site,
+    pins,
     placement::Placement,
     record::{Body, Record},
     request::Attempt,
@@ -45,6 +46,8 @@ pub(crate) struct State {
     /// What comes off the object first, since it would stand in the way of the change: other players' avatars,
     /// and parts that would be shifted onto a parcel. One may be named several times.
     pub left_behind: Vec<ObjectId>,
+    /// A lock keeps it on its parent, though whoever hung it there has lost the right to.
+    pub is_kept_on: bool,
 }
 
 impl Plan {
@@ -63,12 +66,12 @@ impl Plan {
             saved = Some(saved.as_ref().unwrap_or(&record.saved).with_private(private)?);
         }
         let (pose, data) = match (edit, &record.body) {
-            (Edit::Update(patch), body) if patch.is_private() => {
+            (Edit::Update(patch), body) if patch.is_private() || attempt.sets_nothing() => {
                 let is_for_avatar = patch.extras.as_ref().is_some_and(|it| it.rules.is_for_avatar);
                 if is_for_avatar && body.is_some() && !record.is_avatar() {
                     return Err(Refusal::WrongKind);
                 }
-                return Ok(Self::Private(saved.expect("it names private properties")));
+                return Ok(Self::Private(saved.unwrap_or_else(|| record.saved.clone())));
             }
             (Edit::Emit(_), _) => return Ok(Self::Emit),
             (&Edit::DeleteInArea(area), _) if !forest.stands_in(attempt.id(), area) => {
@@ -95,7 +98,7 @@ impl Plan {
                 let mut data =
                     (edit.sets_data() || attempt.displaces(record)).then(|| body.data.clone());
                 data.iter_mut().for_each(|data| withdraw_earlier_pin(edit, record, data));
-                data.iter_mut().try_for_each(|data| patch.apply_to_data(data))?;
+                data.iter_mut().try_for_each(|data| apply_patch(patch, edit, data))?;
                 if body.login.is_some_and(|it| !it.is_player) {
                     let inheritance = Inheritance::of(record, None)
                         .following(patch, record.saved.next_date(stamp))?;
@@ -106,7 +109,7 @@ impl Plan {
             }
             (Edit::Create(pose, data) | Edit::Login(pose, data), _) => {
                 saved = Some(saved_after_birth(attempt, forest, land)?);
-                (*pose, Some(first_data(attempt, data, record)))
+                (*pose, Some(first_data(attempt, data, forest)))
             }
         };
         let version = version_after(record, attempt);
@@ -120,10 +123,21 @@ impl Plan {
             passage,
             own_passage: None,
             left_behind: Vec::new(),
+            is_kept_on: false,
         };
         state.complete(attempt, record, forest, land)?;
         Ok(Self::Put(state))
     }
+}
+
+/// A pin names its layer for the avatar too, but a camera stays a camera.
+fn apply_patch(patch: &Patch, edit: &Edit, data: &mut Data) -> Result<(), Refusal> {
+    if edit.pin().is_none() || data.extras().layer != Layer::CAMERA {
+        return patch.apply_to_data(data);
+    }
+    let mut patch = patch.clone();
+    patch.extras.iter_mut().for_each(|it| it.layer = None);
+    patch.apply_to_data(data)
 }
 
 fn withdraw_earlier_pin(edit: &Edit, record: &Record, data: &mut Data) {
@@ -153,14 +167,14 @@ fn inheritance_after(
 }
 
 /// The `data` of a creation or a login, as its object is to have it.
-fn first_data(attempt: Attempt, data: &Data, record: &Record) -> Data {
-    let mut data = data.clone();
+fn first_data(attempt: Attempt, data: &Data, forest: &Forest) -> Data {
+    let (mut data, record) = (data.clone(), &forest[attempt.id()]);
     data.edit_extras(|extras| {
         extras.is_avatar = matches!(attempt.edit(), Edit::Login(..));
-        // A service may name another private layer.
-        if extras.layer == Layer::PUBLIC || attempt.player().is_some() && extras.layer.is_private()
-        {
-            extras.layer = record.saved.pin().unwrap_or(extras.layer);
+        // A service's login may name another private layer, and so may a player's creation.
+        let is_players_login = extras.is_avatar && attempt.player().is_some();
+        if extras.layer == Layer::PUBLIC || is_players_login && extras.layer.is_private() {
+            extras.layer = pins::at_birth(attempt, forest).unwrap_or(extras.layer);
         }
         extras.settings.layers = record.saved.spare(&extras.settings.layers);
         extras.rules.edit(|rules| rules.private = Properties::NONE);
@@ -196,7 +210,7 @@ impl State {
         land: &Land,
     ) -> Result<(), Refusal> {
         let (edit, version) = (attempt.edit(), self.version);
-        if let Some((data, change)) = self.data.as_mut().zip(edit.control()) {
+        if let Some((data, change)) = self.data.as_mut().zip(change_of_control(edit, record)) {
             let control = change.applied_to(data.extras().control, version);
             data.edit_extras(|extras| extras.control = control);
         }
@@ -232,8 +246,14 @@ impl State {
         let mut placement = Placement::of(&attempt.submission.change, forest, land)?;
         self.left_behind = placement.check(id, forest, attempt.player())?;
         let Control { holder, .. } = data.extras().control;
-        if edit.attachment().parent.is_none() && forest.comes_off_for(id, holder) {
-            placement = placement.detached(forest, land);
+        if edit.attachment().parent.is_none()
+            && forest.comes_off_for(id, holder, &data.extras().rules.owner)
+        {
+            // No player may change the parent of a thing whose place is locked.
+            self.is_kept_on = attempt.player().is_some() && forest[id].rules().reserved.place;
+            if !self.is_kept_on {
+                placement = placement.detached(forest, land);
+            }
         }
         let Placement { parent, place, rotation } = placement;
         if parent != data.parent() {
@@ -264,6 +284,15 @@ impl State {
             data.edit_extras(|extras| extras.layer = seen);
         }
     }
+}
+
+/// What an edit does to control. A change of owner ends the holder's term, unless it names control itself.
+#[inline]
+fn change_of_control(edit: &Edit, record: &Record) -> Option<ControlChange> {
+    edit.control().or_else(|| {
+        let owner = edit.extras_patch()?.rules.owner.as_ref()?;
+        record.tenure().filter(|_| *owner != record.rules().owner).map(ControlChange::Release)
+    })
 }
 
 /// The version that a change gives. Each move that it stands for has a version too, which nobody will

@@ -1,8 +1,8 @@
 //! Holding a service's changes to their [provisos](Proviso).
 
 use meridian_world::{
-    Access, Edit, ExtrasPatch, Layer, Likeness, Movement, Object, ObjectId, Patch, Provenance,
-    Proviso, Refusal, Reserved, SavedAvatar, Stamp, Version,
+    Access, Edit, ExtrasPatch, Likeness, Movement, Object, ObjectId, Patch, Provenance, Proviso,
+    Refusal, Reserved, SavedAvatar, Stamp, Version,
 };
 
 use crate::{
@@ -28,12 +28,6 @@ pub(crate) fn check(
         (Proviso::Expected(expected), _) => {
             plan::admits(record, attempt)?;
             return record.meets(expected).then_some(()).ok_or(Refusal::WrongValue);
-        }
-        (Proviso::Hidden, edit) => {
-            plan::admits(record, attempt)?;
-            let parent = edit.parent().filter(|&it| forest.has(it));
-            let is_public = parent.is_some_and(|it| forest.group_layer(it) == Layer::PUBLIC);
-            return if is_public { Err(Refusal::Reserved) } else { Ok(()) };
         }
         (&Proviso::Ungranted(read_at), edit) if let Some(layer) = edit.pin() => {
             record.saved.pin().is_none()

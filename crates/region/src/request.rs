@@ -1,8 +1,8 @@
 //! What a writer asks of a region.
 
 use meridian_world::{
-    Account, Change, CutRequest, Edit, Land, Layers, ObjectId, Patch, Proviso, Refusal, RegionId,
-    Ruling, Stamp, Threshold,
+    Account, Change, CutRequest, Edit, Land, Layer, Layers, ObjectId, Patch, Proviso, Refusal,
+    RegionId, Ruling, Stamp, Threshold,
 };
 use serde::{Deserialize, Serialize};
 
@@ -306,6 +306,8 @@ pub struct Player {
     pub account: Option<Account>,
     /// The world's threshold, if the change is a boarding. The region judges by it what no view was asked about.
     pub threshold: Option<Threshold>,
+    /// The layer that it was pinned to, if the change is a creation. A region that has the avatar's record goes by that instead.
+    pub pin: Option<Layer>,
 }
 
 impl Player {
@@ -352,6 +354,13 @@ impl<'a> Attempt<'a> {
     #[inline]
     pub fn player(self) -> Option<&'a Player> {
         self.player
+    }
+
+    /// Whether it is a service's update of nothing but an empty list of private properties.
+    #[inline]
+    pub fn sets_nothing(self) -> bool {
+        let Submission { change, as_avatar, .. } = self.submission;
+        change.is_an_empty_list() && self.player.is_none() && !as_avatar && !self.is_an_imports()
     }
 
     pub fn is_an_imports(self) -> bool {

@@ -18,10 +18,11 @@ use std::borrow::Cow;
 use meridian_world::{Account, ControlChange, Edit, Layer, Layers, ObjectId, Refusal, Viewpoint};
 
 use crate::{
-    Player,
+    Player, WriterId,
     forest::{Forest, Member},
     locks,
     permit::Site,
+    pins,
     plan::State,
     record::Record,
     request::Attempt,
@@ -37,7 +38,7 @@ pub(crate) fn is_stranger(attempt: Attempt, forest: &Forest) -> bool {
     player.is_some_and(|player| match forest.get(id) {
         Some(record) => {
             !player.owns(id, record)
-                || is_part_of_anothers(player, id, forest)
+                || is_part_of_anothers((player, Some(attempt.writer)), id, forest)
                     && !(record.parent().is_none() && attempt.edit().is_deletion())
         }
         None => !player.has_id(id),
@@ -64,7 +65,11 @@ pub(crate) fn refusal_of_stranger(attempt: Attempt, forest: &Forest) -> Refusal 
 
 /// Whether an object hangs from a thing that another account owns, or from one that the player hung it on and has
 /// since lost. Nearly any change to it would show where that thing is.
-fn is_part_of_anothers(player: &Player, id: ObjectId, forest: &Forest) -> bool {
+fn is_part_of_anothers(
+    (player, session): (&Player, Option<WriterId>),
+    id: ObjectId,
+    forest: &Forest,
+) -> bool {
     let things = || forest.upward(id).take_while(|it| !it.record.is_avatar());
     let has_hung = |Member { id, record, .. }: Member| {
         let holder = record.control().holder;
@@ -74,11 +79,8 @@ fn is_part_of_anothers(player: &Player, id: ObjectId, forest: &Forest) -> bool {
     // A service that lends out a turret has chosen to, whoever owns the ship.
     let is_lent = || forest[id].tenure().is_some();
     let has_fallen = fell_from(id, forest).is_some_and(|it| Some(it) != player.account.as_ref());
-    let sees_it = || {
-        let avatar = player.avatar.and_then(|it| forest.get(it)?.body.as_ref());
-        let layers = avatar.map_or(&player.layers, |it| &it.data.extras().settings.layers);
-        layers.contains(forest[forest.whole_of(id)].layer())
-    };
+    let sees_it =
+        || layers_seen(player, session, forest).contains(forest[forest.whole_of(id)].layer());
     has_fallen && !is_lent() && !sees_it()
         || things().zip(things().skip(1)).any(|(child, parent)| {
             !player.owns(parent.id, parent.record)
@@ -111,18 +113,19 @@ pub(crate) fn hanging_holder(attempt: Attempt, record: &Record) -> Option<Box<Pl
     Some(Box::new(Player { avatar, objects, account: account.clone(), ..Player::default() }))
 }
 
-/// Whether a held object's owner has hung it on what is now another's. If it came off as that control ends, the owner
+/// Whether a held object's `owner` has hung it on what is now another's. If it came off as that control ends, the owner
 /// could read where it fell. So it stays on, as the owner's other parts do.
-pub(crate) fn would_tell_its_owner(id: ObjectId, forest: &Forest) -> bool {
+pub(crate) fn would_tell_its_owner(id: ObjectId, owner: &Option<Account>, forest: &Forest) -> bool {
     let record = &forest[id];
     let holder = record.links.as_ref().and_then(|it| it.hung_by_holder.as_deref());
-    let owner = holder.filter(|it| it.owns(id, record));
-    record.is_hung_by_player() && owner.is_some_and(|it| is_part_of_anothers(it, id, forest))
+    let owner = holder.filter(|it| it.owns_with(id, owner));
+    record.is_hung_by_player()
+        && owner.is_some_and(|it| is_part_of_anothers((it, None), id, forest))
 }
 
 /// Whether a player's deletion of an ancestor may take this object along.
 pub(crate) fn may_delete(player: &Player, id: ObjectId, record: &Record) -> bool {
-    player.owns(id, record) && record.tenure().is_none() && !record.rules().reserved.deletion
+    player.owns(id, record) && record.tenure().is_none() && !record.rules().reserved.has_locks()
 }
 
 /// Whether a player's change to `id` may send that object to another region while it hangs where it does.
@@ -142,6 +145,28 @@ pub(crate) fn may_send(player: &Player, id: ObjectId, forest: &Forest) -> bool {
 pub(crate) fn layers_of(attempt: Attempt, forest: &Forest, site: Site) -> Layers {
     let rights = attempt.player().map(|player| Rights { player, attempt, forest, site });
     rights.map(|it| it.layers().into_owned()).unwrap_or_default()
+}
+
+/// The private layers that a player may see in some `session`. Its avatar's record has the last word on that, unless
+/// another session has logged in as the avatar, perhaps with a better token. A pin holds whatever the token says.
+fn layers_seen<'a>(
+    player: &'a Player,
+    session: Option<WriterId>,
+    forest: &'a Forest,
+) -> Cow<'a, Layers> {
+    let pin = pins::of_player(player, forest);
+    let Some(avatar) = player.avatar.and_then(|it| forest.get(it)) else {
+        return match pin {
+            Some(pin) => Cow::Owned(player.layers.iter().chain([pin]).collect()),
+            None => Cow::Borrowed(&player.layers),
+        };
+    };
+    let Some(body) = &avatar.body else { return Cow::Owned(pin.into_iter().collect()) };
+    let saved = &body.data.extras().settings.layers;
+    if session.is_none_or(|session| body.login.is_some_and(|it| it.writer == session)) {
+        return Cow::Borrowed(saved);
+    }
+    Cow::Owned(saved.iter().filter(|&it| player.layers.contains(it)).chain(pin).collect())
 }
 
 /// Whether it is a claim of an object that the player's view didn't see, or that is hidden from it now.
@@ -172,23 +197,31 @@ impl Rights<'_> {
         if edit.layer().is_some_and(|layer| layer != Layer::CAMERA && !self.sees(layer)) {
             return Err(Refusal::Forbidden);
         }
-        let reserved = self.forest[self.attempt.id()].rules().reserved;
+        let rules = self.forest[self.attempt.id()].rules();
+        let reserved = rules.reserved;
         if matches!(edit, Edit::Update(patch) if reserved.is_named_by(patch))
-            || reserved.deletion && edit.is_deletion()
+            || reserved.has_locks() && edit.is_deletion()
         {
             return Err(Refusal::Reserved);
         }
-        let is_anothers = |id| is_part_of_anothers(self.player, id, self.forest);
+        let is_anothers =
+            |id| is_part_of_anothers((self.player, Some(self.attempt.writer)), id, self.forest);
         if matches!(edit.control(), Some(ControlChange::Use(_))) && is_anothers(self.attempt.id()) {
             return Err(Refusal::Forbidden);
         }
         if let (Some(ControlChange::Release(_)), Edit::Update(patch)) = (edit.control(), edit)
             && (edit.is_a_move() || patch.rotation.is_some())
-            && would_tell_its_owner(self.attempt.id(), self.forest)
+            && would_tell_its_owner(self.attempt.id(), &rules.owner, self.forest)
         {
             return Err(Refusal::Forbidden);
         }
         let Some(parent) = edit.parent() else { return Ok(()) };
+        if matches!(edit, Edit::Create(..))
+            && pins::at_birth(self.attempt, self.forest).is_some()
+            && self.forest.group_layer(parent) == Layer::PUBLIC
+        {
+            return Err(Refusal::Reserved);
+        }
         let owns = self.player.owns(parent, &self.forest[parent]);
         let is_own = owns && !is_anothers(parent);
         // The session has asked its view only about ids that the token lacks.
@@ -232,9 +265,6 @@ impl Rights<'_> {
             state.left_behind.extend(self.check_layer(layer)?);
         }
         let Self { player, attempt, forest, site } = *self;
-        if chooses_layer {
-            trespass::check_new_layer(player, attempt.id(), state, forest, site)?;
-        }
         trespass::check(player, attempt, state, forest, site)?;
         let charges = Toll { attempt, forest, site }.charge(state)?;
         if !state.left_behind.is_empty() {
@@ -261,36 +291,26 @@ impl Rights<'_> {
         layer == Layer::PUBLIC || self.layers().contains(layer)
     }
 
-    /// The private layers that the player may see. Its avatar's record has the last word on that, unless
-    /// another session has logged in as the avatar, perhaps with a better token.
+    /// The private layers that the player may see.
     fn layers(&self) -> Cow<'_, Layers> {
-        let avatar = self.player.avatar.and_then(|avatar| self.forest.get(avatar));
-        match (self.attempt.edit(), avatar) {
-            (Edit::Login(_, data), _) => {
+        match self.attempt.edit() {
+            Edit::Login(_, data) => {
                 let revocations = &self.forest[self.attempt.id()].saved;
                 Cow::Owned(revocations.spare(&data.extras().settings.layers))
             }
-            (_, None) => Cow::Borrowed(&self.player.layers),
-            (_, Some(avatar)) => {
-                let Some(body) = &avatar.body else {
-                    return Cow::Owned(avatar.saved.pin().into_iter().collect());
-                };
-                let saved = &body.data.extras().settings.layers;
-                let is_own = body.login.is_some_and(|it| it.writer == self.attempt.writer);
-                if is_own {
-                    Cow::Borrowed(saved)
-                } else {
-                    Cow::Owned(saved.iter().filter(|&it| self.player.layers.contains(it)).collect())
-                }
-            }
+            _ => layers_seen(self.player, Some(self.attempt.writer), self.forest),
         }
     }
 
     /// The guests that must be left behind, if the descendants that are `in_the_way` are all theirs.
+    /// A player must be able to log in whatever its avatar carries, so a login leaves any other behind itself.
     fn guests_for(&self, in_the_way: impl Fn(Member) -> bool) -> Result<Vec<ObjectId>, Refusal> {
         let members = self.forest.downward_with_guests(self.attempt.id(), self.attempt.player());
         let obstacles = members.skip(1).filter(|(it, _)| in_the_way(*it));
-        obstacles.map(|(_, guest)| guest.ok_or(Refusal::Forbidden)).collect()
+        let is_login = matches!(self.attempt.edit(), Edit::Login(..));
+        obstacles
+            .map(|(it, guest)| guest.or(is_login.then_some(it.id)).ok_or(Refusal::Forbidden))
+            .collect()
     }
 
     /// Checks that a live object, and all that hangs from it, may be seen on `layer` from now on.

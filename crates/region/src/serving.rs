@@ -158,6 +158,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
                     object: record.object_with_private(*id),
                     revoked: record.saved.layers().cloned().unwrap_or_default(),
                     pin: record.saved.pin(),
+                    is_readers_avatar: record.login().is_some_and(|it| it.writer == writer),
                     saved: record.saved_rules(*id).filter(|_| record.body.is_none()).collect(),
                 });
                 Answer::ReadWithRevocations(Box::new(dossier.unwrap_or_default()))
@@ -250,7 +251,8 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         let is_alone = is_judged_here
             && !attempt.displaces(record)
             && !record.concerns_group(edit)
-            && !self.may_reach_the_absent(attempt, record);
+            && !self.may_reach_the_absent(attempt, record)
+            || attempt.sets_nothing();
         let Some(outcome) = is_alone.then(|| self.commit.make_alone(attempt)).flatten() else {
             self.publish();
             let answer = attaching::serve(self.commit, attempt);
@@ -258,6 +260,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         };
         match (outcome, edit) {
             (Err(_), _) => {}
+            _ if attempt.sets_nothing() => {}
             (Ok(_), Edit::Emit(emission)) => self.emit(id, emission),
             (Ok(_), Edit::Update(patch)) if patch.is_private() => self.tell_of_private(id),
             (Ok(_), _) => {

@@ -14,7 +14,7 @@ use meridian_world::{
 use crate::{
     Player, absence,
     forest::Forest,
-    passage::{Passage, Spot, is_aboard},
+    passage::{Origin, Passage, is_aboard},
     permit::Site,
     placement::Placement,
     plan::{self, State},
@@ -61,9 +61,13 @@ impl<'a> Ground<'a> {
         let Some(site) = self.site.filter(is_shifted) else { return Vec::new() };
         let (place, rotation) = (at.place(self.land), at.rotation());
         let edge = Transform::of_root(&Pose { place, rotation, size_mm: 0 });
-        let layer = forest.group_layer(id);
-        let may_be_closed =
-            |area| !knows(site, area) || site.parcels.are_closed_to(None, area, layer);
+        // A rider may go back to its own layer as it comes off.
+        let layers =
+            [Some(forest.group_layer(id)), forest[id].is_avatar().then(|| forest[id].layer())];
+        let may_be_closed = |area| {
+            !knows(site, area)
+                || layers.into_iter().flatten().any(|it| site.parcels.are_closed_to(None, area, it))
+        };
         let lands_on_one =
             |&child: &ObjectId| any_part(child, &edge, &may_be_closed, forest, self.land);
         forest[id].children().iter().copied().filter(lands_on_one).collect()
@@ -120,16 +124,25 @@ pub(crate) fn check(
     if record.is_avatar()
         || matches!(attempt.edit(), Edit::Login(..))
         || !(site.parcels.are_in_use() || is_handled())
-        || (state.parent == record.parent() && record.pose().is_some_and(stays))
     {
         return Ok(());
     }
+    let (account, layer) = (player.account.as_ref(), layer_after(id, state, forest));
+    let is_in_place = state.parent == record.parent() && record.pose().is_some_and(stays);
+    if is_in_place && layer == forest.group_layer(id) {
+        return Ok(());
+    }
     let after = Placement { parent: state.parent, place, rotation }.transform(forest);
+    // What stood on a parcel before that was set may stay, on any layer.
+    let is_newly_closed =
+        |area| site.parcels.closed_to(account, area, layer).any(|it| it.only_layer.is_some());
+    if is_in_place && !any_of(&[], id, &after, &is_newly_closed, forest, site.land) {
+        return Ok(());
+    }
     let is_known = state.parent.is_some()
         || !site.parcels.are_in_use()
         || attempt.edit().place().is_none()
         || knows(site, reach(id, place, forest));
-    let (account, layer) = (player.account.as_ref(), layer_after(id, state, forest));
     let is_far_from_all = record.is_root()
         && !site.parcels.are_closed_to(account, reach(id, after.place(site.land), forest), layer);
     let mut is_clear = is_known
@@ -152,8 +165,8 @@ pub(crate) fn check(
             Some(parent) => new_origin(player, (id, state.pose), parent, forest, site)?,
             None => None,
         },
-        (true, true) => Some(Spot::of(&after, site.ground())),
-        (true, false) => Some(forest.last_clear_spot(id, site).ok_or(Refusal::OnParcel)?),
+        (true, true) => Some(Origin::of(&after, layer, site.ground())),
+        (true, false) => Some(forest.last_clear_origin(id, site).ok_or(Refusal::OnParcel)?),
     };
     // What is in a hand goes by that player, whoever has changed it.
     let mut above = state.parent.into_iter().flat_map(|parent| forest.upward(parent));
@@ -171,45 +184,6 @@ fn layer_after(id: ObjectId, state: &State, forest: &Forest) -> Layer {
     state.parent.map(|it| forest.group_layer(it)).filter(|&it| it != Layer::CAMERA).unwrap_or(own)
 }
 
-/// Refuses a change that brings things to another layer, where they stand on a parcel that only that layer has, or would
-/// be put back onto one. What is in a hand counts too, since it has never been clear on that layer.
-pub(crate) fn check_new_layer(
-    player: &Player,
-    id: ObjectId,
-    state: &State,
-    forest: &Forest,
-    site: Site,
-) -> Result<(), Refusal> {
-    if !site.parcels.are_in_use() || state.data.is_none() || forest[id].body.is_none() {
-        return Ok(());
-    }
-    let layer = layer_after(id, state, forest);
-    if layer == forest.group_layer(id) {
-        return Ok(());
-    }
-    let is_closed = |at: &Transform| {
-        let mut plots = site.parcels.closed_to(
-            player.account.as_ref(),
-            Area::under(at.place(site.land)),
-            layer,
-        );
-        plots.any(|it| it.only_layer.is_some())
-    };
-    let Pose { place, rotation, .. } = state.pose;
-    let mut next =
-        vec![(id, Placement { parent: state.parent, place, rotation }.transform(forest))];
-    while let Some((id, at)) = next.pop() {
-        if !forest[id].is_avatar()
-            && (is_closed(&at) || forest.transform_if_put_back(id).is_some_and(|it| is_closed(&it)))
-        {
-            return Err(Refusal::OnParcel);
-        }
-        let children = forest[id].children().iter().filter(|it| !state.left_behind.contains(it));
-        next.extend(children.filter_map(|&it| Some((it, at.of_child(&forest[it].pose()?)))));
-    }
-    Ok(())
-}
-
 /// A service may have seated the player's avatar on a guest.
 fn is_left_behind(player: &Player, state: &State, forest: &Forest) -> bool {
     let avatar = player.avatar.filter(|&it| forest.has(it));
@@ -223,7 +197,7 @@ fn new_origin(
     parent: ObjectId,
     forest: &Forest,
     site: Site,
-) -> Result<Option<Spot>, Refusal> {
+) -> Result<Option<Origin>, Refusal> {
     let (account, whole) = (player.account.as_ref(), forest.whole_of(parent));
     let changes_passage = || {
         let bearer = forest.passage_bearer(child);
@@ -235,15 +209,10 @@ fn new_origin(
         Some(_) if forest.has_movement_rule_under(child) && changes_passage() => false,
         Some(above) => {
             let there = above.of_child(&pose);
+            let passage = forest.passage_bearer(parent).and_then(|it| forest[it].passage());
+            let layer = passage.and_then(Passage::layer).unwrap_or(forest.group_layer(parent));
             knows(site, reach(child, there.place(site.land), forest))
-                && !trespasses_without(
-                    &[],
-                    (child, forest.group_layer(parent)),
-                    &there,
-                    account,
-                    forest,
-                    site,
-                )
+                && !trespasses_without(&[], (child, layer), &there, account, forest, site)
         }
         None => forest[whole].parent().is_none(),
     };
@@ -251,7 +220,7 @@ fn new_origin(
         return Ok(None);
     }
     let here = forest.transform(whole).filter(|it| !trespasses(whole, it, account, forest, site));
-    here.map(|it| Some(Spot::of(&it, site.ground()))).ok_or(Refusal::OnParcel)
+    here.map(|_| forest.origin_here(whole, site.ground())).ok_or(Refusal::OnParcel)
 }
 
 /// Gives a service's change its passage. What it puts in a player's hand is as if that player had picked it up, and
@@ -268,12 +237,16 @@ pub(crate) fn follow_service(attempt: Attempt, state: &mut State, forest: &Fores
         state.left_behind.extend(forest.unshiftable(id, site.ground()));
         state.left_behind.extend(shifted_in_its_fall(id, forest, site));
     }
+    if edit.layer().is_some() && state.parent.is_none() {
+        let passage = state.passage.take().unwrap_or_else(|| forest.passage_of(id, site.ground()));
+        state.passage = Some(passage.map(Passage::keeping_layer));
+    }
     follow_sale(attempt, state, forest, site);
     follow_slow_part(attempt, state, forest, site);
     let Some(hand) = state.parent.filter(|&it| is_placed && forest[it].is_avatar()) else { return };
     let Pose { place, rotation, .. } = state.pose;
     let after = Placement { parent: Some(hand), place, rotation }.transform(forest);
-    let here = Spot::of(&after, site.ground());
+    let here = Origin::of(&after, layer_after(id, state, forest), site.ground());
     let owner = state.data.as_ref().map_or(record.rules(), |it| &it.extras().rules).owner.as_ref();
     if !record.is_avatar()
         && !matches!(edit, Edit::Login(..))
@@ -289,7 +262,7 @@ pub(crate) fn follow_service(attempt: Attempt, state: &mut State, forest: &Fores
             forest,
             site,
         );
-        let earlier = forest.last_clear_spot(id, site).filter(|_| !is_clear);
+        let earlier = forest.last_clear_origin(id, site).filter(|_| !is_clear);
         state.passage = Some(Some(Passage::new(account, Some(hand), earlier.unwrap_or(here))));
     }
 }
@@ -299,8 +272,9 @@ fn follow_sale(attempt: Attempt, state: &mut State, forest: &Forest, site: Site)
     let (id, buyer) =
         (attempt.id(), attempt.edit().extras_patch()?.rules.owner.as_ref()?.as_ref()?);
     let passage = state.passage.clone().unwrap_or_else(|| forest.passage_of(id, site.ground()))?;
-    let here =
-        forest.spot(id, site.ground()).filter(|_| passage.delivers(id, buyer, forest, site))?;
+    let here = forest
+        .origin_here(id, site.ground())
+        .filter(|_| passage.delivers(id, buyer, forest, site))?;
     match state.parent.filter(|&it| !forest[it].is_avatar()) {
         Some(_) => state.own_passage = Some(passage.begun_at(here)),
         None => state.passage = Some(Some(passage.begun_at(here))),
@@ -330,32 +304,31 @@ fn follow_slow_part(
     if rule == old && !is_moved || rule == Movement::NONE && !has_slow_load() {
         return None;
     }
-    let at = forest.transform(whole)?;
+    let (at, layer) = (forest.transform(whole)?, forest.group_layer(whole));
     let is_slowed_here = forest.whole_of(id) == whole && rule != old && rule != Movement::NONE;
     if passage.may_end(whole, &at, forest, site) {
-        state.passage = Some(Some(passage.begun_at(Spot::of(&at, site.ground()))));
+        state.passage = Some(Some(passage.begun_at(Origin::of(&at, layer, site.ground()))));
     } else if is_moved || is_slowed_here {
         let Pose { place, rotation, .. } = state.pose;
         let after = Placement { parent: state.parent, place, rotation }.transform(forest);
         let is_brought_in = !is_slowed_here && !passage.may_end(id, &after, forest, site);
-        let earlier = forest.last_clear_spot(id, site).filter(|_| is_brought_in);
+        let earlier = forest.last_clear_origin(id, site).filter(|_| is_brought_in);
         state.own_passage =
-            Some(passage.begun_at(earlier.unwrap_or(Spot::of(&after, site.ground()))));
+            Some(passage.begun_at(earlier.unwrap_or(Origin::of(&after, layer, site.ground()))));
     }
     Some(())
 }
 
-/// Whether this region can tell that a root is on no parcel of others.
+/// Whether this region can tell that a root would be on no parcel of others `at` some place.
 pub(crate) fn is_known_to_be_clear(
     id: ObjectId,
+    at: &Transform,
     account: Option<&Account>,
     forest: &Forest,
     site: Site,
 ) -> bool {
-    forest.transform(id).is_some_and(|at| {
-        knows(site, reach(id, at.place(site.land), forest))
-            && !trespasses(id, &at, account, forest, site)
-    })
+    knows(site, reach(id, at.place(site.land), forest))
+        && !trespasses(id, at, account, forest, site)
 }
 
 fn shifted_in_its_fall(id: ObjectId, forest: &Forest, site: Site) -> Vec<ObjectId> {
@@ -384,10 +357,20 @@ fn trespasses_without(
     site: Site,
 ) -> bool {
     let is_closed = |area| site.parcels.are_closed_to(account, area, layer);
-    is_closed(Area::under(transform.place(site.land)))
-        || forest[id].children().iter().any(|&it| {
-            !gone.contains(&it) && any_part(it, transform, &is_closed, forest, site.land)
-        })
+    any_of(gone, id, transform, &is_closed, forest, site.land)
+}
+
+/// Whether `test` holds under an object that is `at` some place, or under any of its parts but for those that are `gone`.
+fn any_of(
+    gone: &[ObjectId],
+    id: ObjectId,
+    at: &Transform,
+    test: &impl Fn(Area) -> bool,
+    forest: &Forest,
+    land: &Land,
+) -> bool {
+    let mut children = forest[id].children().iter().filter(|it| !gone.contains(it));
+    test(Area::under(at.place(land))) || children.any(|&it| any_part(it, at, test, forest, land))
 }
 
 /// Whether `test` holds under a child, or under anything that it carries, with its parent `above`. Riders don't count.

@@ -11,10 +11,11 @@ mod tests;
 use std::collections::BTreeMap;
 
 use meridian_format13 as old;
-use meridian_world::ObjectId;
+use meridian_world::{Layer, ObjectId, Proviso};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
+    Asker, Player, Submission,
     absence::Absence,
     append,
     arrival::Duplicates,
@@ -23,7 +24,7 @@ use crate::{
     exchange::Exchange,
     forest::Forest,
     group::Group,
-    handoff::{Handoff, Note},
+    handoff::{Handoff, Note, Visit},
     outbox::Outbox,
     record::{Body, Links, Login, Record},
 };
@@ -83,7 +84,7 @@ fn handoff(old: old::handoff::Handoff) -> Handoff {
             Handoff::Group {
                 group: group(old),
                 departed,
-                visit: unchanged(&visit),
+                visit: visit.map(|it| Box::new(self::visit(*it))),
                 came_from,
                 is_summed,
             }
@@ -97,6 +98,38 @@ fn handoff(old: old::handoff::Handoff) -> Handoff {
         }
         old::handoff::Handoff::Note(note) => Handoff::Note(unchanged(&note)),
     }
+}
+
+fn visit(old: old::handoff::Visit) -> Visit {
+    let old::handoff::Visit { writer, submission, born, hops_left, replaced } = old;
+    unchanged(&(writer, self::submission(submission), born, hops_left, replaced))
+}
+
+/// A pinned player's creation had a proviso, and named the pin's layer as if the player had.
+fn submission(old: old::request::Submission) -> Submission {
+    let old::request::Submission {
+        change,
+        sequence,
+        retry_depth,
+        age_ms,
+        as_avatar,
+        veto,
+        lead,
+        asker,
+        mut proviso,
+    } = old;
+    let is_pinned = proviso.take_if(|it| **it == Proviso::Hidden).is_some();
+    let pin = change.edit.layer().filter(|_| is_pinned);
+    let asker = match asker {
+        old::request::Asker::Player(it) => Asker::Player(Box::new(Player { pin, ..player(*it) })),
+        other => unchanged(&other),
+    };
+    let lead = unchanged(&lead);
+    Submission { change, sequence, retry_depth, age_ms, as_avatar, veto, lead, asker, proviso }
+}
+
+fn player(old: old::request::Player) -> Player {
+    unchanged(&(old, None::<Layer>))
 }
 
 fn group(old::group::Group(old): old::group::Group) -> Group {
@@ -187,10 +220,11 @@ fn links(old: old::record::Links) -> Links {
         stay: unchanged(&stay),
         obstacle: unchanged(&obstacle),
         other_obstacles: unchanged(&other_obstacles),
-        passage: unchanged(&passage),
-        hung_by_holder: unchanged(&hung_by_holder),
+        passage: passage.map(|it| unchanged(&(it, None::<Layer>))),
+        hung_by_holder: hung_by_holder.map(|it| Box::new(player(*it))),
         fell_from,
         sold_at: unchanged(&sold_at),
+        last_use: None,
         cargo: Cargo::Unknown,
     }
 }

@@ -539,3 +539,23 @@ fn nor_does_its_player_send_it_home_by_moving_it_within_the_pack() {
     town.by(ADA, ADA, go(501)).and(town.by(ADA, ADA, Edit::Delete)).unwrap();
     assert_eq!((town.x_m(POLE), town.read(GEM).data.parent()), (499, Some(ObjectId(POLE))));
 }
+
+#[test]
+fn a_change_of_owner_ends_the_holders_term_unless_it_names_control() {
+    let town = &mut town_with_riders(&[]);
+    town.service(GEM, sell_to(Some("ada")));
+    town.service(GEM, lend_to(ADA));
+    town.as_holder(GEM, Patch::attach(ObjectId(ADA))).unwrap();
+    let holder = |town: &Town| town.read(GEM).data.extras().control.holder;
+    town.service(GEM, sell_to(Some("ada")));
+    assert_eq!(holder(town), Some(ObjectId(ADA)));
+
+    let term = town.read(GEM).data.extras().control.term;
+    let kept = ControlChange::Use(meridian_world::Tenure { avatar: ObjectId(ADA), term });
+    town.service(GEM, extras(|it| (it.rules.owner, it.control) = (Some(None), Some(kept))));
+    assert_eq!(holder(town), Some(ObjectId(ADA)));
+
+    town.service(GEM, sell_to(Some("bob")));
+    assert_eq!((holder(town), town.read(GEM).data.parent()), (None, None));
+    town.by(BOB, GEM, hang(BOB, 1)).unwrap();
+}

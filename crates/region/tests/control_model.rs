@@ -11,7 +11,7 @@ use std::{
 };
 
 use kit::*;
-use meridian_region::{Answer, Command, Entry, Operation, Region, Unheard};
+use meridian_region::{Answer, Command, Entry, Operation, Player, Region, Unheard};
 use meridian_world::{
     Access, Control, ControlChange, Data, Edit, ExtrasPatch, Layer, Object, ObjectId, Outcome,
     Patch, Refusal, RegionId, Stamp, Tenure, Version,
@@ -223,22 +223,66 @@ fn control_ends_at_the_first_sweep_after_its_holder_has_gone() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue W235")]
-fn control_does_not_end_once_its_holder_has_logged_in_again() {
-    let home = LAND.home_of(BOB);
-    let there = if home == B { A } else { B };
-    let mut regions = after([create_in(there), give(BOB, there)]);
+/// Bob holds the cup and is logged out. Its region hears that only after `meanwhile`. Returns whether he still holds it.
+fn holds_after_a_late_answer(
+    regions: &mut [Region],
+    meanwhile: impl FnOnce(&mut [Region]),
+) -> bool {
+    let there = regions.iter().position(|it| it.has_object(CUP).is_some()).unwrap();
     let mut last_hop = |(at, command): (RegionId, Command)| {
         commit(&mut regions[at.index()], &command).passed_on.pop().unwrap()
     };
-    let question = last_hop((there, absence_of(ADA)));
-    let (origin, answer) = last_hop(question);
-    assert_eq!(origin, there);
-    let login = change_to(BOB, 1, Edit::Login(pose_in(home), Data::default()), Default::default());
-    assert!(serve_now(&mut regions[home.index()], 6, login).outcome().unwrap().0.is_ok());
-    commit(&mut regions[there.index()], &answer);
-    assert_eq!(control_of(&(None, cup(&regions))).holder, Some(BOB), "known issue W235");
+    let question = last_hop((RegionId(there as u32), absence_of(ADA)));
+    let (_, answer) = last_hop(question);
+    catch_up(regions);
+    meanwhile(regions);
+    catch_up(regions);
+    commit(&mut regions[there], &answer);
+    control_of(&(None, cup(regions))).holder == Some(BOB)
+}
+
+/// Every packet carries its sender's clock.
+fn catch_up(regions: &mut [Region]) {
+    let now = regions.iter().map(Region::stamp).max().unwrap();
+    regions.iter_mut().for_each(|it| it.apply(&Entry::encode(now, &[]), &mut Unheard));
+}
+
+fn away_from_bob() -> RegionId {
+    if LAND.home_of(BOB) == B { A } else { B }
+}
+
+fn bob_uses_the_cup(regions: &mut [Region], sequence: u64) {
+    let term = control_of(&(None, cup(regions))).term;
+    let edit = with_control(ControlChange::Use(Tenure { avatar: BOB, term }), away_from_bob());
+    let Operation::Change(it) = change(sequence, edit) else { unreachable!() };
+    let it = it.by(Player { avatar: Some(BOB), ..Player::default() });
+    assert!(serve(regions, 7, Operation::Change(it)).outcome().unwrap().0.is_ok());
+}
+
+#[test]
+fn control_does_not_end_once_its_holder_has_logged_in_again_and_used_it() {
+    let (home, there) = (LAND.home_of(BOB), away_from_bob());
+    let regions = &mut after([create_in(there), give(BOB, there)]);
+    let to_bob = |regions: &mut [Region], sequence, edit| {
+        let change = change_to(BOB, sequence, edit, Default::default());
+        assert!(serve_now(&mut regions[home.index()], 6, change).outcome().unwrap().0.is_ok());
+    };
+    for stay in 1..=3 {
+        assert!(holds_after_a_late_answer(regions, |regions| {
+            to_bob(regions, 2 * stay, Edit::Login(pose_in(home), Data::default()));
+            bob_uses_the_cup(regions, stay);
+        }));
+        to_bob(regions, 2 * stay + 1, Edit::Delete);
+    }
+    assert!(!holds_after_a_late_answer(regions, |_| {}));
+}
+
+#[test]
+fn a_holder_that_stays_logged_out_does_not_keep_its_term_by_using_it() {
+    let regions = &mut after([create_in(away_from_bob()), give(BOB, away_from_bob())]);
+    let holds =
+        [1, 2].map(|it| holds_after_a_late_answer(regions, |all| bob_uses_the_cup(all, it)));
+    assert!(!holds[1]);
 }
 
 #[test]

@@ -507,6 +507,7 @@ impl Writers {
         let objects =
             Some((ObjectId(avatar), ObjectId(self.ids[if id < avatars[1] { 5 } else { 11 }])));
         let player = Player {
+            pin: None,
             account: None,
             avatar: Some(ObjectId(avatar)),
             objects,

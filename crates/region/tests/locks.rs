@@ -3,7 +3,9 @@
 mod kit;
 
 use kit::{stage::*, town::*};
-use meridian_world::{Edit, Extras, Layer, ObjectId, Patch, Refusal, Reserved, ViewSettings};
+use meridian_world::{
+    ControlChange, Edit, Extras, Layer, ObjectId, Patch, Refusal, Reserved, Tenure, ViewSettings,
+};
 
 const DELETION: Reserved = Reserved { deletion: true, ..Reserved::NONE };
 const PLACE: Reserved = Reserved { place: true, ..Reserved::NONE };
@@ -52,12 +54,12 @@ fn turn() -> Edit {
 }
 
 #[test]
-fn a_lock_binds_its_own_field_and_only_players_and_only_until_it_is_lifted() {
+fn a_lock_binds_its_own_field_and_deletion_and_only_players_and_only_until_it_is_lifted() {
     let kinds = [(DELETION, Edit::Delete), (PLACE, go(101)), (LAYER, put_on(CELLAR))];
     for (locks, _) in &kinds {
         for (needs, edit) in &kinds {
             let town = &mut town_with(*locks, None);
-            if locks == needs {
+            if locks == needs || edit.is_deletion() {
                 assert_refused(town, SWORD, [edit.clone()]);
                 town_with(*locks, None).service(SWORD, edit.clone());
                 town.service(SWORD, lock(Reserved::NONE));
@@ -166,4 +168,40 @@ fn nor_does_a_login_or_a_step_off_a_vehicle_reveal_it() {
         town.by(ADA, ADA, edit).unwrap();
         assert_eq!(town.read(ADA).data.extras().layer, CELLAR);
     }
+}
+
+#[test]
+fn a_thing_with_any_lock_is_put_down_when_a_player_deletes_its_parent_with_the_children() {
+    for locks in [DELETION, PLACE, LAYER] {
+        let town = &mut town_with(locks, Some(CART));
+        town.by(ADA, CART, Edit::DeleteWithChildren).unwrap();
+        assert_eq!(town.x_m(SWORD), 102);
+    }
+}
+
+#[test]
+fn a_holders_release_leaves_a_locked_thing_on_its_parent_and_no_longer_hers_to_hide() {
+    let town = &mut town_with(Reserved::NONE, None);
+    town.service(GEM, lend_to(ADA));
+    town.as_holder(GEM, Patch::attach(ObjectId(CART))).unwrap();
+    town.service(GEM, lock(PLACE));
+    let tenure = Tenure { avatar: ObjectId(ADA), term: town.read(GEM).data.extras().control.term };
+    town.by(ADA, GEM, extras(|it| it.control = Some(ControlChange::Release(tenure)))).unwrap();
+    assert_eq!(town.read(GEM).data.parent(), Some(ObjectId(CART)));
+    assert_eq!(town.by(ADA, CART, put_on(CELLAR)), Err(Refusal::Forbidden));
+}
+
+#[test]
+fn a_login_on_another_layer_leaves_behind_whatever_may_not_follow() {
+    let town = &mut town_with(LAYER, Some(ADA));
+    town.by(ADA, CART, hang(ADA, 1)).unwrap();
+    town.service(GEM, lend_to(ADA));
+    town.as_holder(GEM, Patch::attach(ObjectId(ADA))).unwrap();
+    town.by(ADA, ADA, login_seeing_the_cellar(CELLAR)).unwrap();
+    let state = |id| (town.read(id).data.parent(), town.read(id).data.extras().layer);
+    assert_eq!(
+        [SWORD, GEM, ADA].map(state),
+        [Layer::PUBLIC, Layer::PUBLIC, CELLAR].map(|it| (None, it))
+    );
+    assert_eq!(state(CART).0, Some(ObjectId(ADA)));
 }

@@ -3,8 +3,10 @@
 mod kit;
 
 use kit::town::*;
+use meridian_region::Player;
 use meridian_world::{
-    Access, Edit, Extras, Layer, Layers, MAX_LAYERS, ObjectId, Patch, Refusal, ViewSettings,
+    Access, Edit, Extras, Layer, Layers, MAX_LAYERS, ObjectId, Patch, Refusal, RegionId,
+    ViewSettings,
 };
 
 const HOME: Layer = Layer(7);
@@ -117,4 +119,43 @@ fn a_pin_is_seen_besides_all_the_layers_that_a_token_may_name() {
     assert_eq!(sees(town), layers.iter().chain([Layer(8)]).collect());
     town.service(ADA, access(Access::Pin(Layer::PUBLIC)));
     assert_eq!(sees(town), layers);
+}
+
+fn layer_of(town: &Town, id: u64) -> Layer {
+    town.read(id).data.extras().layer
+}
+
+#[test]
+fn a_creation_goes_by_the_pin_that_its_region_has_or_else_by_the_one_that_was_read() {
+    let id = |home| (ADA + 1..ADA + 20).find(|&it| WIDE.home_of(ObjectId(it)) == home).unwrap();
+    for pin in [Layer(8), Layer::PUBLIC] {
+        let town = &mut town_with_a_rider();
+        town.service(ADA, access(Access::Pin(pin)));
+        town.stage.player = Some(Player { pin: Some(HOME), ..town.player(ADA) });
+        let (near, far) = (id(RegionId(0)), id(RegionId(1)));
+        town.edit(near, create(100)).and(town.edit(far, create(100))).unwrap();
+        assert_eq!([near, far].map(|it| layer_of(town, it)), [pin, HOME]);
+    }
+}
+
+#[test]
+fn a_pinned_player_uses_its_layer_before_its_login_is_made() {
+    let town = &mut town_with_a_rider();
+    for id in [ADA + 1, ADA + 2] {
+        town.service(id, create(100));
+        town.service(id, put_on(HOME));
+    }
+    town.service(ADA, login(100));
+    town.by(ADA, ADA + 1, hang(ADA + 2, 1)).unwrap();
+}
+
+#[test]
+fn a_camera_is_pinned_and_let_go_and_stays_a_camera() {
+    let town = &mut town_with_a_rider();
+    town.by(ADA, ADA, login_with(Extras { layer: Layer::CAMERA, ..Extras::NONE })).unwrap();
+    for (pin, sees) in [(Layer(8), vec![Layer(8)]), (Layer::PUBLIC, Vec::new())] {
+        town.service(ADA, access(Access::Pin(pin)));
+        assert_eq!(town.read(ADA).data.extras().settings.layers, sees.into());
+        assert_eq!(layer_of(town, ADA), Layer::CAMERA);
+    }
 }

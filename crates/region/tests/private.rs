@@ -275,3 +275,16 @@ fn a_grant_with_a_condition_outranks_an_import_as_any_other_does() {
     );
     assert_eq!(town.serve(import), Err(Refusal::WrongVersion));
 }
+
+#[test]
+fn an_empty_list_of_private_properties_takes_no_version() {
+    let town = &mut Town::new();
+    town.by(ADA, ADA + 1, create(100)).and(town.by(ADA, ADA + 1, hang(ADA, 1))).unwrap();
+    let empty = || Edit::Update(Patch::of_private::<[u8; 0]>([]));
+    let for_avatar = extras(|it| it.rules.is_for_avatar = true);
+    for (id, edit) in [(GEM, empty()), (ADA + 1, empty()), (ADA, empty()), (ADA, for_avatar)] {
+        let before = town.read(id);
+        town.service(id, edit);
+        assert_eq!(town.read(id), before);
+    }
+}

@@ -95,9 +95,10 @@ fn what_a_player_holds_keeps_it_from_changing_layers_by_any_way() {
     pick_up(stage, ADA, GEM).unwrap();
     let camera = Data::default()
         .with_extras(meridian_world::Extras { layer: Layer::CAMERA, ..Default::default() });
-    for edit in
-        [Edit::Update(put_on(ROOM)), Edit::Update(attach(CART)), Edit::Login(pose_in(B), camera)]
-    {
+    let other = &mut stage.clone();
+    by(other, ADA, |it| it.edit(ADA, Edit::Login(pose_in(B), camera))).unwrap();
+    assert_eq!(state(other, GEM), (0, Layer::PUBLIC));
+    for edit in [Edit::Update(put_on(ROOM)), Edit::Update(attach(CART))] {
         assert_eq!(by(stage, ADA, |it| it.edit(ADA, edit)), FORBIDDEN);
     }
     // Nor can a friend do it for her.
@@ -699,9 +700,10 @@ fn ada_holds_a_gem_on_a_cart_under_a_camera(layer: Layer) -> Stage {
 }
 
 #[test]
-fn a_rider_under_a_camera_does_not_become_one_while_it_carries_something() {
+fn a_rider_under_a_camera_leaves_what_it_carries_behind_to_become_one() {
     let stage = &mut ada_holds_a_gem_on_a_cart_under_a_camera(Layer::PUBLIC);
-    assert_eq!(by(stage, ADA, |it| it.edit(ADA, Edit::Login(pose_in(B), camera()))), FORBIDDEN);
+    assert_eq!(by(stage, ADA, |it| it.edit(ADA, Edit::Login(pose_in(B), camera()))), Ok(()));
+    assert_eq!(state(stage, GEM), (0, Layer::PUBLIC));
 }
 
 #[test]

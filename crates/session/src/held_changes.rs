@@ -46,6 +46,12 @@ pub(crate) enum Pin {
     To(Layer),
 }
 
+impl Pin {
+    pub fn layer(self) -> Option<Layer> {
+        if let Self::To(layer) = self { Some(layer) } else { None }
+    }
+}
+
 /// What a Submit says besides its changes.
 #[derive(Clone, Copy)]
 pub(crate) struct Envelope {
@@ -132,9 +138,9 @@ impl HeldChanges {
         self.knows_layers
     }
 
-    /// A login is under way, after which the player may see some private layer, or none.
+    /// A login is under way, after which the player may see some private layer, or none but that of a pin.
     pub fn note_layers(&mut self, has_any: bool) {
-        (self.has_no_layers, self.knows_layers) = (!has_any, !has_any);
+        (self.has_no_layers, self.knows_layers) = (!has_any, false);
         self.last_read_before_login = self.last_read + u64::from(self.is_read_due);
         if !has_any {
             self.layers = Layers::NONE;

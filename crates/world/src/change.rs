@@ -71,7 +71,11 @@ impl Patch {
     /// Sets these [private properties](crate::Private), and clears those of them whose value is empty.
     pub fn of_private<V: AsRef<[u8]>>(values: impl IntoIterator<Item = (u8, V)>) -> Self {
         let rules = RulesPatch { private: values.into_iter().collect(), ..RulesPatch::default() };
-        ExtrasPatch { rules, ..ExtrasPatch::default() }.into()
+        // Even with no values it has extras, by which a region tells it from an update that names nothing.
+        Self {
+            extras: Some(ExtrasPatch { rules, ..ExtrasPatch::default() }.into()),
+            ..Self::default()
+        }
     }
 
     /// Whether it names a place, an offset, a rotation or a parent.
@@ -360,6 +364,13 @@ impl Edit {
 }
 
 impl Change {
+    /// Whether it is an update of nothing but an empty list of private properties, and expects no version.
+    #[inline]
+    pub fn is_an_empty_list(&self) -> bool {
+        matches!(&self.edit, Edit::Update(patch @ Patch { place: None, extras: Some(extras), .. })
+            if self.expected.is_none() && extras.rules.private.is_empty() && patch.has_only_private())
+    }
+
     /// Its patch, if it sets a place, perhaps the rest of the pose, and nothing else, with no condition.
     #[inline]
     pub fn plain_move(&self) -> Option<&Patch> {

@@ -1,4 +1,4 @@
-//! The conditions of a service's changes. All but [`Proviso::Expected`] and [`Proviso::Hidden`] are an import's.
+//! The conditions of a service's changes. All but [`Proviso::Expected`] are an import's.
 //!
 //! An import reads the world at one instant, and writes later. Only a region, as it commits, can tell whether
 //! such a change would undo somebody else's.
@@ -36,7 +36,7 @@ pub enum Proviso {
     Expected(Expected),
     /// An avatar's private properties are set only if it has never had any.
     NeverPrivate,
-    /// A creation is made only if it is seen on a private layer. A session adds this for a pinned player, and no client can.
+    /// Only format 13 has this, for the creations of pinned players.
     Hidden,
     /// The same as `Unridden`, if also neither the object nor any of the parts has changed owner.
     UnriddenUnsold {
@@ -77,7 +77,6 @@ impl Proviso {
                 it.fell_from.iter().all(|it| it.validate().is_ok())
             }
             (Self::Ungranted(_), _) => edit.lone_access().is_some() || edit.pin().is_some(),
-            (Self::Hidden, Edit::Create(..)) => true,
             (Self::Unruled(..), Edit::Update(patch)) => SavedAvatar::takes(patch),
             (Self::Unridden { parts, vehicles }, Edit::DeleteInArea(_)) => {
                 vehicles.len() <= 1 + parts.len() && parts.len() < MAX_GROUP_OBJECTS

@@ -203,7 +203,9 @@ impl ChangeLog {
         });
         let change = pin.as_ref().unwrap_or(change);
         let (verb, rotation) = match &change.edit {
-            Edit::Update(patch) if patch.is_private() => ("private", None),
+            Edit::Update(patch) if patch.is_private() || change.is_an_empty_list() => {
+                ("private", None)
+            }
             Edit::Create(pose, _) => ("create", Some(pose.rotation)),
             Edit::Login(pose, _) => ("login", Some(pose.rotation)),
             Edit::Update(patch) => ("update", patch.rotation),

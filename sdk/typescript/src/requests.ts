@@ -166,7 +166,8 @@ function rules({
     ...optional(1, movement.topSpeedMmPerS),
     ...number(2, Number(movement.forbidsTeleports ?? false)),
   ];
-  return bytes(32, [
+  // An empty list of private properties is named too, so that the update takes no version.
+  return (privateProperties ? message : bytes)(32, [
     ...(owner === undefined ? [] : message(1, utf8.encode(owner ?? ""))),
     ...(reserved ? message(2, reservedFields(reserved)) : []),
     ...(ofMovement ? message(3, ofMovement) : []),

@@ -23,7 +23,9 @@ impl wire::Change {
             self.acknowledges_moves = extras.acknowledges_moves;
         } else if let Some(patch) = edit.extras_patch() {
             self.is_featured = patch.is_featured;
-            self.rules = wire::Rules::of(&patch.rules);
+            let is_an_empty_list = || *patch == ExtrasPatch::default();
+            self.rules =
+                wire::Rules::of(&patch.rules).or_else(|| is_an_empty_list().then(Default::default));
             self.acknowledged_move = patch.acknowledged_move.map(|version| version.0);
         }
         self

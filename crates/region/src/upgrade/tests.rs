@@ -10,7 +10,7 @@ use crate::{Command, Entry, Gaps, Marks, Region, Unheard};
 /// The fields that only format 13 has, and those that are worked out from others.
 const DROPPED: [&str; 1] = ["cargo"];
 /// Those that only the current format has, as a conversion leaves them.
-const ADDED: [&str; 0] = [];
+const ADDED: [&str; 1] = [", last_use: None"];
 
 /// Each is a snapshot, an entry, and the snapshot after that.
 #[expect(clippy::disallowed_methods, reason = "the recorded files are another crate's")]
@@ -61,6 +61,15 @@ fn take_field(text: &mut String, name: &str) -> String {
 /// Every field by its name, but for the parcels' tree. The pointers to other regions are put in order.
 fn text_of(value: &impl Debug, dropped: &[&str]) -> (String, Vec<String>) {
     let mut text = hide_strings(&format!("{value:?}")).replace("index: RTree", "tree: RTree");
+    // A passage's spot is now a part of its origin, and a player's pin has taken the place of a proviso.
+    for (new, old) in [
+        ("Origin { spot: ", ""),
+        ("] }, layer: None }", "] }"),
+        (", pin: None", ""),
+        (", pin: Some(Layer(13)) }), proviso: None", " }), proviso: Some(Hidden)"),
+    ] {
+        text = text.replace(new, old);
+    }
     dropped.iter().chain(&["tree"]).for_each(|name| drop(take_field(&mut text, name)));
     let away = take_field(&mut text, "away").replace(['{', '}', ' ', ','], "");
     let mut away = Vec::from_iter(away.split("ObjectId").map(String::from));

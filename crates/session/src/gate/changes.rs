@@ -80,13 +80,13 @@ impl Gate {
     }
 
     /// Whether the outcome of a `change` may depend on layers that have yet to be learned. It does if its object has
-    /// fallen off another's hidden thing, which only that object's region knows.
+    /// fallen off another's hidden thing, which only that object's region knows, or if it names a parent.
     fn lacks_layers_for(&self, change: &Change, client: &Client) -> bool {
         !self.changes.knows_layers()
             && client.who.is_player()
             && client.fence().is_some_and(|it| it.avatar != change.id)
             && !matches!(change.edit, Edit::Create(..) | Edit::Login(..))
-            && change.edit.control().is_none()
+            && (change.edit.control().is_none() || change.edit.parent().is_some())
     }
 
     /// Reads the avatar, if a change waits for that. No player's own read is of this kind.
@@ -106,7 +106,8 @@ impl Gate {
 
     /// Takes the answer to that read, which is `None` if the avatar's region has stopped.
     pub fn hear_of_avatar(&mut self, number: u64, answer: Option<Answer>, client: &Client) {
-        self.changes.handle_read(number, answer.and_then(layers_found), client.viewing.is_some());
+        let found = answer.and_then(|it| layers_found(it, &client.who.grant().layers));
+        self.changes.handle_read(number, found, client.viewing.is_some());
     }
 
     fn forward(
@@ -240,9 +241,11 @@ fn outcomes_of_replaced(answer: Option<&Answer>) -> &[Outcome] {
     if let Some(Answer::Merged(merged)) = answer { &merged.earlier } else { &[] }
 }
 
-/// The private layers that an avatar sees, and its pin, by a region's `answer` to a read of it.
-fn layers_found(answer: Answer) -> Option<(Layers, Pin)> {
+/// The private layers that a player sees, and its pin, by a region's `answer` to a read of its avatar. Another session may
+/// have left that behind, with a better `token`.
+fn layers_found(answer: Answer, token: &Layers) -> Option<(Layers, Pin)> {
     let Answer::ReadWithRevocations(found) = answer else { return None };
-    let layers = found.object.map(|avatar| avatar.data.extras().settings.layers.clone());
-    Some((layers.unwrap_or_default(), found.pin.map_or(Pin::None, Pin::To)))
+    let seen = found.object.iter().flat_map(|it| it.data.extras().settings.layers.iter());
+    let layers = seen.filter(|&it| found.is_readers_avatar || token.contains(it)).chain(found.pin);
+    Some((layers.collect(), found.pin.map_or(Pin::None, Pin::To)))
 }

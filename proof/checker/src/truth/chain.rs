@@ -299,6 +299,7 @@ impl Chain<'_> {
         }
         let settings = &mut self.track.settings;
         if change.has_control()
+            || change.asked().rules.owner.is_some()
             || change.pins.is_some()
             || change.verb == Verb::Login && self.others.is_parent(self.track.id)
         {

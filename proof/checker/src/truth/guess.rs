@@ -135,12 +135,21 @@ impl Guess {
         let (old_parent, was, was_live) = (self.parent, self.known_pose(), self.body.is_some());
         let is_present =
             change.verb != Verb::Delete && (self.body.is_some() || change.verb != Verb::Update);
+        let (old_owner, was_camera) = (self.rules.owner, self.rights.layer == CAMERA);
+        let was_held = self.tenure().holder.is_some();
         let inherited = self.apply_rules(change, version, is_present);
         self.rights.apply(
             (change.verb, change.rights.as_deref()),
             (version, change.scheduled),
             settings,
         );
+        if self.rules.owner != old_owner && !change.has_control() && self.tenure().holder.is_some()
+        {
+            self.rights.release(version);
+        }
+        if was_camera && change.asked().pin().is_some() {
+            self.rights.layer = CAMERA;
+        }
         let pin = self.obey_pin(change);
         if change.verb != Verb::Update {
             self.properties = Properties::default();
@@ -151,7 +160,9 @@ impl Guess {
         let hanging = if is_pinned { Default::default() } else { change.more().hanging };
         let is_update = change.verb == Verb::Update;
         self.parent = hanging.parent.unwrap_or(if is_update { self.parent } else { 0 });
-        let is_sold = change.asked().rules.owner.is_some() && self.rights.tenure.holder.is_none();
+        let is_sold = change.asked().rules.owner.is_some()
+            && !was_held
+            && self.rights.tenure.holder.is_none();
         if hanging.parent.is_some() || !is_update || is_sold {
             self.hung_by = change.player.as_ref().filter(|_| self.parent != 0).map(|it| it.avatar);
         }

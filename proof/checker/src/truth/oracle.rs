@@ -119,7 +119,10 @@ impl Case<'_> {
     fn descendant(&self, at: &mut Instant) -> Option<ObjectId> {
         let hangs =
             |&it: &ObjectId| at.upward(it).contains(&self.id) && !at.is_restored_after(it, self.id);
-        self.descendant.get().filter(hangs)
+        // A login leaves behind whatever stands in its way.
+        let is_no_cause =
+            self.was_refused && self.change.verb == Verb::Login && self.named().is_none();
+        self.descendant.get().filter(|_| !is_no_cause).filter(hangs)
     }
 
     fn has_id(&self, id: ObjectId) -> bool {

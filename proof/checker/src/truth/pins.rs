@@ -32,16 +32,6 @@ impl Track {
         self.pins.get(&version).cloned().unwrap_or_else(|| [PUBLIC].into())
     }
 
-    /// Whether a pin of this avatar may have ended, or given way to another, during `span`.
-    pub(super) fn may_lose_a_pin(&self, span: &Span, truth: &Truth) -> bool {
-        let versions = self.versions_in(span, truth.clock_error);
-        let ends_at = |version| {
-            let next = self.pins_at(version);
-            self.pins_at(version - 1).iter().any(|&it| it != PUBLIC && next != [it].into())
-        };
-        versions.end >= self.untraced_from || versions.skip(1).any(ends_at)
-    }
-
     /// `None` if not all its versions of that time are known.
     fn pins_during(&self, span: &Span, truth: &Truth) -> Option<BTreeSet<u32>> {
         let versions = self.versions_in(span, truth.clock_error);

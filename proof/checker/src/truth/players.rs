@@ -67,10 +67,10 @@ impl Player {
         })
     }
 
-    /// Whether it has hung its own object `id` on what is now another's.
-    pub(super) fn has_left_behind(&self, at: &mut Instant, id: ObjectId) -> bool {
+    /// Whether it has hung `id` on what is now another's, and that is its own with these `ties`.
+    pub(super) fn has_left_behind(&self, at: &mut Instant, id: ObjectId, ties: Ties) -> bool {
         at.ties(id).hung_by == Some(self.avatar)
-            && self.owns(at, id)
+            && self.owns_with(id, ties)
             && self.is_part_of_anothers(at, id)
     }
 

@@ -302,7 +302,9 @@ impl Request<'_> {
 
     fn has_bad_layer(&self, version: u64, updated: Option<&State>) -> bool {
         let (asked, parent) = (self.change.asked(), self.change.more().hanging.named());
-        asked.layer().is_some() && updated.is_some_and(|it| it.layer == CAMERA)
+        asked.layer().is_some()
+            && asked.pin().is_none()
+            && updated.is_some_and(|it| it.layer == CAMERA)
             || asked.pin().is_some_and(|it| {
                 parent.is_some() || self.track.may_find_revoked(version, it, true)
             })

@@ -90,7 +90,7 @@ impl AskedRules {
     }
 
     pub fn sets_locks(&self) -> bool {
-        self.reserved.is_some_and(|it| it.deletion || it.place || it.layer)
+        self.reserved.is_some_and(Reserved::has_a_lock)
     }
 
     /// Whether it may be made to an avatar, or else to an object that is none.
@@ -126,6 +126,10 @@ pub(crate) struct Reserved {
 }
 
 impl Reserved {
+    pub fn has_a_lock(self) -> bool {
+        self.deletion || self.place || self.layer
+    }
+
     pub fn has_property(self, number: u32) -> bool {
         number < u64::BITS && self.properties >> number & 1 == 1
     }

@@ -99,16 +99,6 @@ impl Rulings {
         self.all.iter().any(|it| matches!(it.subject, Subject::Parcel(..)))
     }
 
-    /// Whether a parcel that only `layer` has may have been closed to an account during `span`, anywhere.
-    pub fn may_close_layer(&self, layer: u32, account: u32, span: &Span) -> bool {
-        let is_there =
-            |it: &&Ruling| matches!(it.subject, Subject::Parcel(_, only) if only == Some(layer));
-        self.all
-            .iter()
-            .filter(is_there)
-            .any(|it| self.stands(it, Some(account), span, Certainty::Perhaps))
-    }
-
     /// Whether `place` was on a parcel of others during `span`. With no account, any parcel counts. A `layer`
     /// that isn't known may be any.
     pub fn is_closed(

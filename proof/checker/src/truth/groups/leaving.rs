@@ -1,7 +1,7 @@
 //! Where a thing is left, once a player that held it or drove it has let go.
 //!
 //! It stays where it is, unless that is on a parcel which is closed to the player. Then it goes back to where the
-//! player found it, or last had it clear. Either way, bringing it onto the land shifts nothing onto a parcel.
+//! player found it, or last had it clear, and to its layer of that time if it may not stand there on its present one. Either way, bringing it onto the land shifts nothing onto a parcel.
 
 use meridian_world::{ObjectId, Place};
 
@@ -10,7 +10,7 @@ use crate::{
     Promise,
     findings::Findings,
     spans::{Span, Time},
-    truth::{Instant, State, Track, Truth, rulings::Certainty},
+    truth::{Instant, State, Track, Truth, rights::CAMERA, rulings::Certainty},
 };
 
 /// A remembered rotation is rounded, which swings a part that is 500 m out.
@@ -23,7 +23,7 @@ pub(super) struct Rest<'a> {
     pub after: &'a State,
 }
 
-impl Rest<'_> {
+impl<'a> Rest<'a> {
     /// Whether it may stay where it stood `before`.
     pub fn may_stay(&self, before: &mut Instant) -> bool {
         let (truth, id) = (before.truth, self.track.id);
@@ -34,8 +34,19 @@ impl Rest<'_> {
         let is_locked = before.ties(id).rules.reserved.place;
         let hand = before.upward(id).into_iter().find(|&it| before.is_avatar(it));
         let hand = hand.filter(|&it| it != id && before.ties(it).is_players_avatar);
-        let put_down = Stance::new(self.after.place, self.after.rotation, 0, None);
-        let is_astray = hand.filter(|_| !is_locked).is_some_and(|hand| {
+        let put_down = Stance::new(self.after.place, self.after.rotation, stance.layer, None);
+        // Its sale may be what takes it out of the hand.
+        let buyer = self
+            .track
+            .ties(self.after.ties)
+            .rules
+            .owner
+            .filter(|&it| Some(it) != before.ties(id).rules.owner);
+        let is_delivered = buyer.is_some() && {
+            let (span, certainty) = (self.commit(truth), Certainty::Surely);
+            !Closed { truth, account: buyer, span, certainty }.has(before, id, stance)
+        };
+        let is_astray = hand.filter(|_| !is_locked && !is_delivered).is_some_and(|hand| {
             let closed = Closed::surely(truth, hand, self.commit(truth));
             closed.has(before, id, stance)
                 && (self.after.unreported.any() || closed.has(before, id, put_down))
@@ -56,17 +67,51 @@ impl Rest<'_> {
 
     fn may_go_back_to(&self, before: &mut Instant, is_wanted: impl Fn(&Stance) -> bool) -> bool {
         let (truth, after) = (before.truth, self.after);
+        let suits_layer = self.rule_for_layer(before);
         let is_it = |origin: &Stance| {
             let Place { x, y, .. } = origin.composed.place(&truth.land);
             let gaps = [x.abs_diff(after.place.x), y.abs_diff(after.place.y)];
             (after.unreported.place || gaps.iter().all(|&it| it <= SWING_MM))
                 && is_wanted(origin)
+                && suits_layer(origin)
                 && !self.shifts_onto_a_parcel(truth, origin)
         };
         let search = Search { truth, until: self.commit(truth).end, hops_left: 4 * MAX_DEPTH };
         !before.ties(self.track.id).rules.reserved.place
             && may_be_astray(before, self.track.id, self.commit(truth))
             && search.of_part(before, self.track.id, &is_it)
+    }
+
+    /// Says of an origin whether the object is on the right layer for that.
+    fn rule_for_layer<'t>(
+        &self,
+        before: &mut Instant<'t>,
+    ) -> impl Fn(&Stance) -> bool + use<'a, 't> {
+        let (truth, id, after) = (before.truth, self.track.id, self.after);
+        let (present, ties) = (before.group_layer(id), before.ties(id));
+        let may_relayer = [ties, self.track.ties(after.ties)]
+            .iter()
+            .all(|it| it.tenure.holder.is_none() && !it.rules.reserved.layer);
+        let things = before.things_upward(id);
+        let hand = things.last().and_then(|&it| before.parent(it));
+        let is_in_a_services_care = |&it: &ObjectId| {
+            let last = before.ask(it, |version, _| version);
+            truth.track(it).is_none_or(|track| has_had_a_services_care(track, last))
+        };
+        let must_relayer = may_relayer && !things.iter().any(is_in_a_services_care);
+        let closed =
+            hand.filter(|_| must_relayer).map(|it| Closed::surely(truth, it, self.commit(truth)));
+        move |origin| {
+            let is_foreign = origin.layer != CAMERA && Some(origin.layer) != present;
+            let is_barred = |it: &Closed| {
+                it.covers(after.place, present) && !it.covers(after.place, Some(origin.layer))
+            };
+            after.unreported.any()
+                || match Some(after.layer) == present {
+                    true => !(is_foreign && closed.as_ref().is_some_and(is_barred)),
+                    false => may_relayer && [after.layer, CAMERA].contains(&origin.layer),
+                }
+        }
     }
 
     fn commit(&self, truth: &Truth) -> Span {
@@ -84,6 +129,18 @@ impl Rest<'_> {
                 at.stance(id).is_none_or(|stance| !closed.has_a_part(at, id, stance))
             })
     }
+}
+
+/// Whether anything but a player's change may have chosen an object's parent, layer or owner, up to its `last` version.
+fn has_had_a_services_care(track: &Track, last: u64) -> bool {
+    let choices = |it: &State| (it.parent, it.layer, track.ties(it.ties).rules.owner);
+    (1..=last).filter(|&it| author(track, it).is_none()).any(|version| {
+        let old = track.possible(version - 1);
+        track.possible(version).iter().any(|new| match old {
+            [] => new.parent != 0,
+            old => old.iter().any(|it| choices(it) != choices(new)),
+        })
+    })
 }
 
 /// Whether any of the thing that `id` is a part of stands where there may be a parcel during `span`.
@@ -191,7 +248,8 @@ pub(in crate::truth) fn check_parking(truth: &Truth, track: &Track, findings: &m
             && (old.parent, new.parent) == (0, 0)
             && !old.unreported.place
             && old.place != new.place
-            && Closed::surely(truth, driver, era.clone()).covers(new.place);
+            && Closed::surely(truth, driver, era.clone())
+                .covers(new.place, (!new.unreported.layer).then_some(new.layer));
         let end = track.era(version + 1, error).start.min(era.end - 1)..era.end;
         if is_driven_in
             && !is_put_back
@@ -229,13 +287,20 @@ impl<'a> Closed<'a> {
         Self { truth, account, span, certainty: Certainty::Surely }
     }
 
-    fn covers(&self, place: Place) -> bool {
-        self.truth.rulings.is_closed((place, None), self.account, &self.span, self.certainty)
+    /// A `layer` that isn't known may be any. What hangs from a camera goes by its own.
+    fn covers(&self, place: Place, layer: Option<u32>) -> bool {
+        self.truth.rulings.is_closed(
+            (place, layer.filter(|&it| it != CAMERA)),
+            self.account,
+            &self.span,
+            self.certainty,
+        )
     }
 
     /// Whether an object with this `stance` is on one, or anything that it carries but for riders.
     fn has(&self, at: &mut Instant, id: ObjectId, stance: Stance) -> bool {
-        self.covers(stance.composed.place(at.land())) || self.has_a_part(at, id, stance)
+        self.covers(stance.composed.place(at.land()), Some(stance.layer))
+            || self.has_a_part(at, id, stance)
     }
 
     fn has_a_part(&self, at: &mut Instant, id: ObjectId, stance: Stance) -> bool {

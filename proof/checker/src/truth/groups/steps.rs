@@ -244,13 +244,23 @@ impl Version<'_> {
             .any(|it| matches!(it, Loss::WithChildren(Some(_))))
     }
 
+    fn is_a_players(&self) -> bool {
+        author(self.track, self.number).is_some()
+    }
+
     /// An object that changes hands leaves a parent that a player gave it, or another player's avatar.
-    /// But a player's own part of another's object stays on as that player's control ends.
+    /// But a player's own part of another's object stays on as that player's control ends, and no player's change takes
+    /// off what has a lock on its place.
     fn must_come_off(&self, before: &mut Instant, after: &State) -> bool {
         let (id, holder) = (self.track.id, self.track.ties(after.ties).tenure.holder);
         let truth = before.truth;
         let hanger = before.ties(id).hung_by.and_then(|by| truth.players.get(&by));
-        if holder.is_none() && hanger.is_some_and(|it| it.has_left_behind(before, id)) {
+        if before.ties(id).rules.reserved.place && self.is_a_players() {
+            return false;
+        }
+        if holder.is_none()
+            && hanger.is_some_and(|it| it.has_left_behind(before, id, self.track.ties(after.ties)))
+        {
             return false;
         }
         before.ties(id).hung_by.is_some()
@@ -288,7 +298,9 @@ impl Version<'_> {
         is_in_place
             && (!kept.layer
                 || unknown.layer
-                || after.layer == self.layer_alone(before, after, own.layer))
+                || after.layer == self.layer_alone(before, after, own.layer)
+                || !matches!(self.step, Step::Rehung { cause: Cause::Asked(_), .. })
+                    && self.rest(after).may_go_back(before))
     }
 
     /// Whether it is orphaned off the land, and a descendant comes off first, by itself or with its own parent.
@@ -419,17 +431,28 @@ fn is_kept_hidden(before: &mut Instant, id: ObjectId) -> bool {
         })
 }
 
-/// Whether `id` has a lock on its place or its layer, and a player logs in again as an avatar that it hangs from.
+/// Whether a player logs in again as an avatar that `id` hangs from, and `id` has a lock on its place or its layer, or may not
+/// follow to where the login names.
 fn is_dropped_at_a_login(before: &mut Instant, id: ObjectId) -> bool {
-    let locks = before.ties(id).rules.reserved;
-    (locks.place || locks.layer)
-        && before.upward(id).split_off(1).into_iter().any(|above| {
-            let next = before.ask(above, |version, _| version + 1);
-            before.truth.track(above).is_some_and(|track| {
-                author(track, next) == Some(above)
-                    && (track.has_open_login || track.births.iter().any(|it| it.2 == next))
-            })
+    let (truth, locks) = (before.truth, before.ties(id).rules.reserved);
+    before.upward(id).split_off(1).into_iter().any(|above| {
+        let next = before.ask(above, |version, _| version + 1);
+        truth.track(above).zip(truth.players.get(&above)).is_some_and(|(track, player)| {
+            let mut stands_in_the_way = |after: &State| {
+                let parent = Some(ObjectId(after.parent)).filter(|it| it.0 != 0);
+                let layer = parent.and_then(|it| before.group_layer(it)).unwrap_or(after.layer);
+                parent.is_some() && before.is_avatar(id)
+                    || Some(layer) != before.group_layer(above)
+                        && (layer == CAMERA
+                            || !may_change_seen_layer(before, player, above, &[id], layer))
+            };
+            author(track, next) == Some(above)
+                && (track.has_open_login || track.births.iter().any(|it| it.2 == next))
+                && (locks.place
+                    || locks.layer
+                    || track.possible(next).iter().any(&mut stands_in_the_way))
         })
+    })
 }
 
 /// Whether `id` is held to a speed by a rule or a cap, and an ancestor is detached while it is off the land.
@@ -438,24 +461,38 @@ fn is_let_off(before: &mut Instant, id: ObjectId) -> bool {
     let is_rider = before.is_avatar(id);
     let load = if is_rider { before.below(id) } else { Vec::new() };
     let is_capped = is_rider && before.truth.caps_speed && before.ties(id).is_players_avatar;
-    (is_capped
-        || [id]
-            .into_iter()
-            .chain(load)
-            .any(|it| before.truth.has_rules(it) && before.ties(it).rules.limit_moves()))
-        && before.upward(id).split_off(1).into_iter().any(|above| {
-            let next = before.ask(above, |version, _| version + 1);
-            let after = before.truth.track(above).map_or(&[][..], |it| it.possible(next));
-            after.iter().any(|it| it.parent == 0)
-                && before.stance(above).is_some_and(|it| it.composed.is_off(before.land()))
-                || is_rider && may_be_put_back(before, above)
-        })
+    is_rider
+        && before.upward(id).split_off(1).into_iter().any(|it| may_go_to_another_layer(before, it))
+        || (is_capped
+            || [id]
+                .into_iter()
+                .chain(load)
+                .any(|it| before.truth.has_rules(it) && before.ties(it).rules.limit_moves()))
+            && before.upward(id).split_off(1).into_iter().any(|above| {
+                let next = before.ask(above, |version, _| version + 1);
+                let after = before.truth.track(above).map_or(&[][..], |it| it.possible(next));
+                after.iter().any(|it| it.parent == 0)
+                    && before.stance(above).is_some_and(|it| it.composed.is_off(before.land()))
+                    || is_rider && may_be_put_back(before, above)
+            })
 }
 
 /// Whether `id` is a part that has a lock on its place or a place of its own to go back to, and an ancestor is put back.
 fn goes_back_apart(before: &mut Instant, id: ObjectId) -> bool {
-    before.things_upward(id).into_iter().skip(1).any(|it| may_be_put_back(before, it))
-        && (before.ties(id).rules.reserved.place || may_have_own_origin(before, id))
+    let (ties, above) = (before.ties(id), before.things_upward(id).into_iter().skip(1));
+    let may_follow =
+        ties.tenure.holder.is_none() && !ties.rules.reserved.layer && ties.hung_by.is_some();
+    above.clone().any(|it| may_be_put_back(before, it))
+        && (ties.rules.reserved.place || may_have_own_origin(before, id))
+        || !may_follow && above.clone().any(|it| may_go_to_another_layer(before, it))
+}
+
+/// Whether the next version of `id` may put it back onto another layer.
+fn may_go_to_another_layer(before: &mut Instant, id: ObjectId) -> bool {
+    let (next, layer) = (before.ask(id, |version, _| version + 1), before.group_layer(id));
+    let after = before.truth.track(id).map_or(&[][..], |it| it.possible(next));
+    after.iter().any(|it| it.unreported.layer || Some(it.layer) != layer)
+        && may_be_put_back(before, id)
 }
 
 /// Whether the next version of `id` may put it back from a parcel.
@@ -550,6 +587,6 @@ fn takes_along(before: &mut Instant, loss: &Loss, id: ObjectId) -> bool {
     !before.is_avatar(id)
         && (player.as_ref()).is_none_or(|it| {
             let ties = before.ties(id);
-            it.owns(before, id) && ties.tenure.holder.is_none() && !ties.rules.reserved.deletion
+            it.owns(before, id) && ties.tenure.holder.is_none() && !ties.rules.reserved.has_a_lock()
         })
 }

@@ -59,7 +59,7 @@ impl Guess {
             self.parent == 0 && self.player.is_none() && self.step != Some(Step::PutBack)
         })?;
         let mut next = Self { is_unasked: true, step: Some(Step::PutBack), ..self.clone() };
-        next.forget(Parts { layer: false, ..Parts::ALL });
+        next.forget(Parts::ALL);
         Some(next)
     }
 
@@ -70,7 +70,12 @@ impl Guess {
         }
         let detached =
             self.detached(Cause::HolderChanged, Parts { layer: !sets_layer, ..Parts::ALL });
-        vec![detached, Self { step: Some(Step::StayedOn), ..self }]
+        let stayed = Self { step: Some(Step::StayedOn), ..self };
+        // What only a lock keeps on is no longer there by any player's consent.
+        let is_locked =
+            stayed.rules.reserved.place && !stayed.is_unasked && stayed.author.is_some();
+        let kept = is_locked.then(|| Self { hung_by: None, ..stayed.clone() });
+        [detached, stayed].into_iter().chain(kept).collect()
     }
 
     /// A player has logged in over the avatar that was `before`. That is public now, or keeps the

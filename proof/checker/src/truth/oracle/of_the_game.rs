@@ -34,13 +34,16 @@ pub(in crate::truth) const OF_THE_GAME: &[Rule] = &[
     (Refusal::Forbidden, "it moved its own part of another's, in releasing it", |it, at| {
         it.change.asked().is_release()
             && (it.change.is_a_move() || it.change.rotation.is_some())
-            && it.player.as_ref().is_some_and(|(player, _)| player.has_left_behind(at, it.id))
+            && it.player.as_ref().is_some_and(|(player, _)| {
+                let ties = at.ties(it.id);
+                player.has_left_behind(at, it.id, ties)
+            })
     }),
     (Refusal::Reserved, "it set a reserved field", |it, at| {
         it.change.verb == Verb::Update && at.ties(it.id).rules.reserved.is_named_by(it.change)
     }),
     (Refusal::Reserved, "it deleted a locked object", |it, at| {
-        it.change.verb == Verb::Delete && at.ties(it.id).rules.reserved.deletion
+        it.change.verb == Verb::Delete && at.ties(it.id).rules.reserved.has_a_lock()
     }),
     (Refusal::Reserved, "it moved a locked object along", |it, at| {
         let is_placed = it.change.verb == Verb::Update && it.change.rotation.is_some();
@@ -58,17 +61,6 @@ pub(in crate::truth) const OF_THE_GAME: &[Rule] = &[
         let is_pinned =
             it.change.pins.is_some() && (it.was_refused || !it.may_be_pinned_to(at, PUBLIC));
         is_pinned && it.named().is_some_and(|to| at.group_layer(to) == Some(PUBLIC))
-    }),
-    (Refusal::Forbidden, "its pin ended while it created something", |it, at| {
-        let player =
-            it.change.player.as_ref().filter(|_| it.was_refused && it.change.pins.is_some());
-        let under_way = it.change.scheduled..it.change.answered + 1;
-        player
-            .and_then(|player| at.truth.track(player.avatar))
-            .is_some_and(|avatar| avatar.may_lose_a_pin(&under_way, at.truth))
-    }),
-    (Refusal::OnParcel, "it brought a thing onto a parcel of another layer", |it, at| {
-        it.may_bring_onto_a_parcel(at)
     }),
     (Refusal::Moved, "a service's move had yet to be acknowledged", |it, at| {
         let is_other = |version| Some(version) != it.change.asked().rules.acknowledged_move;
@@ -173,19 +165,6 @@ impl Case<'_> {
         }
     }
 
-    /// No history shows where a thing would be put back, so any parcel of the new layer is a cause for a refusal.
-    fn may_bring_onto_a_parcel(&self, at: &mut Instant) -> bool {
-        let Some((player, _)) = self.player.as_ref().filter(|_| self.was_refused) else {
-            return false;
-        };
-        let layer = self.layer_after(at).or((self.change.verb == Verb::Login).then_some(PUBLIC));
-        let under_way = self.change.scheduled..self.change.answered + 1;
-        layer.is_some_and(|layer| {
-            at.truth.rulings.may_close_layer(layer, player.account_crc(), &under_way)
-                && at.group_layer(self.id).is_some_and(|before| before != layer)
-        })
-    }
-
     fn certainty(&self) -> Certainty {
         if self.was_refused { Certainty::Perhaps } else { Certainty::Surely }
     }
@@ -239,6 +218,12 @@ impl Case<'_> {
         let is_closed = |place| {
             rulings.is_closed((place, layer), Some(player.account_crc()), &under_way, certainty)
         };
+        let is_closed_by_its_new_layer = |at: &mut Instant| {
+            let account = Some(player.account_crc());
+            at.group_layer(self.id).is_some_and(|old| {
+                !rulings.is_closed((place, Some(old)), account, &under_way, Certainty::Perhaps)
+            })
+        };
         if self.was_refused
             && let Some(parent) = self.parent_after(at)
         {
@@ -252,7 +237,7 @@ impl Case<'_> {
         }
         is_closed(place)
             && (self.was_refused
-                || at.place(moved) != Some(place)
+                || (at.place(moved) != Some(place) || is_closed_by_its_new_layer(at))
                     && !self.is_taken_along(at, player.avatar)
                     && !self.is_spared_a_shift(at, moved))
     }
