@@ -156,6 +156,7 @@ impl Page<'_> {
         self.counter("requests_served", "Requests served as an owner", host.requests)?;
         self.counter("shipments_repeated", "Shipments that had all come before", host.repeated_shipments)?;
         self.counter("shipments_early", "Shipments that came ahead of a lost one", host.early_shipments)?;
+        self.counter("deal_parts_refused", "Parts refused after their deal was decided, which is a bug", host.refused_deal_parts)?;
         self.counter("commands_dropped", "Commands that it could not propose", host.dropped_commands)?;
         self.counters("replication_events", "Raft's rare paths", "event", replication.named())
     }

@@ -7,7 +7,8 @@
 use std::time::Duration;
 
 use meridian_region::{
-    Absentee, Answer, Batch, Command, Cost, Lead, Operation, Replaced, Request, Trace,
+    Absentee, Answer, Batch, Command, Cost, DealStep, Lead, Operation, Replaced, Request, Stretch,
+    Trace,
 };
 use meridian_world::{
     Edit, Land, Moment, ObjectId, Place, Refusal, RegionId, Stamp, limits, timing,
@@ -128,6 +129,20 @@ impl Pending {
         }
     }
 
+    /// Says how long regions are to wait for each other, if it may have them do so.
+    #[inline]
+    pub(crate) fn allow(&mut self, stretch: Stretch) {
+        if (self.parent_id().is_some() || self.players_place().is_some())
+            && let Operation::Change(it) = &mut self.operation
+        {
+            it.stretch = stretch;
+        } else if let Operation::Deal(step) = &mut self.operation
+            && let DealStep::Pledge(.., allowed) = &mut **step
+        {
+            *allowed = stretch;
+        }
+    }
+
     /// The place that a player's change names, which only the region there may be able to judge, and what is known of that region.
     pub(crate) fn players_place(&mut self) -> Option<(Place, &mut Lead)> {
         let Operation::Change(it) = &mut self.operation else { return None };
@@ -176,18 +191,19 @@ impl Pending {
         !self.is_in_doubt && matches!(self.operation, Operation::Change(_))
     }
 
-    /// Whether it is a change or a ruling that the gateway can't refuse, since a copy of it may have been made.
+    /// Whether it is a write that the gateway can't refuse, since a copy of it may have been made.
     pub(crate) fn may_have_happened(&self) -> bool {
         self.is_in_doubt
-            && (matches!(self.operation, Operation::Change(_)) || self.operation.ruling().is_some())
+            && (matches!(self.operation, Operation::Change(_) | Operation::KeepJournal { .. })
+                || self.operation.ruling().is_some())
     }
 
     /// Whether it is a read or a scan.
     pub(crate) fn is_read(&self) -> bool {
-        use Operation::{Cut, Find, Journal, Read, ReadWithRevocations, Scan};
+        use Operation::{Cut, Find, Read, ReadJournal, ReadWithRevocations, Scan};
         matches!(
             self.operation,
-            Read(_) | ReadWithRevocations(_) | Scan | Cut(_) | Find(_) | Journal(_)
+            Read(_) | ReadWithRevocations(_) | Scan | Cut(_) | Find(_) | ReadJournal(_)
         )
     }
 

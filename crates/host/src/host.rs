@@ -158,6 +158,8 @@ pub struct HostCounters {
     pub early_shipments: u64,
     /// Times that a region settled its ids after a forced recovery.
     pub censuses: u64,
+    /// Times that a part of a deal was refused after its verdict, which must never happen.
+    pub refused_deal_parts: u64,
     /// Times that commands were dropped, since their region had no owner, or too many waiting.
     pub dropped_commands: u64,
     /// Packets carried between two servers that had lost each other.

@@ -216,6 +216,20 @@ impl Effects for Consequences<'_> {
         log_duplicate(id, object);
     }
 
+    fn pledged(&mut self, pledge: &meridian_world::Pledge, event: meridian_region::PledgeEvent) {
+        let meridian_region::PledgeEvent::Refused(refusal) = event else { return };
+        self.counters.refused_deal_parts += 1;
+        // Its dealer tries again ten times a second.
+        if self.counters.refused_deal_parts % 100 == 1 {
+            tracing::error!(
+                deal = %pledge.deal,
+                id = %pledge.part.id,
+                %refusal,
+                "a deal was decided, and this part was then refused, so the deal is half made; unless a forced recovery lost the object, this is a bug: please report it"
+            );
+        }
+    }
+
     fn received(&mut self, source: RegionId, admission: Admission) {
         self.counters.repeated_shipments += u64::from(admission == Admission::Repeat);
         self.counters.early_shipments += u64::from(admission == Admission::Gap);

@@ -13,6 +13,7 @@ use meridian_world::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    Stretch,
     expiry::Uptime,
     forest::Forest,
     group::Group,
@@ -39,6 +40,8 @@ pub(crate) struct Absence {
     hanging: Option<Group>,
     /// Those that have been detached or deleted meanwhile.
     parted: Vec<Group>,
+    /// How long the child's ancestors wait for it.
+    pub stretch: Stretch,
 }
 
 /// The children that have set out from one object, and may yet come back to it.
@@ -62,10 +65,16 @@ struct Placed {
 
 impl Absence {
     /// For a `child` that is about to leave.
-    pub fn of(child: ObjectId, forest: &Forest, began: Stamp, began_at: Uptime) -> Self {
+    pub fn of(
+        child: ObjectId,
+        forest: &Forest,
+        began: Stamp,
+        began_at: Uptime,
+        stretch: Stretch,
+    ) -> Self {
         let stand_ins = forest.downward(child).map(|it| (it.id, stand_in_for(it.record)));
         let hanging = Some(Group(stand_ins.collect()));
-        Self { began, began_at, hanging, parted: Vec::new() }
+        Self { began, began_at, hanging, parted: Vec::new(), stretch }
     }
 
     /// Whether the child would still hang from its parent, if it came back now.
@@ -94,6 +103,12 @@ impl Absence {
     /// Whether it has stand-ins for just these ids. Only a forced recovery can make that false.
     pub fn stands_for(&self, ids: impl Iterator<Item = ObjectId>) -> bool {
         BTreeSet::from_iter(self.ids()) == BTreeSet::from_iter(ids)
+    }
+
+    /// Whether its [replay](Self::replay) would delete a pledged object. Only a forced recovery can make that true.
+    pub fn breaks_a_pledge(&self, forest: &Forest) -> bool {
+        let mut stand_ins = self.parted.iter().flat_map(|it| &it.0);
+        stand_ins.any(|(id, it)| it.body.is_none() && forest[*id].is_promised())
     }
 
     /// Does to the real records, which have come back, all that was done to their stand-ins.

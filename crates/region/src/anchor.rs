@@ -3,7 +3,7 @@
 use meridian_world::{Bounds, Land, Layer, MAX_GROUP_DEPTH, Pose, RegionId, Stamp, Transform};
 use serde::{Deserialize, Serialize};
 
-use crate::absence::Ticket;
+use crate::{Stretch, absence::Ticket};
 
 /// The group that an object still hangs from, as that was when the object set out.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -22,6 +22,8 @@ pub(crate) struct Anchor {
     /// [group](crate::forest::Forest::group_layer) layers.
     pub seen_layer: Layer,
     pub group_layer: Layer,
+    /// How long it may take to reach the other parent.
+    pub stretch: Stretch,
 }
 
 impl Anchor {

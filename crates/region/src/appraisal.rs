@@ -3,7 +3,7 @@
 //! A request doesn't show that. One byte for a large object has all of it sent to each mirror, and a step of
 //! one part takes a walk through all that hangs from it. No outcome depends on an appraisal, so it may be rough.
 
-use std::collections::BTreeMap;
+use std::{borrow::Cow, collections::BTreeMap};
 
 use meridian_world::{
     Bounds, Change, ControlChange, Edit, HashMap, MAX_GROUP_OBJECTS, MAX_GROUP_RADIUS_MM, ObjectId,
@@ -12,7 +12,7 @@ use meridian_world::{
 use smallvec::SmallVec;
 
 use crate::{
-    Asker, Command, Entry, Operation, Region, Request, Submission,
+    Asker, Command, DealStep, Entry, Operation, Region, Request, Submission,
     batch_reader::{BatchReader, FEW},
     forest::Forest,
     freight::freight_of,
@@ -178,9 +178,10 @@ impl Appraiser<'_> {
         }
         for (Request { operation, .. }, count) in requests.iter().zip(counts) {
             let (mut work, mut freight) = (operation.cost().work, 0);
-            if matches!(operation, Operation::Change(it) if self.is_made_elsewhere(&it.change)) {
+            let change = self.change_in(operation);
+            if change.as_ref().is_some_and(|it| self.is_made_elsewhere(&it.change)) {
                 work = 0;
-            } else if let Operation::Change(it) = operation
+            } else if let Some(it) = change.as_deref()
                 && count > 0
             {
                 let destination = self.region.destination_of(it);
@@ -198,6 +199,21 @@ impl Appraiser<'_> {
             }
             self.appraisal.requests += 1;
         }
+    }
+
+    /// The change that a request has the region judge or make, whoever asks for it.
+    #[inline]
+    fn change_in<'a>(&self, operation: &'a Operation) -> Option<Cow<'a, Submission>> {
+        let part = match operation {
+            Operation::Change(it) => return Some(Cow::Borrowed(it)),
+            Operation::Deal(step) => match &**step {
+                DealStep::Pledge(_, part, _) => part,
+                DealStep::Honour(_, id, _) => &self.forest.get(*id)?.saved.pledge()?.part,
+                DealStep::Decide(..) | DealStep::Drop(..) | DealStep::Close(_) => return None,
+            },
+            _ => return None,
+        };
+        Some(Cow::Owned(Submission::new(part.change(), 0)))
     }
 
     /// Whether it is a creation that this region will only answer for. A gateway follows each new child to its

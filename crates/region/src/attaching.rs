@@ -16,7 +16,7 @@ use crate::{
     handoff::Visit,
     hold,
     permit::Permit,
-    plan, proviso,
+    plan, pledge, proviso,
     request::Attempt,
     rights, trespass,
 };
@@ -93,7 +93,7 @@ fn set_out(commit: &mut Commit<impl Effects>, attempt: Attempt, target: RegionId
         let (forest, site) = commit.site();
         visit.set_layers(rights::layers_of(attempt, forest, site));
         hold::note_leaving(commit, id);
-        excursion::begin(commit, id);
+        excursion::begin(commit, id, attempt.submission.stretch);
     }
     commit.send_away(Before::of(commit.forest, id), id, target, Some(visit));
     Answer::Forwarded(target)
@@ -182,6 +182,7 @@ fn judge<'a>(
     let proviso = attempt.submission.proviso.as_deref();
     let proviso = proviso.filter(|it| !matches!(it, Proviso::Unridden { .. }));
     let grant = |forest: &mut Forest| {
+        pledge::guard_condition(attempt, &forest[attempt.id()])?;
         proviso.map_or(Ok(()), |it| proviso::check(attempt, it, forest))?;
         Permit::grant(attempt, forest, site)
     };

@@ -116,6 +116,8 @@ pub enum Command {
     TakeOver,
     /// Go on with a deal that its server has left unfinished.
     CheckDeal(crate::DealCheck),
+    /// Go on bringing home the verdicts that format 13 left with an object.
+    RetrieveVerdicts(crate::Retrieval),
 }
 
 impl Command {
@@ -175,7 +177,8 @@ impl Command {
             Self::Recover { lineage } => *lineage < MAX_HANDOFFS,
             Self::CheckHolder(check) => land.has(check.origin()),
             Self::Report | Self::Collect | Self::RollCall { .. } => true,
-            Self::CheckDeal(check) => check.fits(),
+            Self::CheckDeal(check) => check.fits(land),
+            Self::RetrieveVerdicts(retrieval) => retrieval.fits(),
             Self::CheckAbsence(_) | Self::AgeBans(_) => true,
             // No server sends these to another.
             Self::Elapse { .. } | Self::Cut(..) | Self::TakeOver => false,

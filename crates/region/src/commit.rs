@@ -17,7 +17,7 @@ use crate::{
     journal::Journal,
     passage,
     permit::{Permit, Site},
-    proviso,
+    pledge, proviso,
     receipts::Receipt,
     recent_events::RecentEvents,
     record::Record,
@@ -184,10 +184,10 @@ impl<E: Effects> Commit<'_, E> {
             }
         }
         let (forest, site) = self.site();
-        if let Some(proviso) = &attempt.submission.proviso {
-            proviso::check(attempt, proviso, forest)?;
-        }
-        Permit::grant(attempt, forest, site)
+        let proviso = attempt.submission.proviso.as_deref();
+        pledge::guard_condition(attempt, &forest[attempt.id()])
+            .and_then(|()| proviso.map_or(Ok(()), |it| proviso::check(attempt, it, forest)))
+            .and_then(|()| Permit::grant(attempt, forest, site))
             .inspect_err(|_| DealCheck::start_for(self, attempt.id()))
     }
 

@@ -62,7 +62,8 @@ impl Operation {
             Self::ContinueScan(_) => read(limits::SCAN_PAGE_BYTES, PAGE_WORK),
             Self::Cut(CutRequest::Read(_, 0)) => read(limits::FIRST_CUT_PAGE_BYTES, WALK),
             Self::Cut(CutRequest::Read(..)) => read(limits::CUT_PAGE_BYTES, PAGE_WORK),
-            Self::Journal(_) => read(limits::JOURNAL_READ_BYTES, limits::LIGHT_WORK),
+            Self::ReadJournal(_) => read(limits::JOURNAL_READ_BYTES, limits::LIGHT_WORK),
+            Self::KeepJournal { .. } => write(0, limits::LIGHT_WORK),
             // A server has only one read of bans on its way, and no client's backlog may delay that.
             Self::Cut(_) | Self::ReadBans(_) => Cost::default(),
         }

@@ -7,13 +7,13 @@
 use meridian_world::{DealId, DealPart, ObjectId, Refusal, Stamp, Verdict};
 use serde::{Deserialize, Serialize};
 
-use crate::{Effects, commit::Commit, pledge};
+use crate::{Effects, PledgeEvent, Retrieval, Stretch, commit::Commit, keeper_of, pledge};
 
 /// One step of a deal, which is about one record.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DealStep {
-    /// Promise to make this part, if its condition holds.
-    Pledge(DealId, DealPart),
+    /// Promise to make this part, if its condition holds. Its gateway says how long the verdict may take.
+    Pledge(DealId, DealPart, Stretch),
     /// Take this verdict, unless the deal has one. No copy of the deal left its client before the stamp.
     Decide(Verdict, Stamp),
     /// Make the part that was pledged at this stamp, if it still is.
@@ -33,7 +33,7 @@ pub enum DealAnswer {
     Decided(Verdict),
     /// The pledge is settled, or the deal is closed.
     Done,
-    /// Nothing was done, since a part of the object's group is away. Ask again.
+    /// Nothing was done, such as because a part of the object's group is away. Ask again.
     Later,
 }
 
@@ -61,20 +61,20 @@ impl DealStep {
     /// The id whose record it is about.
     pub fn subject(&self) -> ObjectId {
         match self {
-            Self::Pledge(_, part) => part.id,
+            Self::Pledge(_, part, _) => part.id,
             Self::Honour(_, id, _) | Self::Drop(_, id, _) => *id,
-            Self::Decide(verdict, _) | Self::Close(verdict) => verdict.deal.keeper(),
+            Self::Decide(verdict, _) | Self::Close(verdict) => keeper_of(&verdict.deal),
         }
     }
 
     pub(crate) fn carried_bytes(&self) -> usize {
-        if let Self::Pledge(_, part) = self { part.size_bytes() } else { 0 }
+        if let Self::Pledge(_, part, _) = self { part.size_bytes() } else { 0 }
     }
 
     /// Whether one that has come from another server is safe to take.
     pub(crate) fn fits(&self) -> bool {
         match self {
-            Self::Pledge(deal, part) => deal.validate().and(part.validate()).is_ok(),
+            Self::Pledge(deal, part, _) => deal.validate().and(part.validate()).is_ok(),
             Self::Decide(verdict, _) | Self::Close(verdict) => verdict.validate().is_ok(),
             Self::Honour(..) | Self::Drop(..) => true,
         }
@@ -83,14 +83,18 @@ impl DealStep {
     /// This region must have the last word on its subject.
     pub(crate) fn take(&self, commit: &mut Commit<impl Effects>) -> DealAnswer {
         match self {
-            Self::Pledge(deal, part) => DealAnswer::Pledged(pledge::give(commit, deal, part)),
-            Self::Decide(proposal, born) => DealAnswer::Decided(decide(commit, proposal, *born)),
+            Self::Pledge(deal, part, stretch) => {
+                DealAnswer::Pledged(pledge::give(commit, deal, part, *stretch))
+            }
+            Self::Decide(proposal, born) => decide(commit, proposal, *born),
             Self::Honour(deal, id, given) => match pledge::take(commit, deal, *id, *given) {
                 Some(it) => pledge::honour(commit, it),
                 None => DealAnswer::Done,
             },
             Self::Drop(deal, id, given) => {
-                pledge::take(commit, deal, *id, *given);
+                if let Some(it) = pledge::take(commit, deal, *id, *given) {
+                    commit.effects.pledged(&it, PledgeEvent::Dropped);
+                }
                 DealAnswer::Done
             }
             Self::Close(verdict) => {
@@ -103,11 +107,16 @@ impl DealStep {
     }
 }
 
-fn decide(commit: &mut Commit<impl Effects>, proposal: &Verdict, born: Stamp) -> Verdict {
+fn decide(commit: &mut Commit<impl Effects>, proposal: &Verdict, born: Stamp) -> DealAnswer {
+    let keeper = keeper_of(&proposal.deal);
+    if let Some(retrieval) = Retrieval::due_for(keeper, commit.open(keeper).saved.dealings()) {
+        retrieval.step(commit);
+        return DealAnswer::Later;
+    }
     // So old a deal may have had a verdict that is forgotten, and some of its pledges may have been dropped by that.
     let proposal = match born < commit.horizon.stamp() {
         true => Verdict::refusing(proposal.deal.clone(), Refusal::Forgotten),
         false => proposal.clone(),
     };
-    commit.open(proposal.deal.keeper()).saved.edit_dealings(|it| it.decide(proposal))
+    DealAnswer::Decided(commit.forest[keeper].saved.edit_dealings(|it| it.decide(proposal)))
 }

@@ -1,9 +1,11 @@
 //! What one record has to do with deals. It goes wherever the record does.
 
+use std::mem;
+
 use meridian_world::{Pledge, Verdict, timing};
 use serde::{Deserialize, Serialize};
 
-use crate::{COLLECTION_INTERVAL, RETRY_LIMIT, outcomes::Outcomes};
+use crate::{COLLECTION_INTERVAL, RETRY_LIMIT, Stretch, outcomes::Outcomes};
 
 /// The first may come at once.
 const COLLECTIONS_KEPT: u64 =
@@ -20,10 +22,30 @@ pub(crate) struct Dealings {
     /// The few that are closed late stay here too, since `closed` would count their hour afresh.
     open: Vec<(Verdict, u32)>,
     closed: Outcomes,
+    /// How long that pledge may wait for its verdict.
+    pub stretch: Stretch,
+    /// It is a keeper, and lacks the verdicts of its [former one](crate::keeper).
+    pub awaits_former: bool,
 }
 
 impl Dealings {
-    pub const NONE: Self = Self { pledge: None, open: Vec::new(), closed: Outcomes::NONE };
+    pub const NONE: Self = Self {
+        pledge: None,
+        open: Vec::new(),
+        closed: Outcomes::NONE,
+        stretch: Stretch::NONE,
+        awaits_former: false,
+    };
+
+    pub fn take_pledge(&mut self) -> Option<Box<Pledge>> {
+        self.stretch = Stretch::NONE;
+        self.pledge.take()
+    }
+
+    /// Moves its verdicts to dealings that have nothing else.
+    pub fn take_verdicts(&mut self) -> Self {
+        Self { open: mem::take(&mut self.open), closed: mem::take(&mut self.closed), ..Self::NONE }
+    }
 
     pub fn has_verdicts(&self) -> bool {
         !self.open.is_empty() || !self.closed.is_empty()

@@ -3,11 +3,14 @@
 use std::sync::Arc;
 
 use meridian_world::{
-    Bounds, Data, Layer, Object, ObjectId, Place, Pose, Private, RegionId, ServerId, Stamp, Version,
+    Bounds, Data, Layer, Object, ObjectId, Place, Pledge, Pose, Private, RegionId, ServerId, Stamp,
+    Version,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{AbsentChildren, Admission, Affected, Answer, Command, Emitted, WriterId};
+use crate::{
+    AbsentChildren, Admission, Affected, Answer, Command, Emitted, PledgeEvent, Stretch, WriterId,
+};
 
 /// Hears what a committed entry did. Only a region's owner passes it on.
 pub trait Effects {
@@ -47,6 +50,10 @@ pub trait Effects {
     /// A record came for an id that had one here already, which must never happen. One of the two
     /// goes on, and the other, which held `object`, has been set aside.
     fn set_aside(&mut self, _id: ObjectId, _object: Option<&Object>) {}
+    /// This has happened to a pledge.
+    fn pledged(&mut self, _pledge: &Pledge, _event: PledgeEvent) {}
+    /// An attached object is about to set out for another region, and is allowed this long.
+    fn sets_out(&mut self, _id: ObjectId, _stretch: Stretch) {}
 }
 
 /// The effects of a replica that is not the owner.

@@ -16,20 +16,20 @@
 use meridian_world::{MAX_GROUP_DEPTH, MAX_GROUP_OBJECTS, MAX_GROUP_RADIUS_MM, ObjectId, timing};
 
 use crate::{
-    AbsenceCheck, Effects,
+    AbsenceCheck, Effects, Stretch,
     absence::{Absence, Ticket},
     anchor::Anchor,
     attaching,
     commit::{Before, Commit},
     forest::Forest,
     handoff::Visit,
-    hold,
 };
 
 /// Takes an attached object out of its group. The caller must send it away in the same step.
-pub(crate) fn begin(commit: &mut Commit<impl Effects>, id: ObjectId) {
+pub(crate) fn begin(commit: &mut Commit<impl Effects>, id: ObjectId, stretch: Stretch) {
     let forest = &mut *commit.forest;
     let Some(parent) = forest[id].parent() else { return };
+    commit.effects.sets_out(id, stretch);
     let mut below_root = Vec::from_iter(forest.upward(parent).filter_map(|it| it.record.pose()));
     let root = below_root.pop().expect("a parent is a live object");
     below_root.reverse();
@@ -42,8 +42,9 @@ pub(crate) fn begin(commit: &mut Commit<impl Effects>, id: ObjectId) {
         below_root,
         seen_layer: forest.seen_layer(parent),
         group_layer: forest.group_layer(parent),
+        stretch,
     };
-    let absence = Absence::of(id, forest, commit.stamp, commit.uptime);
+    let absence = Absence::of(id, forest, commit.stamp, commit.uptime, stretch);
     for ancestor in Vec::from_iter(forest.upward(parent).map(|it| it.id)) {
         forest[ancestor].links_mut().may_be_anchored = true;
     }
@@ -56,7 +57,7 @@ pub(crate) fn begin(commit: &mut Commit<impl Effects>, id: ObjectId) {
 /// its way back. It leaves again at once, unless it has a parent here by then.
 pub(crate) fn arrive(commit: &mut Commit<impl Effects>, id: ObjectId, visit: Option<&Visit>) {
     let record = &commit.forest[id];
-    let (Some(parent), Some(&Anchor { ticket, region, began, .. })) =
+    let (Some(parent), Some(&Anchor { ticket, region, began, stretch, .. })) =
         (record.parent(), record.anchor())
     else {
         return;
@@ -69,7 +70,7 @@ pub(crate) fn arrive(commit: &mut Commit<impl Effects>, id: ObjectId, visit: Opt
     // From here, the way to the parent is through its home. That is longer, and may have stopped.
     let back = Some(region).filter(|&it| visit.is_some() && it != commit.here).unwrap_or(next);
     // Any later, its ancestors might no longer be as it left them.
-    let visit = visit.filter(|_| commit.stamp <= hold::after(began, timing::EXCURSION_TIME));
+    let visit = visit.filter(|_| commit.stamp <= stretch.end_of(timing::EXCURSION_TIME, began));
     if let Some((target, visit)) =
         visit.and_then(|it| attaching::try_visit(commit, it, &mut before))
     {
@@ -95,6 +96,7 @@ fn come_back(
     }
     let absence = forest.get_mut(parent).and_then(|it| it.links.as_mut()?.absences.remove(&ticket));
     let absence = absence.filter(|it| it.stands_for(forest.downward(child).map(|it| it.id)));
+    let absence = absence.filter(|it| !it.breaks_a_pledge(forest));
     let Some(absence) = absence else {
         // A forced recovery has lost the parent, or its memory of the child.
         return forest.let_off(child, site.ground());

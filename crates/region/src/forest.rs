@@ -462,16 +462,19 @@ impl Forest {
     }
 
     /// Deletes an object, and in the same way those of its children that `is_doomed` picks. Avatars,
-    /// pledged objects and all others are detached. Returns the deletion's version.
+    /// pledged objects and all others are detached. Returns the deletion's version. No caller can delete a pledged object.
     pub fn delete(
         &mut self,
         id: ObjectId,
         is_doomed: &dyn Fn(ObjectId, &Record) -> bool,
         ground: Ground,
     ) -> Version {
+        if self[id].is_promised() {
+            return self[id].version;
+        }
         for child in self[id].children().to_vec() {
             let record = &self[child];
-            if is_doomed(child, record) && !record.is_avatar() && record.saved.pledge().is_none() {
+            if is_doomed(child, record) && !record.is_avatar() {
                 self.delete(child, is_doomed, ground);
             }
         }

@@ -5,7 +5,7 @@
 
 use std::{ops::RangeInclusive, time::Duration};
 
-use meridian_world::{Edit, ObjectId, RegionId, Stamp, timing};
+use meridian_world::{Edit, ObjectId, RegionId, timing};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -112,11 +112,11 @@ pub(crate) fn wait_for(
     let mut waits = false;
     for (parent, ticket) in absent {
         let Some(absence) = commit.forest[parent].absence(ticket) else { continue };
-        let ends = after(absence.began, timing::EXCURSION_HOLD);
+        let ends = absence.stretch.end_of(timing::EXCURSION_HOLD, absence.began);
         let waited = Duration::from_millis(commit.uptime.ms_since(absence.began_at).into());
         waits |= commit.stamp <= ends;
         // Stamps stand still for as long as they are ahead of every wall clock.
-        if commit.stamp <= ends && waited > timing::EXCURSION_HOLD {
+        if commit.stamp <= ends && waited > absence.stretch.of(timing::EXCURSION_HOLD) {
             commit.effects.waits_for_stamp(ends);
         }
         let next = commit.whereto(ticket.child).unwrap_or(commit.here);
@@ -141,8 +141,4 @@ pub(crate) fn overdue(
 /// stopped region, so that decides when to give up.
 pub(crate) fn put_off(commit: &mut Commit<impl Effects>, awaited: Absent) -> Answer {
     overdue(commit, awaited).map_or(Answer::Elsewhere(commit.here), Answer::ChildrenOverdue)
-}
-
-pub(crate) fn after(stamp: Stamp, time: Duration) -> Stamp {
-    Stamp(stamp.0.saturating_add(time.as_micros() as u64))
 }

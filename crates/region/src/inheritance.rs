@@ -1,12 +1,13 @@
 //! What an avatar's next login gets from its last one, and from the services that have updated it in between.
 
 use meridian_world::{
-    Blob, Data, Edit, ExtrasPatch, Land, Lasting, Layer, Movement, ObjectRules, Outfit, Patch,
-    Place, Pose, Properties, Refusal, Reserved, SavedAvatar, SavedField, Stamp,
+    Blob, Data, Edit, Extras, ExtrasPatch, Land, Lasting, Layer, MAX_PROPERTIES, Movement,
+    ObjectRules, Outfit, Patch, Place, Pledge, Pose, Properties, Refusal, Reserved, SavedAvatar,
+    SavedField, Stamp,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{forest::Forest, plan::State, record::Record, request::Attempt};
+use crate::{forest::Forest, plan::State, pledge, record::Record, request::Attempt};
 
 /// The size that a camera names, which has none.
 const CAMERA_SIZE_MM: u32 = 1;
@@ -54,7 +55,24 @@ impl Inheritance {
         properties.apply(&whole.properties);
         outfit.apply(&whole.outfit);
         let protected = SavedAvatar { properties, outfit, ..whole }.protected();
-        Ok(Self { protected: protected.unwrap_or_default(), pending })
+        let after = Self { protected: protected.unwrap_or_default(), pending };
+        // A rule that is lifted may have hidden a longer value.
+        after.check_room().map(|()| after)
+    }
+
+    /// What a logout would leave, if a change to the values of an avatar leaves it in this `state` while other values await its
+    /// player. That is so only while a service is logged in as it.
+    #[inline]
+    pub fn left_by(state: &State, record: &Record) -> Option<Self> {
+        let data = state.data.as_ref()?;
+        let pending = state.saved.as_ref().unwrap_or(&record.saved).inheritance()?.pending.clone();
+        Some(Self { protected: SavedAvatar::of(state.pose, data).unwrap_or_default(), pending })
+    }
+
+    /// Fails unless all of it would fit one object. No login could take it otherwise, and no import.
+    pub fn check_room(&self) -> Result<(), Refusal> {
+        let whole = self.whole();
+        whole.properties.validate().and(whole.outfit.validate())
     }
 
     /// The same once an avatar that a service is logged in as has been updated. An older value must not undo that.
@@ -131,7 +149,12 @@ impl Inheritance {
     }
 
     /// Gives it to the `state` that a login makes. A service's login gets only what it doesn't name itself.
-    pub fn pass_to(&self, state: &mut State, login: Attempt) -> Result<(), Refusal> {
+    pub fn pass_to(
+        &self,
+        state: &mut State,
+        login: Attempt,
+        pledge: Option<&Pledge>,
+    ) -> Result<(), Refusal> {
         if *self == Self::default() {
             return Ok(());
         }
@@ -140,7 +163,12 @@ impl Inheritance {
         data.edit_extras(|it| it.rules.edit(|named| fill_in(named, &whole)));
         if login.player().is_some() {
             whole.impose_on(&mut pose.size_mm, data);
-            data.edit_extras(|extras| whole.make_room_in(extras));
+            data.edit_extras(|extras| {
+                whole.make_room_in(extras);
+                if let Some(patch) = pledge.and_then(|it| it.part.patch.extras.as_ref()) {
+                    make_room_for(&patch.properties, &whole, extras);
+                }
+            });
             if let Some(place) = whole.place {
                 pose.place = place;
                 data.edit_extras(|extras| extras.parent = None);
@@ -160,6 +188,20 @@ impl Inheritance {
 pub(crate) fn pinned_place(attempt: Attempt, forest: &Forest, land: &Land) -> Option<Place> {
     attempt.player().filter(|_| matches!(attempt.edit(), Edit::Login(..)))?;
     Inheritance::at_login(attempt, forest, land).place()
+}
+
+/// Leaves out more of a login's own properties, the highest first, until the `pledged` ones would fit too.
+fn make_room_for(
+    pledged: &Properties,
+    saved: &SavedAvatar,
+    Extras { properties, .. }: &mut Extras,
+) {
+    for number in (0..MAX_PROPERTIES).rev().filter(|&it| saved.properties.get(it).is_empty()) {
+        if pledge::fits(properties, pledged) {
+            break;
+        }
+        *properties = properties.iter().filter(|it| it.0 != number).collect();
+    }
 }
 
 /// Two sets of pending values as one, in which each value keeps its date.

@@ -8,8 +8,8 @@ mod pages;
 use std::collections::BTreeMap;
 
 use meridian_world::{
-    Account, Data, DealId, EditKind, Editor, JournalEdit, JournalEntry, JournalRequest, Object,
-    ObjectId, Refusal, Stamp, Version,
+    Account, Data, DealId, Edit, EditKind, Editor, JournalCursor, JournalEdit, JournalEntry,
+    JournalRequest, Object, ObjectId, Refusal, Stamp, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -21,19 +21,24 @@ use crate::{
 
 /// A move this long after the last begins a new burst.
 const BURST_PAUSE_US: u64 = 5_000_000;
+/// So many such sessions are remembered beyond the retry limit, since a request for a size has no timestamp to show its age.
+const OLD_SIZERS: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 pub(crate) struct Journal {
     /// It is off while this is 0.
     max_bytes: u64,
-    /// When the request for that left its gateway.
-    asked_at: Stamp,
+    /// For each session that has set that, the number of its last such request, and when it was obeyed.
+    sizers: BTreeMap<WriterId, (u64, Stamp)>,
     /// The last move of each object that has lately been moved here.
     bursts: BTreeMap<ObjectId, Move>,
     pages: Pages,
     /// Whose change the present step has made, if it has made any.
     #[serde(skip)]
     author: Option<(WriterId, Editor)>,
+    /// The avatar that it has logged in, if it has.
+    #[serde(skip)]
+    logged_in: Option<ObjectId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +68,7 @@ impl Journal {
             Editor::Player(player.account.as_ref().or(own).cloned())
         });
         self.author = Some((attempt.writer, editor));
+        self.logged_in = matches!(attempt.edit(), Edit::Login(..)).then_some(attempt.id());
     }
 
     /// That change was a part of this deal.
@@ -77,13 +83,18 @@ impl Journal {
         }
     }
 
-    pub fn collect(&mut self, now: Stamp) {
+    pub fn collect(&mut self, now: Stamp, horizon: Stamp) {
         self.bursts.retain(|_, last| !last.is_over(now));
+        if let Some(excess @ 1..) = self.sizers.len().checked_sub(OLD_SIZERS) {
+            let mut stamps = Vec::from_iter(self.sizers.values().map(|it| it.1));
+            let oldest_kept = horizon.min(*stamps.select_nth_unstable(excess).1);
+            self.sizers.retain(|_, it| it.1 >= oldest_kept);
+        }
     }
 
     /// Its fields are in order, as `Deserialize` expects them.
     pub fn add_to(&self, tail: &mut Tail) {
-        append(&(self.max_bytes, self.asked_at, &self.bursts), &mut tail.after_parcels);
+        append(&(self.max_bytes, &self.sizers, &self.bursts), &mut tail.after_parcels);
         self.pages.add_to(tail);
     }
 
@@ -98,6 +109,8 @@ impl Journal {
             (None, None) => EditKind::Saved,
             (None, Some(_)) => EditKind::Created,
             (Some(_), None) => EditKind::Deleted,
+            // Another session has the avatar now, even if nothing that a reader sees has changed.
+            (Some(_), Some(_)) if self.logged_in == Some(id) => EditKind::Updated,
             (Some(old), Some(new)) => {
                 let is_alike = (old.pose.size_mm, before.private())
                     == (new.pose.size_mm, after.private())
@@ -174,41 +187,41 @@ impl<E: Effects> Commit<'_, E> {
                 edit.map_or(0, |it| journal.pages.push(*stamp, Some(it), journal.max_bytes));
             forest.table().effort().add_encodings(usize::from(bytes > 0), bytes);
         }
-        journal.author = None;
+        (journal.author, journal.logged_in) = (None, None);
     }
 
-    /// Answers a request that left its gateway at `sent`.
-    pub fn serve_journal(
-        &mut self,
-        request: JournalRequest,
-        sent: Stamp,
-    ) -> Result<Vec<JournalEntry>, Refusal> {
-        request.validate(self.here, &self.land)?;
-        let journal = &mut *self.journal;
-        match request {
-            JournalRequest::Read(_) if !journal.is_on() => Err(Refusal::NoJournal),
-            JournalRequest::Read(after) if E::HEARD => {
-                let (entries, bytes) = journal.pages.read(self.here, after);
-                self.forest.table().effort().add_encodings(entries.len(), bytes);
-                Ok(entries)
-            }
-            JournalRequest::Read(_) => Ok(Vec::new()),
-            JournalRequest::Keep(bytes) if bytes == journal.max_bytes => {
-                journal.asked_at = journal.asked_at.max(sent);
-                Ok(Vec::new())
-            }
-            // A late copy must not undo a later request.
-            JournalRequest::Keep(_) if sent < journal.asked_at => Err(Refusal::Unavailable),
-            JournalRequest::Keep(bytes) => {
-                (journal.max_bytes, journal.asked_at) = (bytes, sent);
-                journal.pages.trim(bytes);
-                if bytes == 0 {
-                    journal.bursts.clear();
-                    journal.pages.abandon(self.stamp);
-                }
-                self.forest.table_mut().watch(bytes > 0);
-                Ok(Vec::new())
-            }
+    pub fn read_journal(&self, after: Option<JournalCursor>) -> Result<Vec<JournalEntry>, Refusal> {
+        JournalRequest::Read(after).validate(self.here, &self.land)?;
+        if !self.journal.is_on() {
+            return Err(Refusal::NoJournal);
+        } else if !E::HEARD {
+            return Ok(Vec::new());
         }
+        let (entries, bytes) = self.journal.pages.read(self.here, after);
+        self.forest.table().effort().add_encodings(entries.len(), bytes);
+        Ok(entries)
+    }
+
+    /// Obeys a writer's numbered request at most once, so that a late copy undoes nobody's later one.
+    pub fn keep_journal(
+        &mut self,
+        (writer, request): (WriterId, u64),
+        bytes: u64,
+    ) -> Result<(), Refusal> {
+        JournalRequest::Keep(bytes).validate(self.here, &self.land)?;
+        let journal = &mut *self.journal;
+        if journal.sizers.get(&writer).is_some_and(|last| request <= last.0) {
+            return Ok(());
+        }
+        journal.sizers.insert(writer, (request, self.stamp));
+        if std::mem::replace(&mut journal.max_bytes, bytes) != bytes {
+            journal.pages.trim(bytes);
+            if bytes == 0 {
+                journal.bursts.clear();
+                journal.pages.abandon(self.stamp);
+            }
+            self.forest.table_mut().watch(bytes > 0);
+        }
+        Ok(())
     }
 }

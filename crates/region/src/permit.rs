@@ -75,6 +75,12 @@ impl<'a> Permit<'a> {
         let limit = match attempt.submission.asker {
             _ if record.parent().is_some() || attempt.submission.proviso.is_some() => return None,
             Asker::Service if record.passage().is_some() => return None,
+            Asker::Service
+                if attempt.submission.change.expected.is_some()
+                    && record.saved.pledge().is_some() =>
+            {
+                return None;
+            }
             Asker::Service => None,
             Asker::Avatar(pace) if !record.has_load() || swings_nothing(record) => {
                 if record.rules().reserved.is_named_by(patch) {

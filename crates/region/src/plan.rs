@@ -122,6 +122,7 @@ impl Plan {
             left_behind: Vec::new(),
         };
         state.complete(attempt, record, forest, land)?;
+        Inheritance::left_by(&state, record).map_or(Ok(()), |it| it.check_room())?;
         Ok(Self::Put(state))
     }
 }
@@ -221,7 +222,11 @@ impl State {
         if forest[attempt.id()].body.as_ref().is_some_and(|it| it.data.extras().is_featured) {
             data.edit_extras(|extras| extras.is_featured = true);
         }
-        Inheritance::at_login(attempt, forest, land).pass_to(self, attempt)
+        Inheritance::at_login(attempt, forest, land).pass_to(
+            self,
+            attempt,
+            forest[attempt.id()].saved.pledge(),
+        )
     }
 
     /// Gives it the parent, the pose and the layer that follow from the change's attachment.

@@ -39,6 +39,7 @@ impl Sweep {
                     || record.absences().next().is_some()
                     || dealings.pledge.is_some()
                     || dealings.has_verdicts()
+                    || dealings.awaits_former
             }
         }
     }

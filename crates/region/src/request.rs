@@ -1,12 +1,12 @@
 //! What a writer asks of a region.
 
 use meridian_world::{
-    Account, Change, CutRequest, Edit, Land, Layers, ObjectId, Patch, Proviso, Refusal, RegionId,
-    Ruling, Stamp, Threshold,
+    Account, Change, CutRequest, Edit, JournalCursor, Land, Layers, ObjectId, Patch, Proviso,
+    Refusal, RegionId, Ruling, Stamp, Threshold,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Cursor, Pace, Replaced, RulingStep, receipts::Author, record::Record};
+use crate::{Cursor, Pace, Replaced, RulingStep, Stretch, receipts::Author, record::Record};
 
 /// One client's session, through all its connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -93,8 +93,15 @@ pub enum Operation {
     StepRuling(Box<RulingStep>),
     /// Take one step of a deal.
     Deal(Box<crate::DealStep>),
-    /// Read the region's journal, or set its size.
-    Journal(meridian_world::JournalRequest),
+    /// Read the entries of the region's journal after this one, or its first.
+    ReadJournal(Option<JournalCursor>),
+    /// Set the journal's size, unless its writer has had this request or a later one obeyed.
+    KeepJournal {
+        /// Its number among the writer's. A retry has the same.
+        request: u64,
+        /// 0 turns the journal off.
+        bytes: u64,
+    },
     /// Take one step of a find.
     Find(Box<crate::FindStep>),
 }
@@ -131,7 +138,8 @@ impl Operation {
             | Self::ContinueScan(_)
             | Self::Cut(_)
             | Self::Find(_)
-            | Self::Journal(_) => None,
+            | Self::ReadJournal(_)
+            | Self::KeepJournal { .. } => None,
             Self::Rule(..) | Self::StepRuling(_) | Self::ReadBans(_) => None,
         }
     }
@@ -159,6 +167,8 @@ pub struct Submission {
     pub asker: Asker,
     /// A service's condition.
     pub proviso: Option<Box<Proviso>>,
+    /// How long its object may take to visit another region.
+    pub stretch: Stretch,
 }
 
 impl Submission {
@@ -175,6 +185,7 @@ impl Submission {
             lead: Lead::Unknown,
             asker: Asker::Service,
             proviso: None,
+            stretch: Stretch::NONE,
         }
     }
 

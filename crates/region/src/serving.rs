@@ -146,8 +146,12 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
                     None => Answer::Dealt(Box::new(step.take(self.commit))),
                 }
             }
-            &Operation::Journal(request) => {
-                Answer::Journal(Box::new(self.commit.serve_journal(request, self.heading.sent)))
+            &Operation::ReadJournal(after) => {
+                Answer::Journal(Box::new(self.commit.read_journal(after)))
+            }
+            &Operation::KeepJournal { request, bytes } => {
+                let kept = self.commit.keep_journal((writer, request), bytes);
+                Answer::Journal(Box::new(kept.map(|()| Vec::new())))
             }
             Operation::Touch(id) => self.touch(writer, *id),
             Operation::Read(id) | Operation::Locate(id) | Operation::Summon { id, .. } => {

@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use meridian_world::{Change, Edit, ObjectId, Patch, Place, Rotation, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Asker, Lead, Operation, Pace, Request, Submission, WriterId};
+use crate::{Asker, Lead, Operation, Pace, Request, Stretch, Submission, WriterId};
 
 pub(crate) const COLUMNS: usize = 19;
 pub(crate) type Row = [u64; COLUMNS];
@@ -30,8 +30,9 @@ impl Mover {
     /// Whose move it is, if the request has a short form.
     #[inline(always)]
     pub fn of(request: &Request) -> Option<Self> {
-        let Operation::Change(it @ Submission { veto: None, lead: Lead::Unknown, .. }) =
-            &request.operation
+        let Operation::Change(
+            it @ Submission { veto: None, lead: Lead::Unknown, stretch: Stretch::NONE, .. },
+        ) = &request.operation
         else {
             return None;
         };
@@ -118,6 +119,7 @@ pub(crate) fn submission_of(row: Row, is_services: bool) -> Submission {
         veto: None,
         lead: Lead::Unknown,
         proviso: None,
+        stretch: Stretch::NONE,
         asker: if is_services { Asker::Service } else { Asker::Avatar(pace()) },
     }
 }

@@ -15,6 +15,7 @@ use meridian_world::ObjectId;
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
+    Stretch,
     absence::Absence,
     append,
     arrival::Duplicates,
@@ -23,9 +24,11 @@ use crate::{
     exchange::Exchange,
     forest::Forest,
     group::Group,
-    handoff::{Handoff, Note},
+    handoff::{Handoff, Note, Visit},
+    journal::Journal,
     outbox::Outbox,
     record::{Body, Links, Login, Record},
+    saved::Saved,
 };
 
 /// Today's value that is stored just as the `old` one is.
@@ -59,6 +62,13 @@ pub(crate) fn duplicates(old::arrival::Duplicates(old): old::arrival::Duplicates
     unchanged(&Vec::from_iter(records(old)))
 }
 
+/// It has no receipts for its size, since a session's number for that request was not kept.
+pub(crate) fn journal(old: old::journal::Journal) -> Journal {
+    let old::journal::Journal { max_bytes, asked_at: _, bursts, pages, author: _ } = old;
+    let old::journal::pages::Pages { last, bytes, all } = pages;
+    unchanged(&(max_bytes, BTreeMap::<(), ()>::new(), bursts, (last, bytes, all)))
+}
+
 fn outbox(old: old::outbox::Outbox) -> Outbox {
     let old::outbox::Outbox { epoch, confirmed, waiting, census_notes, checksums } = old;
     let waiting = waiting
@@ -83,7 +93,7 @@ fn handoff(old: old::handoff::Handoff) -> Handoff {
             Handoff::Group {
                 group: group(old),
                 departed,
-                visit: unchanged(&visit),
+                visit: visit.map(|it| Box::new(self::visit(*it))),
                 came_from,
                 is_summed,
             }
@@ -97,6 +107,11 @@ fn handoff(old: old::handoff::Handoff) -> Handoff {
         }
         old::handoff::Handoff::Note(note) => Handoff::Note(unchanged(&note)),
     }
+}
+
+fn visit(old: old::handoff::Visit) -> Visit {
+    let old::handoff::Visit { writer, submission, born, hops_left, replaced } = old;
+    unchanged(&(writer, (submission, Stretch::NONE), born, hops_left, replaced))
 }
 
 fn group(old::group::Group(old): old::group::Group) -> Group {
@@ -136,7 +151,7 @@ fn record(old: old::record::Record) -> Record {
         receipts: unchanged(&receipts),
         gait: unchanged(&gait),
         links: links.map(|it| Box::new(self::links(*it))),
-        saved: unchanged(&saved),
+        saved: self::saved(saved),
         events: unchanged(&events),
         progress_on_arrival,
         retention: unchanged(&retention),
@@ -144,6 +159,16 @@ fn record(old: old::record::Record) -> Record {
         life_mark,
         superseded: unchanged(&superseded),
     }
+}
+
+/// Verdicts stay where they are. [`crate::keeper`] moves them next.
+fn saved(mut old: old::saved::Saved) -> Saved {
+    let dealings = old.0.as_mut().map(|it| std::mem::take(&mut it.dealings));
+    let mut saved: Saved = unchanged(&old);
+    if let Some(dealings) = dealings {
+        saved.edit_dealings(|it| *it = unchanged(&(dealings, Stretch::NONE, false)));
+    }
+    saved
 }
 
 fn login(old::record::Login { writer, is_player, silence }: old::record::Login) -> Login {
@@ -177,7 +202,7 @@ fn links(old: old::record::Links) -> Links {
         radius_mm,
         handoffs,
         is_hung_by_player,
-        anchor: unchanged(&anchor),
+        anchor: anchor.map(|it| unchanged(&(it, Stretch::NONE))),
         absences: absences
             .into_iter()
             .map(|(ticket, it)| (unchanged(&ticket), absence(it)))
@@ -197,5 +222,11 @@ fn links(old: old::record::Links) -> Links {
 
 fn absence(old: old::absence::Absence) -> Absence {
     let old::absence::Absence { began, began_at, hanging, parted } = old;
-    unchanged(&(began, began_at, hanging.map(group), Vec::from_iter(parted.into_iter().map(group))))
+    unchanged(&(
+        began,
+        began_at,
+        hanging.map(group),
+        Vec::from_iter(parted.into_iter().map(group)),
+        Stretch::NONE,
+    ))
 }

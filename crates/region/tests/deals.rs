@@ -3,10 +3,12 @@
 mod kit;
 
 use kit::{town::*, *};
-use meridian_region::{Answer, Command, DealAnswer, DealStep, Operation, Roll};
+use meridian_region::{
+    Answer, Command, DealAnswer, DealStep, Entry, Operation, Roll, Stretch, Submission, Unheard,
+};
 use meridian_world::{
-    DealId, DealPart, Edit, Expected, Extras, Object, ObjectId, Patch, Refusal, Reserved, Stamp,
-    Verdict,
+    Change, DealId, DealPart, Edit, Expected, Extras, Object, ObjectId, Patch, Proviso, Refusal,
+    RegionId, Reserved, Stamp, Verdict, timing,
 };
 
 const GOLD: u8 = 0;
@@ -50,7 +52,8 @@ fn take(town: &mut Town, step: DealStep) -> DealAnswer {
 
 fn pledge(town: &mut Town, part: DealPart) -> Result<(ObjectId, Stamp), Refusal> {
     let id = part.id;
-    let DealAnswer::Pledged(given) = take(town, DealStep::Pledge(deal(), part)) else {
+    let DealAnswer::Pledged(given) = take(town, DealStep::Pledge(deal(), part, Stretch::NONE))
+    else {
         unreachable!()
     };
     Ok((id, given?))
@@ -92,14 +95,33 @@ fn gold(town: &mut Town) -> [u8; 2] {
 
 /// Lets a minute pass, and carries the checks of one roll call to their ends.
 fn sweep(town: &mut Town) {
-    let regions = &mut town.stage.regions;
-    regions.iter_mut().for_each(|it| wait(it, 1));
+    town.stage.regions.iter_mut().for_each(|it| wait(it, 1));
+    check_without(town, None);
+}
+
+fn check_without(town: &mut Town, stopped: Option<RegionId>) {
     let roll_call =
         Command::RollCall { roll: Roll::new(Vec::new(), GRACE_MS), checks_holders: true };
     let mut commands = Vec::from_iter(WIDE.regions().map(|it| (it, roll_call.clone())));
     while let Some((to, command)) = commands.pop() {
-        commands.extend(commit(&mut regions[to.index()], &command).passed_on);
+        if Some(to) != stopped {
+            commands.extend(commit(&mut town.stage.regions[to.index()], &command).passed_on);
+        }
     }
+}
+
+/// A service's update of the gem, on these conditions.
+fn change_gem_if(
+    town: &mut Town,
+    edit: Edit,
+    (expected, on_version): (Expected, bool),
+) -> Result<(), Refusal> {
+    town.stage.sequence += 1;
+    let version = Some(town.read(GEM).version).filter(|_| on_version);
+    let proviso = (expected != Expected::default()).then(|| Box::new(Proviso::Expected(expected)));
+    let change = Change { id: ObjectId(GEM), edit, expected: version };
+    let submission = Submission { proviso, ..Submission::new(change, town.stage.sequence) };
+    serve(&mut town.stage.regions, 2, Operation::Change(submission)).outcome().unwrap().0.map(drop)
 }
 
 #[test]
@@ -191,7 +213,7 @@ fn only_what_a_pledge_names_is_kept_from_other_changes() {
     assert_eq!(town.edit(SWORD, sell_to(None)), Err(Refusal::InDeal));
     assert_eq!(town.edit(SWORD, Edit::Delete), Err(Refusal::InDeal));
     assert_eq!(town.by(ADA, SWORD, Edit::Delete), Err(Refusal::Reserved));
-    let other = DealStep::Pledge("other".into(), payment(ADA, 10, 9));
+    let other = DealStep::Pledge("other".into(), payment(ADA, 10, 9), Stretch::NONE);
     assert_eq!(take(&mut town, other), DealAnswer::Pledged(Err(Refusal::InDeal)));
     town.service(ADA, Edit::Update(Patch::of_private([(GOLD + 1, [1])])));
     town.by(ADA, ADA, property(GOLD, b"public")).unwrap();
@@ -213,7 +235,8 @@ fn a_player_cannot_take_the_room_that_a_pledge_needs_nor_undo_it_by_a_login() {
 
     let full = Extras { properties: [(2, [2; 3000])].into_iter().collect(), ..Extras::NONE };
     assert_eq!(town.by(ADA, ADA, property(2, &[2; 3000])), Err(Refusal::Reserved));
-    assert_eq!(town.by(ADA, ADA, login_with(full)), Err(Refusal::Reserved));
+    town.by(ADA, ADA, login_with(full)).unwrap();
+    assert!(town.read(ADA).data.extras().properties.is_empty());
     assert_eq!(town.edit(ADA, reserve(0)), Err(Refusal::InDeal));
     town.by(ADA, ADA, login(100)).unwrap();
     finish(&mut town, &pledges).unwrap();
@@ -248,4 +271,99 @@ fn a_part_that_only_checks_takes_no_version() {
     assert_eq!(finish(&mut town, &pledges), Ok(()));
     assert_eq!((read(&mut town, ADA).version, gold(&mut town)), (before, [10, 13]));
     town.service(ADA, Edit::Update(giving(1)));
+}
+
+#[test]
+fn no_condition_is_judged_by_a_value_or_a_version_that_a_pledge_will_replace() {
+    let mut town = market();
+    let owned_by =
+        |it: Option<&str>| Expected { owner: Some(it.map(Into::into)), ..Expected::default() };
+    let unnamed = Expected { properties: [(9, b"")].into_iter().collect(), ..Expected::default() };
+    let sale = DealPart { expected: unnamed.clone(), ..part(GEM, sell_to(Some("bob"))) };
+    let pledges = [pledge(&mut town, sale).unwrap()];
+    for condition in
+        [(owned_by(None), false), (owned_by(Some("bob")), false), (Expected::default(), true)]
+    {
+        for edit in [property(1, b"red"), go(200)] {
+            assert_eq!(change_gem_if(&mut town, edit, condition.clone()), Err(Refusal::InDeal));
+        }
+    }
+    assert_eq!(change_gem_if(&mut town, property(1, b"red"), (unnamed, false)), Ok(()));
+    finish(&mut town, &pledges).unwrap();
+    assert_eq!(change_gem_if(&mut town, go(200), (owned_by(Some("bob")), true)), Ok(()));
+}
+
+#[test]
+fn a_verdict_lasts_its_hour_whatever_objects_there_are_and_wherever_they_go() {
+    let (mut town, namesake) = (market(), deal().keeper().0);
+    town.service(namesake, create(100));
+    assert_eq!(finish(&mut town, &[]), Ok(()));
+    // It is in each region just as that collects.
+    for step in 0..150 {
+        let regions = &mut town.stage.regions;
+        let (here, next) = (step % 3, (step + 1) % 3);
+        wait(&mut regions[here], 1);
+        let go_on = change_to(
+            ObjectId(namesake),
+            1000 + step as u64,
+            go(100 + 1000 * next as u32),
+            Default::default(),
+        );
+        assert!(serve_now(&mut regions[here], 2, go_on).outcome().unwrap().0.is_ok());
+        settle(regions);
+    }
+    assert_eq!(finish(&mut town, &[]), Ok(()));
+}
+
+#[test]
+fn an_orphaned_pledge_is_settled_though_the_home_of_its_objects_id_has_stopped() {
+    let keeper = WIDE.home_of(deal().keeper());
+    let [here, stopped] = [1, 2].map(|it| RegionId((keeper.0 + it) % 3));
+    let sword = (1000..).find(|&it| WIDE.home_of(ObjectId(it)) == stopped).unwrap();
+    for is_decided in [false, true] {
+        let mut town = market();
+        town.service(sword, create(100 + 1000 * here.0));
+        let pledges = [pledge(&mut town, part(sword, sell_to(Some("bob")))).unwrap()];
+        if is_decided {
+            decide(&mut town, &pledges);
+        }
+        wait(&mut town.stage.regions[here.index()], 1);
+        check_without(&mut town, Some(stopped));
+        assert_eq!(town.read(sword).data.extras().rules.owner.is_some(), is_decided);
+        assert_eq!(town.edit(sword, sell_to(None)), Ok(()));
+    }
+}
+
+#[test]
+fn a_pledge_waits_for_its_verdict_as_long_as_its_request_allows() {
+    for (times, outcome) in [(1.0, Err(Refusal::Unavailable)), (3.0, Ok(()))] {
+        let mut town = market();
+        let step = DealStep::Pledge(deal(), payment(ADA, 10, 7), Stretch::new(times));
+        let DealAnswer::Pledged(Ok(given)) = take(&mut town, step) else { panic!("it is free") };
+        let later =
+            Entry::encode(Stamp(given.0 + 2 * timing::PLEDGE_PATIENCE.as_micros() as u64), &[]);
+        town.stage.regions.iter_mut().for_each(|it| it.apply(&later, &mut Unheard));
+        check_without(&mut town, None);
+        assert_eq!(finish(&mut town, &[(ObjectId(ADA), given)]), outcome);
+    }
+}
+
+#[test]
+fn a_part_of_a_deal_is_priced_as_the_same_update_is() {
+    let mut town = market();
+    for id in 1000..1050 {
+        town.stage.hang(id, GEM, 1).unwrap();
+    }
+    let price = |town: &Town, operation| {
+        town.stage.regions[0]
+            .appraise_entry(&Entry::encode(Stamp(0), &batch(0, [operation]).encode()))
+    };
+    let sale = part(GEM, sell_to(Some("bob")));
+    let plain = price(&town, Operation::Change(Submission::new(sale.change(), 1)));
+    let pledging =
+        price(&town, Operation::Deal(DealStep::Pledge(deal(), sale.clone(), Stretch::NONE).into()));
+    let (id, given) = pledge(&mut town, sale).unwrap();
+    let honouring = price(&town, Operation::Deal(DealStep::Honour(deal(), id, given).into()));
+    assert!(plain >= 50);
+    assert_eq!([pledging, honouring], [plain; 2]);
 }

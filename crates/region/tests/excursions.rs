@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kit::{stage::*, *};
 use meridian_region::{
-    Answer, Command, DealAnswer, DealStep, Entry, Lead, Operation, Player, Region, Unheard,
+    Answer, Command, DealAnswer, DealStep, Entry, Lead, Operation, Player, Region, Stretch, Unheard,
 };
 use meridian_world::{
     ControlChange, Data, DealPart, Edit, Expected, ExtrasPatch, Layer, MAX_GROUP_DEPTH,
@@ -92,6 +92,22 @@ fn a_bus_waits_for_its_crates_excursion_and_no_longer() {
     settle(&mut stage.regions);
     assert_eq!(outcome(without_port(&mut stage, bus, move_to(HOME))), Ok(()));
     assert_eq!(stage.at(cargo), Some((PORT, ship, [1010, 0])));
+}
+
+#[test]
+fn an_excursion_has_as_long_as_its_request_allows_and_its_bus_waits_as_long() {
+    for (times, is_in_time) in [(1.0, false), (3.0, true)] {
+        let (mut stage, [bus, cargo, ship]) = harbour();
+        stage.sequence += 1;
+        let (writer, mut operation) = stage.request(cargo, attach(ship), Lead::In(PORT));
+        let Operation::Change(it) = &mut operation else { unreachable!() };
+        it.stretch = Stretch::new(times);
+        commit(&mut stage.regions[B.index()], &batch(writer, [operation]));
+        pass_time(&mut stage.regions, timing::EXCURSION_HOLD + timing::EXCURSION_TIME / 2);
+        assert_eq!(without_port(&mut stage, bus, move_to(B)) == Answer::Elsewhere(B), is_in_time);
+        settle(&mut stage.regions);
+        assert_eq!(stage.at(cargo).unwrap().1, if is_in_time { ship } else { bus });
+    }
 }
 
 #[test]
@@ -239,7 +255,7 @@ fn an_object_that_is_in_a_deal_outlives_its_ancestor_though_it_is_away_just_then
         let (id, patch) = (ObjectId(pledged), Patch::of_properties([(1, b"sold")]));
         let part = DealPart { id, expected: Expected::default(), patch };
         let DealAnswer::Pledged(Ok(given)) =
-            take(&mut stage, DealStep::Pledge("sale".into(), part))
+            take(&mut stage, DealStep::Pledge("sale".into(), part, Stretch::NONE))
         else {
             panic!("it is free")
         };

@@ -3,17 +3,21 @@
 mod kit;
 
 use kit::{town::*, *};
-use meridian_region::{Answer, Batch, Command, DealStep, Operation, Region};
+use meridian_region::{Answer, Command, DealAnswer, DealStep, Operation, Region, Roll, Stretch};
 use meridian_world::{
     DealPart, Edit, EditKind, EditKind::*, Editor, JournalCursor, JournalEdit, JournalEntry,
-    JournalRequest, ObjectId, Patch, Refusal, RegionId, Stamp, limits,
+    JournalRequest, ObjectId, Patch, Refusal, RegionId, Stamp, Verdict, limits,
 };
 
 const AMPLE: u64 = 64 << 20;
 const CHEST: u64 = ADA + 1;
 
 fn ask(region: &mut Region, request: JournalRequest) -> Result<Vec<JournalEntry>, Refusal> {
-    let Answer::Journal(it) = serve_now(region, 0, Operation::Journal(request)) else { panic!() };
+    let operation = match request {
+        JournalRequest::Read(after) => Operation::ReadJournal(after),
+        JournalRequest::Keep(bytes) => Operation::KeepJournal { request: region.stamp().0, bytes },
+    };
+    let Answer::Journal(it) = serve_now(region, 0, operation) else { panic!() };
     *it
 }
 
@@ -138,8 +142,10 @@ fn gold_is_listed_whether_its_player_is_logged_in_or_not_and_a_deal_by_its_id() 
     town.by(ADA, ADA, Edit::Delete).unwrap();
     let part = DealPart { id: ObjectId(ADA), patch: gold(7), ..DealPart::default() };
     let mut take = |step: DealStep| serve(&mut town.stage.regions, 0, Operation::Deal(step.into()));
-    let Answer::Dealt(pledged) = take(DealStep::Pledge("sale".into(), part)) else { panic!() };
-    let meridian_region::DealAnswer::Pledged(Ok(given)) = *pledged else { panic!() };
+    let Answer::Dealt(pledged) = take(DealStep::Pledge("sale".into(), part, Stretch::NONE)) else {
+        panic!()
+    };
+    let DealAnswer::Pledged(Ok(given)) = *pledged else { panic!() };
     (0..2).for_each(|_| _ = take(DealStep::Honour("sale".into(), ObjectId(ADA), given)));
     town.by(ADA, ADA, login(100)).unwrap();
 
@@ -217,10 +223,7 @@ fn a_journal_that_was_off_tells_a_gap_and_a_late_request_does_not_turn_it_off_ag
     let region = &mut lone_region(AMPLE);
     paint(region, 2..4);
     let cursor = read(region, None)[1].cursor;
-    let Command::Serve(off) = batch(0, [Operation::Journal(JournalRequest::Keep(0))]) else {
-        panic!()
-    };
-    let off = Command::Serve(Batch { sent: region.stamp(), ..off });
+    let off = batch(0, [Operation::KeepJournal { request: region.stamp().0, bytes: 0 }]);
     commit(region, &off);
     assert_eq!(ask(region, JournalRequest::Read(Some(cursor))), Err(Refusal::NoJournal));
     paint(region, 4..6);
@@ -256,4 +259,63 @@ fn a_bad_request_is_refused_by_name_and_changes_nothing() {
         assert_eq!(ask(region, JournalRequest::Keep(bytes)), Err(Refusal::BadJournalSize));
     }
     assert_eq!(versions(&read(region, None)), [2]);
+}
+
+#[test]
+fn a_late_copy_of_a_request_for_a_size_undoes_no_later_one_of_any_session() {
+    for (first, later_writer) in [(0, 2), (0, 4), (AMPLE, 4)] {
+        let region = &mut lone_region(AMPLE);
+        let keep = |request, bytes| Operation::KeepJournal { request, bytes };
+        serve_now(region, 2, keep(5, first));
+        serve_now(region, later_writer, keep(6, AMPLE - first));
+        wait(region, 30);
+        assert_eq!(serve_now(region, 2, keep(5, first)), Answer::Journal(Box::new(Ok(Vec::new()))));
+        assert_eq!(region.keeps_a_journal(), first == 0);
+    }
+}
+
+#[test]
+fn each_deal_and_each_expiry_of_one_roll_call_has_its_own_author() {
+    let region = &mut lone_region(AMPLE);
+    let mut ids = (100..).map(ObjectId).filter(|&it| LAND.home_of(it) == HOME);
+    let deals = (0..).map(|it| meridian_world::DealId::from(&*format!("sale-{it}")));
+    let mut authors = Vec::new();
+    for deal in deals.filter(|it| LAND.home_of(it.keeper()) == HOME).take(2) {
+        let id = ids.next().unwrap();
+        let part = DealPart { id, patch: gold(7), ..DealPart::default() };
+        let mut take = |step: DealStep| serve_now(region, 0, Operation::Deal(step.into()));
+        let Answer::Dealt(pledged) = take(DealStep::Pledge(deal.clone(), part, Stretch::NONE))
+        else {
+            panic!()
+        };
+        let DealAnswer::Pledged(Ok(given)) = *pledged else { panic!() };
+        take(DealStep::Decide(
+            Verdict { deal: deal.clone(), outcome: Ok(0), owed: vec![(id, given)] },
+            given,
+        ));
+        authors.push((id, Editor::Deal(deal)));
+    }
+    let avatar = ids.next().unwrap();
+    let login = Edit::Login(pose_in(HOME), Default::default());
+    serve_now(region, 2, change_to(avatar, 1, login, Default::default()));
+    let cursor = read(region, None).last().unwrap().cursor;
+    elapse(region, GRACE_MS);
+    let away = meridian_region::Attendance::Away { for_ms: u32::MAX, witnessed_ms: u32::MAX };
+    let roll_call =
+        Command::RollCall { roll: Roll::new(vec![(avatar, away)], GRACE_MS), checks_holders: true };
+    let later = Stamp(region.stamp().0 + 5_000_000);
+    region
+        .apply(&meridian_region::Entry::encode(later, &roll_call.encode()), &mut Heard::default());
+
+    authors.insert(0, (avatar, Editor::World));
+    let edits = read(region, Some(cursor)).into_iter().map(|it| it.edit.unwrap());
+    assert_eq!(Vec::from_iter(edits.map(|it| (it.id, it.editor))), authors);
+}
+
+#[test]
+fn a_login_that_takes_a_live_avatar_over_is_listed_though_it_alters_nothing() {
+    let mut town = town_with_journals();
+    town.by(ADA, ADA, login(100)).unwrap();
+    town.service(ADA, login(100));
+    assert_eq!(story_of(&mut town, ADA), [(Updated, ada()), (Updated, Editor::Service)]);
 }

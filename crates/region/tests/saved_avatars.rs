@@ -269,3 +269,42 @@ fn nor_one_who_was_jailed_while_playing() {
     town.by(ADA, ADA, login(100)).unwrap();
     assert_eq!(town.x_m(ADA), 700);
 }
+
+#[test]
+fn what_a_service_reserves_while_it_is_logged_in_must_fit_beside_what_awaits_the_player() {
+    let short = Extras { properties: [(1, b"x")].into_iter().collect(), ..Extras::NONE };
+    let reserved = Reserved { properties: 1 << GOLD, ..Reserved::NONE };
+    let rich = Extras {
+        properties: [(1, &b"x"[..]), (GOLD, &[3; 3000])].into_iter().collect(),
+        rules: ObjectRules { reserved, ..ObjectRules::NONE }.into(),
+        ..Extras::NONE
+    };
+    for mut edits in [
+        vec![login_with(rich)],
+        vec![login_with(short.clone()), reserve(reserved), property(GOLD, &[3; 3000])],
+        vec![login_with(short), property(GOLD, &[3; 3000]), reserve(reserved)],
+    ] {
+        let (town, last) = (&mut without_ada(), edits.pop().unwrap());
+        town.service(ADA, for_avatar(property(1, &[1; 3000])));
+        edits.into_iter().for_each(|it| town.service(ADA, it));
+        assert_eq!(town.edit(ADA, last), Err(Refusal::PropertiesTooLong));
+    }
+}
+
+#[test]
+fn no_rule_is_lifted_if_the_value_that_it_hides_would_not_fit() {
+    let town = &mut without_ada();
+    let short = Extras { properties: [(GOLD, b"x")].into_iter().collect(), ..Extras::NONE };
+    let reserved = Reserved { properties: 1 << GOLD | 1 << 1, ..Reserved::NONE };
+    for edit in [
+        for_avatar(property(GOLD, &[3; 3000])),
+        login_with(short),
+        reserve(reserved),
+        property(1, &[1; 3000]),
+        Edit::Delete,
+    ] {
+        town.service(ADA, edit);
+    }
+    let lift = reserve(Reserved { properties: 1 << 1, ..Reserved::NONE });
+    assert_eq!(town.edit(ADA, for_avatar(lift)), Err(Refusal::PropertiesTooLong));
+}

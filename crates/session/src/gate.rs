@@ -18,7 +18,7 @@ use std::{collections::VecDeque, mem};
 
 use meridian_gateway::{ConnectionId, Pending, Subject};
 use meridian_region::{Answer, Operation};
-use meridian_world::{JournalRequest, Land, Moment, ObjectId, Refusal};
+use meridian_world::{Land, Moment, ObjectId, Refusal};
 
 pub(crate) use self::dealer::Dealer;
 use self::{dealer::Errand, rulings::Rulings, write::Write};
@@ -45,8 +45,9 @@ impl Fence {
 }
 
 /// One connection's.
-#[derive(Default)]
 pub(crate) struct Gate {
+    /// When the connection began, if its session has had an earlier one.
+    resumed_at: Option<Moment>,
     changes: HeldChanges,
     /// Few connections write anything else.
     others: Option<Box<Others>>,
@@ -60,9 +61,15 @@ struct Others {
     /// The avatar's region has just been found stopped, so it can't vouch for those.
     is_unvouched: bool,
     rulings: Rulings,
+    /// The number of its last request for a journal's size.
+    last_sizing: Option<u64>,
 }
 
 impl Gate {
+    pub fn new(resumed_at: Option<Moment>) -> Self {
+        Self { resumed_at, changes: HeldChanges::default(), others: None }
+    }
+
     /// Takes a write that is legal, and that the client may make.
     fn admit(&mut self, write: Write, client: &mut Client, cx: &mut Context, shared: &mut Shared) {
         charge(write.price(), shared);
@@ -177,7 +184,7 @@ impl Others {
             }
             Write::Ruling(asked) => self.rulings.begin(asked, &cx.map.world.land),
             Write::JournalSize { request, region, bytes, may_be_resent } => {
-                let operation = Operation::Journal(JournalRequest::Keep(bytes));
+                let operation = Operation::KeepJournal { request, bytes };
                 let pending = Pending::new(operation, request, may_be_resent);
                 cx.submit(Pass(()), (from, Subject::Region(region)), pending, None);
             }

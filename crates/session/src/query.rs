@@ -1,7 +1,7 @@
 //! What a session may ask of a region without passing [the gate](crate::gate).
 
 use meridian_region::{Cursor, FindStep, Operation};
-use meridian_world::{CutRequest, JournalCursor, JournalRequest, ObjectId, Stamp};
+use meridian_world::{CutRequest, JournalCursor, ObjectId, Stamp};
 
 /// An [`Operation`] that changes no object, rule or setting. One that does must never be added here.
 #[derive(Clone, Debug, PartialEq)]
@@ -29,7 +29,7 @@ impl From<Query> for Operation {
             Query::Cut(request) => Self::Cut(request),
             Query::Find(step) => Self::Find(step),
             Query::ReadBans(cursor) => Self::ReadBans(cursor),
-            Query::ReadJournal(after) => Self::Journal(JournalRequest::Read(after)),
+            Query::ReadJournal(after) => Self::ReadJournal(after),
         }
     }
 }

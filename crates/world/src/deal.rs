@@ -32,9 +32,7 @@ impl DealId {
         if (1..=MAX_DEAL_ID_BYTES).contains(&self.0.len()) { Ok(()) } else { Err(Refusal::BadDeal) }
     }
 
-    /// The id whose record keeps its verdict. Other deals share that record, and so may an object.
-    ///
-    /// There are only 65,536 such ids, since a record costs far more than a verdict does.
+    /// One of 65,536 ids, whose home keeps its verdict.
     pub fn keeper(&self) -> ObjectId {
         ObjectId(1 << 52 | u64::from(crc32fast::hash(self.0.as_bytes()) as u16))
     }

@@ -112,7 +112,7 @@ pub const SEARCH_AGAIN_AFTER: Duration = ms(500);
 /// A region with no owner for longer than any failover takes has lost its majority.
 pub const REGION_STOPPED_AFTER: Duration = RECOVERY;
 /// An attached object that has set out for a parent in another region is given that parent only by
-/// an entry that is stamped within this time. It outlasts a failover.
+/// an entry that is stamped within this time. It outlasts a failover. The request says by how much it and the next are stretched.
 pub const EXCURSION_TIME: Duration = ms(2000);
 /// Changes to the object's old ancestors wait for the outcome, but no longer than this.
 pub const EXCURSION_HOLD: Duration = ms(3000);
@@ -205,7 +205,7 @@ pub const MAX_TOUCH_INTERVAL: Duration = ms(1700);
 
 // Deals.
 
-/// A deal that has no verdict this long after a pledge is given up by the first region that notices.
+/// A deal that has no verdict this long after a pledge is given up by the first region that notices. The request says by how much it is stretched.
 pub const PLEDGE_PATIENCE: Duration = Duration::from_secs(3);
 /// A deal's outcome is remembered for at least so much of its keeper's running time.
 pub const VERDICT_KEPT_FOR: Duration = Duration::from_secs(60 * 60);

@@ -8,9 +8,10 @@ use meridian_world::{Land, RegionId, Stamp};
 use crate::{Command, Entry, Gaps, Marks, Region, Unheard};
 
 /// The fields that only format 13 has, and those that are worked out from others.
-const DROPPED: [&str; 1] = ["cargo"];
+const DROPPED: [&str; 2] = ["cargo", "asked_at"];
 /// Those that only the current format has, as a conversion leaves them.
-const ADDED: [&str; 0] = [];
+const ADDED: [&str; 4] =
+    [", stretch: Stretch(0)", ", awaits_former: false", ", sizers: {}", ", logged_in: None"];
 
 /// Each is a snapshot, an entry, and the snapshot after that.
 #[expect(clippy::disallowed_methods, reason = "the recorded files are another crate's")]
@@ -129,7 +130,8 @@ fn a_salvage_that_has_no_snapshot_reads_old_entries_and_takes_no_handoff_twice_a
         let taken = &gaps.old.taken | &gaps.old.old.taken;
         let ids = region.id_count();
         region.apply_across(Some(&mut gaps), &Entry::encode(Stamp(0), &[]), &mut Unheard);
-        assert_eq!((&gaps.taken, region.id_count()), (&taken, ids));
+        let keepers = region.forest().iter().filter(|(id, _)| !id.is_legal()).count();
+        assert_eq!((&gaps.taken, region.id_count() - keepers), (&taken, ids));
         handoffs += taken.len();
     }
     assert!(handoffs > 0);

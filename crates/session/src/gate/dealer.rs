@@ -12,7 +12,7 @@ use std::{
 };
 
 use meridian_gateway::{ConnectionId, Pending, Subject};
-use meridian_region::{DealAnswer, DealStep, Operation};
+use meridian_region::{DealAnswer, DealStep, Operation, Stretch, keeper_of};
 use meridian_world::{Deal, DealRefusal, Moment, ObjectId, Refusal, Stamp, Verdict};
 
 use super::{Pass, deal_lines::DealLines};
@@ -42,8 +42,8 @@ impl Errand {
 
     fn keeper(&self) -> ObjectId {
         match self {
-            Self::Make(deal, _) | Self::GiveUp(deal, _) => deal.id.keeper(),
-            Self::Restore(verdict, _) => verdict.deal.keeper(),
+            Self::Make(deal, _) | Self::GiveUp(deal, _) => keeper_of(&deal.id),
+            Self::Restore(verdict, _) => keeper_of(&verdict.deal),
         }
     }
 }
@@ -146,7 +146,8 @@ impl Dealer {
         let (parties, stage) = match errand {
             Errand::Make(deal, born) => {
                 let parties = deal.parties();
-                let pledge = |part| (number, DealStep::Pledge(deal.id.clone(), part));
+                let pledge =
+                    |part| (number, DealStep::Pledge(deal.id.clone(), part, Stretch::NONE));
                 self.questions.extend(deal.parts.into_iter().map(pledge));
                 let proposal = Verdict { deal: deal.id, outcome: Ok(parties), owed: Vec::new() };
                 (Some(parties), Stage::Pledging { awaited: parts, proposal, born })
@@ -189,7 +190,7 @@ impl Dealer {
     ) -> Option<Ended> {
         let deal = self.under_way.get_mut(&number)?;
         match (&mut deal.stage, step, answer) {
-            (Stage::Pledging { awaited, proposal, born }, DealStep::Pledge(_, part), answer) => {
+            (Stage::Pledging { awaited, proposal, born }, DealStep::Pledge(_, part, _), answer) => {
                 let pledged = match answer {
                     Some(DealAnswer::Pledged(it)) => it,
                     _ => Err(Refusal::Unavailable),

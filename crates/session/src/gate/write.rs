@@ -1,13 +1,20 @@
 //! The writes that are no changes, and the checks that they pass before the fence.
 
+use std::time::Duration;
+
 use meridian_access::{Grant, Role};
 use meridian_protocol::wire::{self, close::Reason};
-use meridian_world::{Deal, JournalRequest, Land, Refusal, RegionId, SavedRule, Stamp, Verdict};
+use meridian_world::{
+    Deal, JournalRequest, Land, Refusal, RegionId, SavedRule, Stamp, Verdict, timing,
+};
 
 use super::{Gate, rulings::Asked};
 use crate::{
     Context, client::Client, context::Shared, farewell::Farewell, queries::journal_request,
 };
+
+/// A Journal doesn't say whether it is resent, but a client sends such requests right behind its Hello.
+const RESENDING_TIME: Duration = timing::LOGIN_TIME_WITH_A_SET;
 
 /// Each has its client's number for the `request`.
 pub(super) enum Write {
@@ -108,10 +115,17 @@ impl Gate {
         shared: &mut Shared,
     ) -> Result<(), Farewell> {
         let (request, region) = (asked.request, RegionId(asked.region));
+        if self.others.get_or_insert_default().last_sizing.replace(request) >= Some(request) {
+            return Err(Farewell::malformed(
+                "each Journal that has `keep_bytes` needs a higher `request` than the last",
+            ));
+        }
         client.requests.begin_read(client.notice)?;
         match journal_size(asked, client.who.grant(), &cx.map.world.land) {
             Ok(bytes) => {
-                let write = Write::JournalSize { request, region, bytes, may_be_resent: false };
+                let may_be_resent =
+                    self.resumed_at.is_some_and(|then| cx.now - then < RESENDING_TIME);
+                let write = Write::JournalSize { request, region, bytes, may_be_resent };
                 self.admit(write, client, cx, shared);
             }
             Err(why) => client.requests.answer_ruling(

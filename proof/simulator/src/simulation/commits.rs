@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_checker::StateLog;
 use meridian_region::{
-    Admission, Affected, Answer, Effects, Emitted, Emitter, Entry, Region, Transition, Unheard,
+    Admission, Affected, Answer, Effects, Emitted, Emitter, Entry, Region, Stretch, Transition,
+    Unheard,
 };
 use meridian_replication::{Event, Risk};
 use meridian_world::{
@@ -245,6 +246,10 @@ impl Effects for Listener<'_> {
         if let Some(object) = event.origin.line.0.first() {
             self.stock.note(self.now, (object.id, object.version), Some(object.clone()));
         }
+    }
+
+    fn sets_out(&mut self, id: ObjectId, stretch: Stretch) {
+        self.stock.excursions.note_stretch(id, stretch);
     }
 
     fn census_ended(&mut self, _: &Affected) {

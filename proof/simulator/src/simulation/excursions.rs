@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeMap, iter::successors, time::Duration};
 
-use meridian_region::{Departure, Region, Transition};
+use meridian_region::{Departure, Region, Stretch, Transition};
 use meridian_world::{MAX_GROUP_DEPTH, Moment, ObjectId, RegionId, Stamp, timing};
 
 /// If the word of an excursion's end is lost, the old parent has it once all regions have run for so long.
@@ -22,6 +22,8 @@ pub(super) struct Excursions {
     /// The objects that this entry has sent away with their roots.
     with_roots: BTreeMap<ObjectId, Departure>,
     away: BTreeMap<ObjectId, Excursion>,
+    /// What each object was allowed when it last set out.
+    stretches: BTreeMap<ObjectId, Stretch>,
     /// Those whose excursions this entry has ended, if they were on any.
     landed: Vec<ObjectId>,
     /// By the parent that was left, and the object. Each is kept until the parent must have heard of its end.
@@ -45,6 +47,7 @@ struct Word {
 #[derive(Clone, Copy)]
 struct Excursion {
     began: Stamp,
+    stretch: Stretch,
     /// When its ancestors could first go on without it.
     lapsed_at: Option<Moment>,
 }
@@ -59,8 +62,9 @@ impl Excursions {
             self.away.contains_key(id)
                 || now - self.troubled_at.max(*word.ended_at.get_or_insert(now)) < WORD_TIME
         });
-        let has_lapsed =
-            |it: &&mut Excursion| age_us(it, stamp) > timing::EXCURSION_HOLD.as_micros();
+        let has_lapsed = |it: &&mut Excursion| {
+            age_us(it, stamp) > it.stretch.of(timing::EXCURSION_HOLD).as_micros()
+        };
         self.away
             .values_mut()
             .filter(has_lapsed)
@@ -75,9 +79,15 @@ impl Excursions {
     /// The time from which this entry's version of `id` may count, if that is before its commit.
     pub fn stuck_since(&self, id: ObjectId) -> Option<Moment> {
         let stamp = self.entry?;
-        let was_in_time = |it: &&Excursion| age_us(it, stamp) <= timing::EXCURSION_TIME.as_micros();
+        let was_in_time = |it: &&Excursion| {
+            age_us(it, stamp) <= it.stretch.of(timing::EXCURSION_TIME).as_micros()
+        };
         let own = self.away.get(&id);
         self.away.values().filter(was_in_time).chain(own).filter_map(|it| it.lapsed_at).min()
+    }
+
+    pub fn note_stretch(&mut self, id: ObjectId, stretch: Stretch) {
+        self.stretches.extend(self.entry.map(|_| (id, stretch)));
     }
 
     pub fn note(&mut self, step: &Transition<'_>) {
@@ -91,7 +101,8 @@ impl Excursions {
                 if !self.away.contains_key(&step.id) {
                     self.words.extend(parent.map(|parent| ((parent, step.id), Word::default())));
                 }
-                self.away.entry(step.id).or_insert(Excursion { began, lapsed_at: None });
+                let stretch = self.stretches.get(&step.id).copied().unwrap_or_default();
+                self.away.entry(step.id).or_insert(Excursion { began, stretch, lapsed_at: None });
             }
             departure => {
                 self.with_roots.extend(departure.map(|it| (step.id, it)));
