@@ -1,10 +1,10 @@
 //! Holds what readers took from the regions' journals to what is known to have happened.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_world::{
-    EditKind, Editor, JournalEdit, JournalEntry, Object, ObjectId, Pose, Properties, RegionId,
-    Version,
+    DealId, EditKind, Editor, JournalEdit, JournalEntry, Object, ObjectId, Pose, Properties,
+    RegionId, Version,
 };
 
 /// What readers took, and what it is judged by.
@@ -18,6 +18,14 @@ pub struct JournalRecord {
     pub committed: BTreeMap<(ObjectId, Version), Option<Object>>,
     /// What a service reads at the end, for live objects and for avatars that are logged out.
     pub stored: BTreeMap<ObjectId, Object>,
+    /// The regions that have ever had each id's record, with its home. An id that has no entry may have been in any.
+    pub regions: BTreeMap<ObjectId, BTreeSet<RegionId>>,
+    /// Who made each version that is known to be a change's or a deal's own.
+    pub authors: BTreeMap<(ObjectId, Version), Editor>,
+    /// Those of the versions that are logins.
+    pub logins: BTreeSet<(ObjectId, Version)>,
+    /// Each part that a deal has made, with whether all journals were on by then.
+    pub parts: BTreeMap<(ObjectId, DealId), bool>,
     /// Whether the journals were too small to keep all that happened.
     pub may_overflow: bool,
     /// Whether a recovery was forced after all journals were on.
@@ -47,11 +55,18 @@ impl JournalRecord {
             }
         }
         if !self.was_recovered {
-            let is_whole = self.taken.values().flatten().all(|it| it.edit.is_some());
+            let has_gap = |entries: &Vec<JournalEntry>| entries.iter().any(|it| it.edit.is_none());
+            let gappy =
+                BTreeSet::from_iter(self.taken.iter().filter(|it| has_gap(it.1)).map(|it| *it.0));
             for (id, edits) in self.edits_by_object() {
-                let outcome = self.check_each(&edits);
-                let outcome = outcome
-                    .and_then(|()| if is_whole { self.check_whole(id, &edits) } else { Ok(()) });
+                let is_whole =
+                    self.regions.get(&id).map_or(gappy.is_empty(), |it| it.is_disjoint(&gappy));
+                let mut outcome = self.check_each(&edits).and_then(|()| self.check_authors(&edits));
+                if is_whole {
+                    outcome = outcome
+                        .and_then(|()| self.check_whole(id, &edits))
+                        .and_then(|()| self.check_listed(id, &edits));
+                }
                 complaints
                     .extend(outcome.err().map(|it| format!("in the journal, object {id} {it}")));
             }
@@ -83,7 +98,16 @@ impl JournalRecord {
         let is_mere_move =
             |it: &JournalEdit| it.before.as_ref().map(essence) == it.after.as_ref().map(essence);
         let is_misnamed = |it: &&&JournalEdit| {
-            it.kind != EditKind::Saved && is_mere_move(it) != (it.kind == EditKind::Moved)
+            // A login that was never answered is known only by its entry.
+            let is_avatar = it.after.as_ref().is_some_and(|it| it.data.extras().is_avatar);
+            let key = (it.id, it.version);
+            let may_be_login =
+                is_avatar && (self.logins.contains(&key) || !self.authors.contains_key(&key));
+            match it.kind {
+                EditKind::Saved => false,
+                EditKind::Moved => !is_mere_move(it) || is_avatar,
+                _ => is_mere_move(it) && !may_be_login,
+            }
         };
         if let Some(edit) = edits.iter().find(is_misnamed) {
             return Err(format!("has an edit of the wrong kind: {edit:?}"));
@@ -100,6 +124,51 @@ impl JournalRecord {
             }
         }
         Ok(())
+    }
+
+    /// Each is listed under its maker. A deal is named only for its own parts, and once for each.
+    fn check_authors(&self, edits: &[&JournalEdit]) -> Result<(), String> {
+        let mut deals = BTreeSet::new();
+        for edit @ JournalEdit { id, version, editor, before, after, .. } in edits {
+            let is_private = match edit.kind {
+                EditKind::Saved => false,
+                _ => before.as_ref().is_some_and(|it| it.version == *version),
+            };
+            let private =
+                |it: &Option<Object>| it.as_ref().map(|it| it.data.extras().rules.private.clone());
+            // A change of private properties keeps the version that another has made.
+            let may_keep_version =
+                is_private || edit.kind == EditKind::Saved && private(before) != private(after);
+            let is_true = match (editor, self.authors.get(&(*id, *version))) {
+                (Editor::Deal(deal), _)
+                    if !self.parts.contains_key(&(*id, deal.clone())) || !deals.insert(deal) =>
+                {
+                    false
+                }
+                _ if may_keep_version => matches!(editor, Editor::Service | Editor::Deal(_)),
+                (_, author) => author.is_none_or(|it| it == editor),
+            };
+            if !is_true {
+                return Err(format!("has an edit under the wrong author: {edit:?}"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Each login and each part of a deal has an entry, though it may have left the object as it was.
+    fn check_listed(&self, id: ObjectId, edits: &[&JournalEdit]) -> Result<(), String> {
+        let mut logins = self.logins.iter().filter(|it| it.0 == id && Some(it.1) > self.since(id));
+        if let Some((_, version)) =
+            logins.find(|login| edits.iter().all(|it| it.version != login.1))
+        {
+            return Err(format!("lacks the login that made version {version}"));
+        }
+        let mut deals =
+            self.parts.iter().filter(|((of, _), is_owed)| *of == id && **is_owed).map(|it| &it.0.1);
+        match deals.find(|&deal| edits.iter().all(|it| it.editor != Editor::Deal(deal.clone()))) {
+            Some(deal) => Err(format!("lacks its part of {deal}")),
+            None => Ok(()),
+        }
     }
 
     /// Its edits lead from one to the next, through every state that was committed, to the one that is stored.

@@ -177,6 +177,11 @@ impl ChangeLog {
         self.0.word("unseen").number(at.0).number(session).number(sequence).end_line();
     }
 
+    /// While a change was under way, a deal had a pledge for its object.
+    pub fn in_deal(&mut self, session: u64, sequence: u64, at: Moment) {
+        self.0.word("in-deal").number(at.0).number(session).number(sequence).end_line();
+    }
+
     /// A read was asked for at the start of `wait`, and answered with `found` at its end.
     pub fn read(&mut self, session: u64, wait: std::ops::Range<Moment>, found: &Object) {
         let line = self.0.word("read").number(wait.end.0).number(session).number(wait.start.0);

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use meridian_world::{
     Account, Attachment, Change, Data, Deal, DealPart, DealRefusal, Edit, Expected, ExtrasPatch,
-    ObjectId, Pose, Properties, Reserved, RulesPatch,
+    ObjectId, Patch, Pose, Properties, Reserved, RulesPatch,
 };
 
 pub use crate::holdings::Holdings;
@@ -106,9 +106,35 @@ impl Market {
         DealPart { id, expected, patch: patch.into() }
     }
 
+    /// A plain update, with a condition from the books. It sets only what it expects, or else an item's data, so it leaves the books true.
+    pub fn meddling(&self, luck: u64) -> (Change, Expected) {
+        let (item, player) =
+            (ObjectId(FIRST_ITEM + 1 + luck % self.size), ObjectId(1 + luck % self.size));
+        let owner = Some(Some(account(self.books.owner_of(item))));
+        let expected = Expected { owner: owner.clone(), ..Expected::default() };
+        let patch = match (luck >> 20) % 3 {
+            0 if self.books.gold_of(player) != 0 => {
+                let part = self.payment(player, 0);
+                return (part.change(), part.expected);
+            }
+            1 => ExtrasPatch {
+                rules: RulesPatch { owner, ..RulesPatch::default() },
+                ..ExtrasPatch::default()
+            }
+            .into(),
+            _ => Patch { data: Some(luck.to_le_bytes()[..].into()), ..Patch::default() },
+        };
+        (Change { id: item, edit: Edit::Update(patch), expected: None }, expected)
+    }
+
     /// The deal to send for a trade, whether for the first time or again.
     pub fn deal(&self, trade: usize) -> &Deal {
         &self.trades[trade].deal
+    }
+
+    /// Draws further trades from these `holdings`. Outcomes are told in no order, so the books may have an item's last owner wrong.
+    pub fn go_on_from(&mut self, holdings: Holdings) {
+        self.books = holdings;
     }
 
     /// How many trades have been drawn.
@@ -157,6 +183,10 @@ impl Market {
     pub fn audit(&self, holdings: &Holdings) -> Vec<String> {
         let mut complaints = self.complaints.clone();
         complaints.extend(self.unanswered().iter().map(|it| format!("trade {it} has no outcome")));
+        let found = holdings.items() as u64;
+        complaints.extend(
+            (found != self.size).then(|| format!("{found} items are left of {}", self.size)),
+        );
         for player in self.players() {
             let (has, owed) = (holdings.gold_of(player), self.books.gold_of(player));
             complaints.extend(
@@ -207,9 +237,12 @@ mod tests {
         let mut market = Market::new(2);
         let trade = market.draw(0);
         market.note(trade, Ok(()));
+        assert_eq!(market.audit(&market.books), ["1 items are left of 2"]);
+        market.books.set_owner(ObjectId(FIRST_ITEM + 2), ObjectId(2));
         assert!(market.audit(&market.books).is_empty());
 
         let mut unpaid = Holdings::default();
+        unpaid.set_owner(ObjectId(FIRST_ITEM + 2), ObjectId(2));
         unpaid.set_owner(ObjectId(FIRST_ITEM + 1), ObjectId(2));
         assert_eq!(
             market.audit(&unpaid),

@@ -34,7 +34,7 @@ pub struct Recipe {
     /// With `--rules` or `--hostile`: add a service that pins players, finds objects, and with `--rules` sets parcels on one layer.
     #[arg(long, requires = "with_players")]
     pub instances: bool,
-    /// Have services trade gold for items, and audit the market in place of the usual checks.
+    /// Have services trade gold for items, and audit the market besides.
     #[arg(long, conflicts_with_all = ["hostile", "overload", "tumble", "rules"])]
     pub deals: bool,
     /// Add services that read the regions' journals of edits, and die as they do.

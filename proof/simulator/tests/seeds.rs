@@ -87,6 +87,22 @@ fn the_first_seeds_with_deals_make_and_lose_nothing() {
 }
 
 #[test]
+fn the_first_seeds_with_deals_make_a_third_of_them_in_spite_of_their_faults() {
+    let runs: Vec<_> =
+        (0..12).into_par_iter().map(|seed| Scenario::with_deals(seed).run().coverage).collect();
+    let count = |paths: &[&str]| -> u64 {
+        runs.iter().flat_map(|run| paths.iter().filter_map(|it| run.get(it))).sum()
+    };
+    let refused = [
+        "deals: refused for another deal",
+        "deals: given up by a region",
+        "deals: refused otherwise",
+    ];
+    let (made, refused) = (count(&["deals: made"]), count(&refused));
+    assert!(made > 500 && 2 * made > refused, "{made} were made, and {refused} refused");
+}
+
+#[test]
 fn the_first_seeds_with_journals_list_each_edit_once() {
     for flags in ["--rules --economy", "--tumble", "--deals"] {
         check_first(10, &format!("0 --journal {flags}"));

@@ -113,6 +113,8 @@ pub(super) struct Submission {
     pub answered: Time,
     /// Whether its writer's set lacked what it claims or boards, while it was under way.
     pub was_unseen: bool,
+    /// Whether a deal had a pledge for its object meanwhile.
+    pub was_in_deal: bool,
     /// For a creation by a player that is ever pinned: the layers that it may have been pinned to meanwhile.
     #[expect(clippy::box_collection, reason = "nearly every change has none")]
     pub pins: Option<Box<BTreeSet<u32>>>,
@@ -382,6 +384,11 @@ impl Reader {
                 change.into_iter().for_each(|it| it.was_unseen = true);
                 return Ok(());
             }
+            b"in-deal" => {
+                let change = self.submission(writer, line.number()?)?;
+                change.into_iter().for_each(|it| it.was_in_deal = true);
+                return Ok(());
+            }
             _ => return self.take_note(word, writer, at, line),
         };
         let (sequence, id) = (line.number()?, ObjectId(line.number()?));
@@ -423,6 +430,7 @@ impl Reader {
             answer: Answer::None,
             answered: NEVER,
             was_unseen: false,
+            was_in_deal: false,
             pins: None,
         };
         (change.rights, change.more) = read_ending(line)?;

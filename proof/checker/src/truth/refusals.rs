@@ -199,6 +199,7 @@ impl Request<'_> {
             (Refusal::Forbidden, Some(player)) => {
                 player.objection(id, change, |it| self.truth.has_rules(it)).is_some()
             }
+            (Refusal::InDeal, None) => change.was_in_deal,
             (Refusal::OverLimit, Some(player)) => player.cap_passed(id, change, caps).is_some(),
             _ => false,
         };

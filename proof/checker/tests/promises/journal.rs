@@ -75,3 +75,43 @@ fn a_gap_is_told_just_if_edits_are_missing_for_a_cause() {
     let whole = record((1..=3).map(|it| (it, edit(it))).collect());
     check(&JournalRecord { was_recovered: true, ..whole }, Some("hides a forced recovery"));
 }
+
+#[test]
+fn a_gap_excuses_only_the_objects_that_its_region_has_had() {
+    for (region, complaint) in [(0, Some("lacks an edit between")), (1, None)] {
+        let mut record = record(vec![(1, edit(1)), (2, edit(3))]);
+        let gap = JournalEntry { cursor: "1-1-9".parse().unwrap(), edit: None };
+        record.taken.insert(RegionId(1), vec![gap]);
+        record.regions.insert(CUP, [0, region].map(RegionId).into());
+        check(&JournalRecord { may_overflow: true, ..record }, complaint);
+    }
+}
+
+#[test]
+fn each_edit_is_listed_under_its_author() {
+    let deal = |name: &str| Editor::Deal(name.into());
+    for (editors, complaint) in [
+        ([Editor::Player(None), deal("sale")], None),
+        ([Editor::World, deal("sale")], Some("the wrong author")),
+        ([Editor::Player(None), deal("other")], Some("the wrong author")),
+        ([deal("sale"), deal("sale")], Some("the wrong author")),
+        ([Editor::Player(None), Editor::Service], Some("lacks its part of sale")),
+    ] {
+        let by =
+            |(version, editor)| (version, edit(version).map(|it| JournalEdit { editor, ..it }));
+        let mut record =
+            record((1..).zip([Editor::Service].into_iter().chain(editors)).map(by).collect());
+        record.authors.insert((CUP, Version(2)), Editor::Player(None));
+        record.parts.insert((CUP, "sale".into()), true);
+        check(&record, complaint);
+    }
+}
+
+#[test]
+fn a_login_is_listed_though_it_alters_nothing() {
+    let mut record = record((1..=3).map(|it| (it, edit(it))).collect());
+    record.committed.insert((CUP, Version(4)), Some(Object { version: Version(4), ..cup(3) }));
+    check(&record, None);
+    record.logins.insert((CUP, Version(4)));
+    check(&record, Some("lacks the login"));
+}

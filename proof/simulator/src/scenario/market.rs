@@ -27,6 +27,8 @@ impl Scenario {
         for _ in 0..dice.roll(1..=3) {
             roles.extend(shifts(dice, end));
         }
+        roles.push(meddler(dice, end));
+        scenario.has_economy = true;
         (scenario.roles, scenario.market, scenario.time_of_a_view) = (roles, Some(size), None);
         scenario
     }
@@ -97,4 +99,14 @@ fn shifts(dice: &mut Dice, end: Moment) -> Vec<Role> {
         roles.push(Role { cues, ..Role::default() });
     }
     roles
+}
+
+/// A service that doesn't know of the deals, and keeps sending plain updates about the same values.
+fn meddler(dice: &mut Dice, end: Moment) -> Role {
+    let (mut cues, mut at) = (Vec::new(), OPENING + dice.millis(500..600));
+    while at < end || cues.is_empty() {
+        cues.push((at, Cue::Meddle(dice.any())));
+        at = at + dice.millis(20..300);
+    }
+    Role { cues, ..Role::default() }
 }

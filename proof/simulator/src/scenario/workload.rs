@@ -54,6 +54,8 @@ pub(crate) enum Cue {
     Improvise(Stage, u64),
     /// Sends a deal, new or old, by this luck.
     Trade(u64),
+    /// Sends a plain update, on a condition that deals may be about, by this luck.
+    Meddle(u64),
     /// Has every region keep a journal of so many bytes.
     KeepJournal(u64),
     /// Reads on in the journal of a region, by this luck.

@@ -25,6 +25,7 @@ use prost::Message;
 use super::{
     Simulation,
     agenda::Event,
+    journals::Authors,
     outages::Outages,
     pipes::{Segment, Way},
     purses::saved_in,
@@ -51,7 +52,8 @@ pub(super) struct Clients<'a> {
     pub finds: BTreeMap<(usize, u64), super::finds::Asked>,
     /// One for each role, and then the auditor, who reads the world back.
     all: Vec<Client<'a>>,
-    log: ChangeLog,
+    pub log: ChangeLog,
+    pub authors: Authors,
     /// The newest version of each object that any client was acknowledged.
     newest: HashMap<ObjectId, Version>,
     terms: Terms,
@@ -103,6 +105,7 @@ impl<'a> Clients<'a> {
         Self {
             all,
             log: recorder.changes(),
+            authors: Authors::default(),
             newest: HashMap::default(),
             terms: Terms::default(),
             outages: Outages::default(),
@@ -196,13 +199,14 @@ impl<'a> Clients<'a> {
         self.submit_if(index, now, change, None);
     }
 
-    fn submit_if(
+    /// Returns the change's sequence number, if the session has taken it.
+    pub fn submit_if(
         &mut self,
         index: usize,
         now: Moment,
         change: &Change,
         expected: Option<&Expected>,
-    ) {
+    ) -> Option<u64> {
         let client = &mut self.all[index];
         let avatar = client.role.and_then(|role| role.avatar);
         client.has_logged_out |=
@@ -211,12 +215,14 @@ impl<'a> Clients<'a> {
             Some(it) => session.submit_with(change.clone(), Proviso::Expected(it.clone())),
             None => session.submit(change.clone()),
         };
-        if let Some(Ok(sequence)) = client.session.as_mut().map(submit) {
+        let sequence = client.session.as_mut().and_then(|it| submit(it).ok());
+        if let Some(sequence) = sequence {
             match expected {
                 Some(it) => self.log.submit_if((index as u64, sequence), now, change, it),
                 None => self.log.submit(index as u64, sequence, now, change),
             }
             self.terms.note_change((index, sequence), change);
+            self.authors.note_change((index, sequence), client.role, change);
             if matches!(change.edit, Edit::Login(..)) {
                 client.last_login = Some((sequence, change.id));
             }
@@ -229,6 +235,7 @@ impl<'a> Clients<'a> {
             );
             self.note_unseen(index, now);
         }
+        sequence
     }
 
     fn note_unseen(&mut self, index: usize, now: Moment) {
@@ -345,6 +352,7 @@ impl Simulation<'_> {
                 improviser.deeds().into_iter().for_each(|deed| self.do_deed(index, role, deed));
             }
             &Cue::Trade(luck) => self.trade(index, luck),
+            &Cue::Meddle(luck) => self.meddle(index, luck),
             &Cue::KeepJournal(bytes) => self.keep_journal(index, bytes),
             &Cue::ReadJournal(luck) => self.read_journal(index, luck),
             Cue::SetBudget(bytes_per_s) => {
@@ -571,6 +579,8 @@ impl Simulation<'_> {
 
     fn take_answer(&mut self, index: usize, sequence: u64, id: ObjectId, outcome: Outcome) {
         self.clients.log.answer(index as u64, sequence, self.agenda.now, outcome);
+        self.clients.authors.note_answer((index, sequence), id, outcome);
+        self.judge_meddling((index, sequence), outcome);
         self.clients.outages.note_answer(index, sequence, self.agenda.now, outcome);
         self.clients.terms.note_answer((index, sequence), id, outcome);
         let client = &mut self.clients.all[index];

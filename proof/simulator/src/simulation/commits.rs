@@ -7,15 +7,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_checker::StateLog;
 use meridian_region::{
-    Admission, Affected, Answer, Effects, Emitted, Emitter, Entry, Region, Stretch, Transition,
-    Unheard,
+    Admission, Affected, Answer, Effects, Emitted, Emitter, Entry, PledgeEvent, Region, Stretch,
+    Transition, Unheard,
 };
 use meridian_replication::{Event, Risk};
 use meridian_world::{
-    HashMap, Hashing, Land, Moment, Object, ObjectId, RegionId, ServerId, Version,
+    HashMap, Hashing, Land, Moment, Object, ObjectId, Pledge, RegionId, ServerId, Version,
 };
 
-use super::{censuses::Censuses, excursions::Excursions, visits::Visits};
+use super::{censuses::Censuses, excursions::Excursions, pledges::Pledges, visits::Visits};
 
 /// Real servers list their tables in different orders, and must still agree.
 const FOLLOWERS_SECRET: u64 = 0x5EED;
@@ -44,17 +44,31 @@ pub(super) struct Stock {
     pub visits: Visits,
     pub censuses: Censuses,
     pub excursions: Excursions,
+    pub pledges: Pledges,
+    /// The regions that have ever had each id's record, with its home.
+    pub regions: BTreeMap<ObjectId, BTreeSet<RegionId>>,
 }
 
 impl Commits {
     pub fn new(log: StateLog, land: Land) -> Self {
-        let (versions, newest, changed_at, visits, excursions) = Default::default();
+        let (versions, newest, changed_at, visits, excursions, pledges, regions) =
+            Default::default();
         let censuses = Censuses::new(land);
         Self {
             shadows: BTreeMap::new(),
             is_recovering: false,
             reviving: BTreeMap::new(),
-            stock: Stock { log, versions, newest, changed_at, visits, censuses, excursions },
+            stock: Stock {
+                log,
+                versions,
+                newest,
+                changed_at,
+                visits,
+                censuses,
+                excursions,
+                pledges,
+                regions,
+            },
             #[cfg(feature = "planted-bugs")]
             bug: None,
         }
@@ -218,6 +232,7 @@ impl Effects for Listener<'_> {
         if !self.is_repeat && stock.newest.get(&id).is_none_or(|newest| version >= newest.0) {
             stock.visits.note(self.now, self.region, &step);
         }
+        stock.regions.entry(id).or_default().extend([self.region, stock.censuses.land.home_of(id)]);
         if version == Version(0) {
             return;
         }
@@ -246,6 +261,10 @@ impl Effects for Listener<'_> {
         if let Some(object) = event.origin.line.0.first() {
             self.stock.note(self.now, (object.id, object.version), Some(object.clone()));
         }
+    }
+
+    fn pledged(&mut self, pledge: &Pledge, event: PledgeEvent) {
+        self.stock.pledges.note(self.now, pledge, event);
     }
 
     fn sets_out(&mut self, id: ObjectId, stretch: Stretch) {

@@ -4,18 +4,24 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_checker::JournalRecord;
 use meridian_protocol::wire;
+use meridian_region::PledgeEvent;
 use meridian_world::{
-    JournalCursor, JournalEntry, JournalRequest, Moment, Object, Refusal, RegionId, SavedRule,
+    Change, Edit, Editor, JournalCursor, JournalEntry, JournalRequest, Moment, Object, ObjectId,
+    Outcome, Refusal, RegionId, SavedRule, Version,
 };
 
 use super::Simulation;
-use crate::{dice::Dice, scenario::journal::AMPLE_BYTES};
+use crate::{
+    dice::Dice,
+    scenario::{journal::AMPLE_BYTES, workload::Role},
+};
 
 #[derive(Default)]
 pub(super) struct Journals {
     record: JournalRecord,
     /// By client and request, each with how many entries of its answer the reader lives to store.
     awaited: BTreeMap<(usize, u64), (RegionId, JournalRequest, usize)>,
+    is_asked_for: bool,
     /// The regions that have said that theirs is on, and when the last of them did.
     kept: BTreeSet<RegionId>,
     all_kept_at: Option<Moment>,
@@ -31,8 +37,38 @@ impl Journals {
     }
 }
 
+/// Whose change made each version, as the answers have it.
+#[derive(Default)]
+pub(super) struct Authors {
+    /// By client and sequence number, each with whether it is a login.
+    unanswered: BTreeMap<(usize, u64), (Editor, bool)>,
+    versions: BTreeMap<(ObjectId, Version), Editor>,
+    logins: BTreeSet<(ObjectId, Version)>,
+}
+
+impl Authors {
+    pub fn note_change(&mut self, key: (usize, u64), role: Option<&Role>, change: &Change) {
+        let grant = role
+            .and_then(|it| it.grant.as_ref())
+            .filter(|it| it.role == meridian_access::Role::Player);
+        let account = |name: &String| (!name.is_empty()).then(|| name[..].into());
+        let editor = grant.map_or(Editor::Service, |it| Editor::Player(account(&it.subject)));
+        if change.edit.takes_a_version() {
+            self.unanswered.insert(key, (editor, matches!(change.edit, Edit::Login(..))));
+        }
+    }
+
+    pub fn note_answer(&mut self, key: (usize, u64), id: ObjectId, outcome: Outcome) {
+        if let (Some((editor, is_login)), Ok(version)) = (self.unanswered.remove(&key), outcome) {
+            self.versions.insert((id, version), editor);
+            self.logins.extend(is_login.then_some((id, version)));
+        }
+    }
+}
+
 impl Simulation<'_> {
     pub(super) fn keep_journal(&mut self, client: usize, bytes: u64) {
+        self.journals.is_asked_for = true;
         self.journals.record.may_overflow = bytes < AMPLE_BYTES;
         for region in self.scenario.world.land.regions() {
             self.ask_journal(client, region, JournalRequest::Keep(bytes), 0);
@@ -98,9 +134,14 @@ impl Simulation<'_> {
 
     /// Reads every journal to its end.
     pub(super) fn audit_journals(&mut self) {
-        let Some(all_kept_at) = self.journals.all_kept_at.filter(|_| self.complaints.is_empty())
-        else {
+        if !self.journals.is_asked_for || !self.complaints.is_empty() {
             return;
+        }
+        let Some(all_kept_at) = self.journals.all_kept_at else {
+            let kept = &self.journals.kept;
+            return self
+                .complaints
+                .push(format!("only the regions {kept:?} ever turned their journals on"));
         };
         loop {
             self.scan_until_still();
@@ -133,7 +174,22 @@ impl Simulation<'_> {
         let logged_out = saved.into_iter().map(|(id, rules)| Object::logged_out(id, rules));
         let live = self.clients.scans().flat_map(|it| it.owned.iter().cloned());
         record.stored = logged_out.chain(live).map(|it| (it.id, it)).collect();
+        record.regions.clone_from(&self.commits.stock.regions);
+        self.name_authors(&mut record, all_kept_at);
         self.complaints.extend(record.check());
+    }
+
+    fn name_authors(&mut self, record: &mut JournalRecord, all_kept_at: Moment) {
+        let Authors { versions, logins, .. } = std::mem::take(&mut self.clients.authors);
+        (record.authors, record.logins) = (versions, logins);
+        for life in self.commits.stock.pledges.all() {
+            let Some((at, PledgeEvent::Honoured(Some(version)))) = life.end else { continue };
+            let (deal, part) = (&life.pledge.deal, &life.pledge.part);
+            record.parts.insert((part.id, deal.clone()), at > all_kept_at);
+            if !part.patch.is_private() {
+                record.authors.insert((part.id, version), Editor::Deal(deal.clone()));
+            }
+        }
     }
 
     fn read_to_the_end(&mut self) {

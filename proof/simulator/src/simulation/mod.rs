@@ -19,6 +19,7 @@ mod outages;
 #[cfg(test)]
 mod packet_meter;
 mod pipes;
+mod pledges;
 mod purses;
 mod seats;
 pub(crate) mod secrecy;
@@ -131,9 +132,10 @@ impl<'a> Simulation<'a> {
         }
         self.play_until(self.scenario.quiet);
         self.settle();
+        self.audit_market();
         self.audit_journals();
         self.read_back();
-        self.audit_market();
+        self.record_deals();
 
         for region in self.commits.divergent_regions() {
             self.complaints.push(format!("a follower of region {region} differs from its owner"));
@@ -145,7 +147,7 @@ impl<'a> Simulation<'a> {
         let recovered = self.operator.forced.clone().map(|at| (at, self.take_stock()));
         drop((self.clients, self.commits));
         Verdict {
-            history: self.trading.is_none().then(|| self.recorder.into_history(run)),
+            history: Some(self.recorder.into_history(run)),
             report: None,
             giveaway: None,
             recovered,

@@ -27,7 +27,8 @@ impl Simulation<'_> {
         );
         let is_live =
             |id| scans().flat_map(|it| it.owned.iter().chain(&it.departed)).any(|it| it.id == id);
-        let logged_out = AVATARS.into_iter().filter(|&id| !is_live(id));
+        let avatars = self.trading.as_ref().map_or(AVATARS.to_vec(), |it| it.players().collect());
+        let logged_out = avatars.into_iter().filter(|&id| !is_live(id));
         stored.extend(
             logged_out.map(|id| (id, Version(0), saved_in(scans().flat_map(|it| &it.rules), id))),
         );
