@@ -1455,3 +1455,15 @@ A model tester read these, and had written neither.
 | --- | --- |
 | A logged-out player may use the layer of its pin (1d708abf) | The old checker was wrong. It needs both that the avatar is logged out and that it is pinned to that very layer |
 | A pinned rider may come off before its vehicle is made public ([S202](bugs/s202-a-service-reveals-a-pinned-player.md)) | It follows a rule that was changed on purpose, and only for a pinned avatar. The checker also gained the rule's other side, so it is stricter |
+
+## One gate, and deals
+
+| test | change |
+| --- | --- |
+| `region/tests/deals.rs`, the room that a pledge needs | It asserted that a player's login is refused, which was [the bug](bugs/w305-login-during-a-deal.md). It now asserts that the login is made without its own property, and still that the deal is made. |
+| `region/tests/journal.rs`, a late request | A request for a size has a number in place of its gateway's stamp. It asserts the same, and a new test has the copy that comes with a newer stamp. |
+| `region/src/upgrade/tests.rs`, a salvage across the upgrade | It leaves the new keepers' records out of its count. `keeper/tests.rs` tests those. |
+| `--deals` | Stricter. The checker judges these runs, with each part as a change at its commit. No pledge may be left, each part is made just as often as its outcome says, all items are counted, and a quiet market must make three more deals. They also have a new service, whose plain updates meet pledges. The other clients' cues are as before. |
+| The checker, `IN_DEAL` | It has a cause only for a service's change that the simulator marks as having met a pledge. It had none. |
+| The journal's check | Stricter: authors, logins, parts of deals, and a gap excuses only its own region's objects. A run in which a region never confirms its journal fails. One thing is new and allowed: an `updated` entry that alters nothing, for an avatar's version that is a login or was never answered. A gap in a small journal is still believed, whether or not that was full. |
+| The simulator's account of excursions | It goes by the time that each was allowed, as the regions do. |

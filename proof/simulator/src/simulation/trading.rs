@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use meridian_market::{Holdings, Market, Outcome};
 use meridian_region::PledgeEvent;
-use meridian_world::{Expected, Moment, ObjectId, Pledge, Refusal};
+use meridian_world::{Edit, Expected, Moment, ObjectId, Pledge, Pose, Refusal};
 
 use super::Simulation;
 use crate::dice::Dice;
@@ -105,6 +105,7 @@ impl Simulation<'_> {
         self.play_until(self.agenda.now + SWEEPING_TIME);
         let before = self.read_holdings();
         self.demand_no_pledge("after the regions' sweeps");
+        self.complete_opening();
         self.send_deals(0..drawn);
         self.settle();
         self.demand_no_pledge("after all deals were sent again");
@@ -119,6 +120,21 @@ impl Simulation<'_> {
         market.go_on_from(after);
         self.demand_progress();
         self.audit_parts();
+    }
+
+    /// A stopped region may have refused a part of the opening. An item that was ever created is not made again.
+    fn complete_opening(&mut self) {
+        let (auditor, pose) =
+            (self.scenario.roles.len(), Pose { size_mm: 1000, ..Pose::default() });
+        for change in self.trading.iter().flat_map(|it| it.market.opening(|| pose)) {
+            if matches!(change.edit, Edit::Update(_))
+                || self.commits.stock.region_of(change.id).is_none()
+            {
+                self.clients.submit_if(auditor, self.agenda.now, &change, None);
+            }
+        }
+        self.flush_client(auditor);
+        self.await_answers("the market could not be opened");
     }
 
     fn send_deals(&mut self, trades: impl IntoIterator<Item = usize>) {
