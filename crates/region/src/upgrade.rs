@@ -15,7 +15,7 @@ use meridian_world::{Layer, ObjectId, Proviso};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    Asker, Player, Submission,
+    Asker, Player, Stretch, Submission,
     absence::Absence,
     append,
     arrival::Duplicates,
@@ -25,8 +25,10 @@ use crate::{
     forest::Forest,
     group::Group,
     handoff::{Handoff, Note, Visit},
+    journal::Journal,
     outbox::Outbox,
     record::{Body, Links, Login, Record},
+    saved::Saved,
 };
 
 /// Today's value that is stored just as the `old` one is.
@@ -58,6 +60,13 @@ pub(crate) fn exchange(old: old::exchange::Exchange) -> Exchange {
 
 pub(crate) fn duplicates(old::arrival::Duplicates(old): old::arrival::Duplicates) -> Duplicates {
     unchanged(&Vec::from_iter(records(old)))
+}
+
+/// It has no receipts for its size, since a session's number for that request was not kept.
+pub(crate) fn journal(old: old::journal::Journal) -> Journal {
+    let old::journal::Journal { max_bytes, asked_at: _, bursts, pages, author: _ } = old;
+    let old::journal::pages::Pages { last, bytes, all } = pages;
+    unchanged(&(max_bytes, BTreeMap::<(), ()>::new(), bursts, (last, bytes, all)))
 }
 
 fn outbox(old: old::outbox::Outbox) -> Outbox {
@@ -124,8 +133,19 @@ fn submission(old: old::request::Submission) -> Submission {
         old::request::Asker::Player(it) => Asker::Player(Box::new(Player { pin, ..player(*it) })),
         other => unchanged(&other),
     };
-    let lead = unchanged(&lead);
-    Submission { change, sequence, retry_depth, age_ms, as_avatar, veto, lead, asker, proviso }
+    let (lead, stretch) = (unchanged(&lead), Stretch::NONE);
+    Submission {
+        change,
+        sequence,
+        retry_depth,
+        age_ms,
+        as_avatar,
+        veto,
+        lead,
+        asker,
+        proviso,
+        stretch,
+    }
 }
 
 fn player(old: old::request::Player) -> Player {
@@ -169,7 +189,7 @@ fn record(old: old::record::Record) -> Record {
         receipts: unchanged(&receipts),
         gait: unchanged(&gait),
         links: links.map(|it| Box::new(self::links(*it))),
-        saved: unchanged(&saved),
+        saved: self::saved(saved),
         events: unchanged(&events),
         progress_on_arrival,
         retention: unchanged(&retention),
@@ -177,6 +197,16 @@ fn record(old: old::record::Record) -> Record {
         life_mark,
         superseded: unchanged(&superseded),
     }
+}
+
+/// Verdicts stay where they are. [`crate::keeper`] moves them next.
+fn saved(mut old: old::saved::Saved) -> Saved {
+    let dealings = old.0.as_mut().map(|it| std::mem::take(&mut it.dealings));
+    let mut saved: Saved = unchanged(&old);
+    if let Some(dealings) = dealings {
+        saved.edit_dealings(|it| *it = unchanged(&(dealings, Stretch::NONE, false)));
+    }
+    saved
 }
 
 fn login(old::record::Login { writer, is_player, silence }: old::record::Login) -> Login {
@@ -210,7 +240,7 @@ fn links(old: old::record::Links) -> Links {
         radius_mm,
         handoffs,
         is_hung_by_player,
-        anchor: unchanged(&anchor),
+        anchor: anchor.map(|it| unchanged(&(it, Stretch::NONE))),
         absences: absences
             .into_iter()
             .map(|(ticket, it)| (unchanged(&ticket), absence(it)))
@@ -231,5 +261,11 @@ fn links(old: old::record::Links) -> Links {
 
 fn absence(old: old::absence::Absence) -> Absence {
     let old::absence::Absence { began, began_at, hanging, parted } = old;
-    unchanged(&(began, began_at, hanging.map(group), Vec::from_iter(parted.into_iter().map(group))))
+    unchanged(&(
+        began,
+        began_at,
+        hanging.map(group),
+        Vec::from_iter(parted.into_iter().map(group)),
+        Stretch::NONE,
+    ))
 }
