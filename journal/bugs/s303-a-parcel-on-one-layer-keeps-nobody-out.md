@@ -16,6 +16,8 @@
 | Drop what is held, at a change of layer onto a parcel | A guest who is pinned into a friend's home would lose her sword in the street. The guide lets anyone walk through with what it holds |
 | **Go back to the layer too** | It judges only where the thing ends |
 
+Going back must not undo a change that names a vehicle's own layer, which a test of the checker brought to light. So that change is refused if the vehicle stands on a parcel, and has no place to go back to on the new layer.
+
 Going back may reveal a thing, so it is done only for what the player could have published herself. What has a holder or a `layer` lock, or is a service's part, stays on its layer, and so may stay on the parcel: a service brought it there. So may a thing that was in a hand at the upgrade, since format 13 kept no layer.
 
 The checker now passes the layer to every question about a parcel, and demands the rule. It then found that a rider who is put at the land's edge, and goes back to its own layer, could shift a thing onto that layer's parcel (seed 910101418).

@@ -113,6 +113,15 @@ impl Origin {
         Self::at(Spot::of(transform, ground), layer)
     }
 
+    pub fn transform(self) -> Transform {
+        self.spot.transform()
+    }
+
+    /// The same place on another layer.
+    pub fn on(self, layer: Layer) -> Self {
+        Self::at(self.spot, layer)
+    }
+
     fn at(spot: Spot, layer: Layer) -> Self {
         Self { spot, layer: Some(layer).filter(|&it| it != Layer::CAMERA) }
     }

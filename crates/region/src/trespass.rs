@@ -134,9 +134,26 @@ pub(crate) fn check(
     }
     let after = Placement { parent: state.parent, place, rotation }.transform(forest);
     // What stood on a parcel before that was set may stay, on any layer.
-    let is_newly_closed =
-        |area| site.parcels.closed_to(account, area, layer).any(|it| it.only_layer.is_some());
-    if is_in_place && !any_of(&[], id, &after, &is_newly_closed, forest, site.land) {
+    let is_newly_closed = |at: &Transform| {
+        let is_closed =
+            |area| site.parcels.closed_to(account, area, layer).any(|it| it.only_layer.is_some());
+        any_of(&[], id, at, &is_closed, forest, site.land)
+    };
+    // Going back must not undo a change that puts the object itself on another layer.
+    let earlier_origin = |state: &State| {
+        let origin = forest.last_clear_origin(id, site).ok_or(Refusal::OnParcel)?;
+        if state.parent.is_some() || layer == forest.group_layer(id) {
+            return Ok(origin);
+        }
+        let at = origin.transform();
+        let is_clear = !site.parcels.are_in_use()
+            || knows(site, reach(id, at.place(site.land), forest)) && !is_newly_closed(&at);
+        is_clear.then(|| origin.on(layer)).ok_or(Refusal::OnParcel)
+    };
+    if is_in_place && !is_newly_closed(&after) {
+        if let Some(passage) = record.passage() {
+            state.passage = Some(Some(passage.begun_at(earlier_origin(state)?)));
+        }
         return Ok(());
     }
     let is_known = state.parent.is_some()
@@ -166,7 +183,7 @@ pub(crate) fn check(
             None => None,
         },
         (true, true) => Some(Origin::of(&after, layer, site.ground())),
-        (true, false) => Some(forest.last_clear_origin(id, site).ok_or(Refusal::OnParcel)?),
+        (true, false) => Some(earlier_origin(state)?),
     };
     // What is in a hand goes by that player, whoever has changed it.
     let mut above = state.parent.into_iter().flat_map(|parent| forest.upward(parent));

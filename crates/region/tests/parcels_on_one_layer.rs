@@ -111,14 +111,26 @@ fn going_back_reveals_nothing_that_its_player_could_not() {
 }
 
 #[test]
-fn a_vehicle_that_is_driven_onto_the_layer_goes_back_without_its_riders() {
+fn a_vehicle_goes_back_on_the_layer_that_its_driver_has_named_or_the_change_is_refused() {
     let town = &mut town_with_a_parcel_on(HOME);
     town.by(ADA, STOOL, create(100)).unwrap();
     assert_eq!(town.by(ADA, STOOL, put_on(HOME)), Err(Refusal::OnParcel));
-    [ADA, BOB].into_iter().for_each(|it| town.by(it, it, hang(STOOL, 0)).unwrap());
-    town.by(BOB, BOB, put_on(HOME)).and(town.by(ADA, STOOL, put_on(HOME))).unwrap();
+    town.by(ADA, ADA, hang(STOOL, 0)).unwrap();
+    assert_eq!(town.by(ADA, STOOL, put_on(HOME)), Err(Refusal::OnParcel));
+    town.by(ADA, STOOL, go(200)).unwrap();
+    let portal = Patch { extras: put_on(HOME).extras_patch().cloned().map(Box::new), ..to(100) };
+    town.by(ADA, STOOL, Edit::Update(portal)).unwrap();
     town.by(ADA, ADA, Edit::Delete).unwrap();
-    assert_eq!([STOOL, BOB].map(|it| rest_of(town, it)), [(100, Layer::PUBLIC), (100, HOME)]);
+    assert_eq!(rest_of(town, STOOL), (200, HOME));
+}
+
+#[test]
+fn a_held_thing_goes_back_to_its_layer_without_its_riders() {
+    let town = &mut town_with_a_parcel_on(HOME);
+    town.by(ADA, CRATE, create(100)).and(town.by(BOB, BOB, hang(CRATE, 0))).unwrap();
+    town.by(ADA, CRATE, hang(ADA, 1)).and(town.by(BOB, BOB, put_on(HOME))).unwrap();
+    town.by(ADA, ADA, put_on(HOME)).and(town.by(ADA, ADA, Edit::Delete)).unwrap();
+    assert_eq!([CRATE, BOB].map(|it| rest_of(town, it)), [(101, Layer::PUBLIC), (101, HOME)]);
 }
 
 #[test]

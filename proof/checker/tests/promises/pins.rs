@@ -68,13 +68,13 @@ fn a_player_that_is_logged_out_may_use_the_layer_of_its_pin_and_no_other() {
 }
 
 #[test]
-fn a_creation_may_be_forbidden_as_a_pin_ends_but_not_as_one_begins() {
-    for (before, after, broken) in [(HOME, 0, &[][..]), (HOME, 8, &[]), (0, HOME, &[Refused])] {
+fn no_creation_may_be_forbidden_as_a_pin_begins_changes_or_ends() {
+    for (before, after) in [(HOME, 0), (HOME, 8), (0, HOME)] {
         let mut story = with_a_pack();
         story.pin(2000, before);
         story.pin(3000, after);
         story.submit(3000, STOOL, create(202_000), Some(Err(Refusal::Forbidden))).session = ADA;
-        story.check_with_commits(broken);
+        story.check_with_commits(&[Refused]);
     }
 }
 

@@ -78,8 +78,22 @@ impl<'a> Rest<'a> {
         };
         let search = Search { truth, until: self.commit(truth).end, hops_left: 4 * MAX_DEPTH };
         !before.ties(self.track.id).rules.reserved.place
-            && may_be_astray(before, self.track.id, self.commit(truth))
+            && (may_be_astray(before, self.track.id, self.commit(truth))
+                || self.may_be_astray_on_its_new_layer(before))
             && search.of_part(before, self.track.id, &is_it)
+    }
+
+    /// A service's change of a vehicle's layer may leave its driver behind.
+    fn may_be_astray_on_its_new_layer(&self, before: &mut Instant) -> bool {
+        let (truth, id, layer) = (before.truth, self.track.id, self.after.layer);
+        let closed = Closed {
+            truth,
+            account: None,
+            span: self.commit(truth),
+            certainty: Certainty::Perhaps,
+        };
+        before.parent(id).is_none()
+            && before.stance(id).is_some_and(|it| closed.has(before, id, Stance { layer, ..it }))
     }
 
     /// Says of an origin whether the object is on the right layer for that.
@@ -92,7 +106,7 @@ impl<'a> Rest<'a> {
         let may_relayer = [ties, self.track.ties(after.ties)]
             .iter()
             .all(|it| it.tenure.holder.is_none() && !it.rules.reserved.layer);
-        let things = before.things_upward(id);
+        let (things, was_loose) = (before.things_upward(id), before.parent(id).is_none());
         let hand = things.last().and_then(|&it| before.parent(it));
         let is_in_a_services_care = |&it: &ObjectId| {
             let last = before.ask(it, |version, _| version);
@@ -106,7 +120,9 @@ impl<'a> Rest<'a> {
             let is_barred = |it: &Closed| {
                 it.covers(after.place, present) && !it.covers(after.place, Some(origin.layer))
             };
-            after.unreported.any()
+            // What was no child goes back on the layer that its own last change has named.
+            was_loose
+                || after.unreported.any()
                 || match Some(after.layer) == present {
                     true => !(is_foreign && closed.as_ref().is_some_and(is_barred)),
                     false => may_relayer && [after.layer, CAMERA].contains(&origin.layer),
@@ -144,7 +160,7 @@ fn has_had_a_services_care(track: &Track, last: u64) -> bool {
 }
 
 /// Whether any of the thing that `id` is a part of stands where there may be a parcel during `span`.
-pub(super) fn may_be_astray(at: &mut Instant, id: ObjectId, span: Span) -> bool {
+pub(in crate::truth) fn may_be_astray(at: &mut Instant, id: ObjectId, span: Span) -> bool {
     let closed = Closed { truth: at.truth, account: None, span, certainty: Certainty::Perhaps };
     at.truth.rulings.has_parcels()
         && at

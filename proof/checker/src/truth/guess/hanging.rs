@@ -59,7 +59,7 @@ impl Guess {
             self.parent == 0 && self.player.is_none() && self.step != Some(Step::PutBack)
         })?;
         let mut next = Self { is_unasked: true, step: Some(Step::PutBack), ..self.clone() };
-        next.forget(Parts::ALL);
+        next.forget(Parts { layer: false, ..Parts::ALL });
         Some(next)
     }
 

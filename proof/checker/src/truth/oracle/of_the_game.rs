@@ -6,6 +6,7 @@ use super::{Case, Rule};
 use crate::truth::{
     Instant, Stance,
     falls::Falls,
+    groups::may_be_astray,
     ledger::Verb,
     rights::{CAMERA, PUBLIC},
     rulings::Certainty,
@@ -61,6 +62,9 @@ pub(in crate::truth) const OF_THE_GAME: &[Rule] = &[
         let is_pinned =
             it.change.pins.is_some() && (it.was_refused || !it.may_be_pinned_to(at, PUBLIC));
         is_pinned && it.named().is_some_and(|to| at.group_layer(to) == Some(PUBLIC))
+    }),
+    (Refusal::OnParcel, "a vehicle had no place to go back to on its new layer", |it, at| {
+        it.may_lack_an_origin(at)
     }),
     (Refusal::Moved, "a service's move had yet to be acknowledged", |it, at| {
         let is_other = |version| Some(version) != it.change.asked().rules.acknowledged_move;
@@ -163,6 +167,14 @@ impl Case<'_> {
             (None, Verb::Create) if self.change.pins.is_none() => named.or(Some(PUBLIC)),
             (None, _) => named,
         }
+    }
+
+    /// No history shows where a vehicle on a parcel would be put back, or whether its region knows that place.
+    fn may_lack_an_origin(&self, at: &mut Instant) -> bool {
+        let named = self.change.asked().layer().filter(|_| self.was_refused && !self.is_avatar());
+        named.is_some_and(|layer| at.group_layer(self.id).is_some_and(|it| it != layer))
+            && at.below(self.id).into_iter().any(|it| at.is_avatar(it))
+            && may_be_astray(at, self.id, self.change.scheduled..self.change.answered + 1)
     }
 
     fn certainty(&self) -> Certainty {
