@@ -19,7 +19,7 @@ use meridian_world::{
     Change, Edit, HashSet, Layer, Layers, Moment, ObjectId, Proviso, Refusal, Stamp, Viewpoint,
 };
 
-use crate::view_link::Address;
+use crate::{gate::Fence, view_link::Address};
 
 /// By then a view whose server has failed has been opened elsewhere.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -46,19 +46,18 @@ pub(crate) enum Pin {
     To(Layer),
 }
 
+impl Pin {
+    pub fn layer(self) -> Option<Layer> {
+        if let Self::To(layer) = self { Some(layer) } else { None }
+    }
+}
+
 /// What a Submit says besides its changes.
 #[derive(Clone, Copy)]
 pub(crate) struct Envelope {
     pub answers_read: u64,
     pub timestamp: Option<Stamp>,
     pub is_resent: bool,
-}
-
-/// Changes that came `from` then on wait for word that the `avatar` is still the session's.
-#[derive(Clone, Copy)]
-pub(crate) struct Fence {
-    pub avatar: ObjectId,
-    pub from: Moment,
 }
 
 /// The player's window bounds it.
@@ -101,7 +100,7 @@ impl HeldChanges {
 
     /// Whether a `change` that `came` then must wait at the `fence`. A logout would end the session, so it goes last.
     pub fn is_fenced(&self, fence: Option<Fence>, came: Moment, change: &Change) -> bool {
-        fence.filter(|it| came >= it.from).is_some_and(|it| {
+        fence.filter(|it| it.holds(came)).is_some_and(|it| {
             it.avatar != change.id || change.edit.is_deletion() && !self.is_empty()
         })
     }
@@ -117,7 +116,7 @@ impl HeldChanges {
     /// Whether the oldest change has waited for nothing but the `fence`, and is now past it.
     pub fn has_passed(&self, fence: Option<Fence>) -> bool {
         matches!(self.queue.first(), Some((change, came, Check::Done { .. }))
-            if fence.is_none_or(|it| *came < it.from) && !matches!(change.pin, Pin::Awaited(_)))
+            if fence.is_none_or(|it| !it.holds(*came)) && !matches!(change.pin, Pin::Awaited(_)))
     }
 
     pub fn layers(&self) -> &Layers {
@@ -139,9 +138,9 @@ impl HeldChanges {
         self.knows_layers
     }
 
-    /// A login is under way, after which the player may see some private layer, or none.
+    /// A login is under way, after which the player may see some private layer, or none but that of a pin.
     pub fn note_layers(&mut self, has_any: bool) {
-        (self.has_no_layers, self.knows_layers) = (!has_any, !has_any);
+        (self.has_no_layers, self.knows_layers) = (!has_any, false);
         self.last_read_before_login = self.last_read + u64::from(self.is_read_due);
         if !has_any {
             self.layers = Layers::NONE;
@@ -252,7 +251,7 @@ impl HeldChanges {
     /// Gives up the changes that wait at the `fence`, since the avatar's region has stopped.
     pub fn refuse_fenced(&mut self, fence: Fence) {
         for (_, came, check) in &mut self.queue {
-            if *came >= fence.from && matches!(check, Check::Done { veto: None }) {
+            if fence.holds(*came) && matches!(check, Check::Done { veto: None }) {
                 *check = Check::Done { veto: Some(Refusal::Unavailable) };
             }
         }

@@ -8,9 +8,16 @@ use meridian_world::{Land, RegionId, Stamp};
 use crate::{Command, Entry, Gaps, Marks, Region, Unheard};
 
 /// The fields that only format 13 has, and those that are worked out from others.
-const DROPPED: [&str; 1] = ["cargo"];
+const DROPPED: [&str; 2] = ["cargo", "asked_at"];
 /// Those that only the current format has, as a conversion leaves them.
-const ADDED: [&str; 0] = [];
+const ADDED: [&str; 6] = [
+    ", ties: []",
+    ", stretch: Stretch(0)",
+    ", awaits_former: false",
+    ", sizers: {}",
+    ", logged_in: None",
+    ", last_use: None",
+];
 
 /// Each is a snapshot, an entry, and the snapshot after that.
 #[expect(clippy::disallowed_methods, reason = "the recorded files are another crate's")]
@@ -61,7 +68,16 @@ fn take_field(text: &mut String, name: &str) -> String {
 /// Every field by its name, but for the parcels' tree. The pointers to other regions are put in order.
 fn text_of(value: &impl Debug, dropped: &[&str]) -> (String, Vec<String>) {
     let mut text = hide_strings(&format!("{value:?}")).replace("index: RTree", "tree: RTree");
-    dropped.iter().chain(&["tree"]).for_each(|name| drop(take_field(&mut text, name)));
+    // A passage's spot is now a part of its origin, and a player's pin has taken the place of a proviso.
+    for (new, old) in [
+        ("Origin { spot: ", ""),
+        ("] }, layer: None }", "] }"),
+        (", pin: None", ""),
+        (", pin: Some(Layer(13)) }), proviso: None", " }), proviso: Some(Hidden)"),
+    ] {
+        text = text.replace(new, old);
+    }
+    dropped.iter().chain(&["tree", "hung_at"]).for_each(|name| drop(take_field(&mut text, name)));
     let away = take_field(&mut text, "away").replace(['{', '}', ' ', ','], "");
     let mut away = Vec::from_iter(away.split("ObjectId").map(String::from));
     away.sort();
@@ -76,6 +92,9 @@ fn check_conversion(snapshot: &[u8]) {
         (Vec::from_iter(&old.forest.0.records), Vec::from_iter(new.forest().iter()));
     old_records.sort_by_key(|(id, _)| **id);
     records.sort_by_key(|(id, _)| *id);
+    let is_dated =
+        |it: &super::Record| it.links.as_ref().is_none_or(|links| links.hung_at == it.version);
+    assert!(records.iter().all(|(_, it)| is_dated(it)));
     let without_added = |(text, away): (String, _)| {
         (ADDED.iter().fold(text, |text, it| text.replace(it, "")), away)
     };
@@ -129,7 +148,8 @@ fn a_salvage_that_has_no_snapshot_reads_old_entries_and_takes_no_handoff_twice_a
         let taken = &gaps.old.taken | &gaps.old.old.taken;
         let ids = region.id_count();
         region.apply_across(Some(&mut gaps), &Entry::encode(Stamp(0), &[]), &mut Unheard);
-        assert_eq!((&gaps.taken, region.id_count()), (&taken, ids));
+        let keepers = region.forest().iter().filter(|(id, _)| !id.is_legal()).count();
+        assert_eq!((&gaps.taken, region.id_count() - keepers), (&taken, ids));
         handoffs += taken.len();
     }
     assert!(handoffs > 0);
