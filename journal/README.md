@@ -140,6 +140,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | **What a world is made of** | | |
 | [Extras](extras.md) | All the new state is behind one pointer in an object's data. | argued; the choice is measured |
 | [Properties](properties.md) | The view finds what changed, by comparing. | argued; the choice is measured |
+| [Replayed moments](replayed-moments.md) | Extra frames replay the commits behind events, and each child in them needs proof of its tie. | simulated, two rivals argued |
 | [Events](events.md) | An event is a change that takes no version, and a handoff repeats the last few. | two rivals simulated, the rest argued |
 | [Layers](layers.md) | A viewer's threshold and layers are saved on its avatar, and a camera is an avatar that nobody sees. | measured for the index, argued for the rest |
 | [Feed leases](feed-leases.md) | A mirror asks a region whether it has missed anything, and trusts the answer for 300 ms from the asking. | simulated; three rivals argued |

@@ -1,7 +1,7 @@
 //! A frame with states that no eye sees: those that came with an event.
 
 use meridian_protocol::frame::{Carry, Handle, Rebind, Values, Writer};
-use meridian_world::{Object, ObjectId, Version};
+use meridian_world::{Object, ObjectId};
 
 use crate::{DigestKey, Life};
 
@@ -70,15 +70,9 @@ impl<'a> ExtraFrame<'a> {
             self.digest.wrapping_sub(key.term(id)).wrapping_sub(key.link(id, member.parent));
     }
 
-    /// Appends it, as seen from a `version` that has the settings of this `avatar`, and brings the client's `digest` up to date.
-    pub fn write(
-        &self,
-        (avatar, version): (&Object, Version),
-        values: Values,
-        digest: &mut u64,
-        out: &mut Vec<u8>,
-    ) {
-        let mut writer = Writer::new(out, version)
+    /// Appends it, as seen from `avatar`, and brings the client's `digest` up to date.
+    pub fn write(&self, avatar: &Object, values: Values, digest: &mut u64, out: &mut Vec<u8>) {
+        let mut writer = Writer::new(out, avatar.version)
             .for_viewer(avatar.id)
             .with_values(values)
             .drops(&self.drops)

@@ -22,7 +22,7 @@ use std::ops::Range;
 
 use meridian_index::Mask;
 use meridian_protocol::frame::append_events;
-use meridian_world::{EventOrder, HashMap, HashSet, Object, ObjectId, Place, Version, Viewpoint};
+use meridian_world::{EventOrder, HashMap, HashSet, Object, ObjectId, Version, Viewpoint};
 
 use self::{
     history::{History, Moment},
@@ -32,7 +32,7 @@ use self::{
     versions::Standing,
 };
 use crate::{
-    Key, Life, Step, View, Viewer,
+    Key, Life, Standpoint, Step, View, Viewer,
     admission::Moves,
     digest::SentParents,
     event_log::Logged,
@@ -84,8 +84,8 @@ struct Held<'a> {
 #[derive(Default)]
 struct Part<'a> {
     frame: ExtraFrame<'a>,
-    /// The version of the avatar that it is seen from.
-    avatar: Version,
+    /// The avatar that it is seen from, unless that is as the last look had it.
+    avatar: Option<&'a Object>,
     /// The objects that it places or removes. A later state of one would alter what it shows.
     placed: HashSet<ObjectId>,
     /// Those of the objects that leave in it, and of the lives that the next one ends.
@@ -105,21 +105,26 @@ impl<'a> Prelude<'a> {
         let followed = HashSet::from_iter(events.followed.iter().copied());
         let events =
             Vec::from_iter(all.iter().copied().filter(|(_, it)| !members.keeps_emitter_of(it)));
-        let settings = view.get(viewer.avatar).map(|it| &it.data.extras().settings);
-        let last_place = viewer.trail[0].map(|it| it.place).filter(|_| {
+        let last_look = viewer.trail[0].filter(|_| {
             from.area.is_none()
                 && viewer.sent_versions.is_empty()
                 && followed.is_empty()
                 && viewer.looked > 0
-                && settings == Some(&viewer.settings)
+        });
+        let layers = viewer.settings.layers.clone();
+        let then = last_look.map(|it| Viewpoint {
+            place: it.place,
+            threshold: it.threshold,
+            layers,
+            area: None,
         });
         let (settled, shown, left, parts) = Default::default();
         let mut prelude = Self {
             view,
             viewer,
             from,
-            seen_from: Viewpoint { place: last_place.unwrap_or(from.place), ..from.clone() },
-            must_send_avatar: last_place.is_none(),
+            seen_from: then.unwrap_or_else(|| from.clone()),
+            must_send_avatar: last_look.is_none(),
             arrears,
             members,
             pinned: viewer.admission.unnamed_parents().map(|(_, parent)| parent).collect(),
@@ -137,8 +142,9 @@ impl<'a> Prelude<'a> {
     }
 
     /// Where its last frame is seen from, if it has any.
-    pub fn last_place(&self) -> Option<Place> {
-        (!self.parts.is_empty()).then_some(self.seen_from.place)
+    pub fn last_standpoint(&self) -> Option<Standpoint> {
+        let Viewpoint { place, threshold, .. } = self.seen_from;
+        (!self.parts.is_empty()).then_some(Standpoint { place, threshold })
     }
 
     /// The keys of all that it has sent. The main frame brings each of those up to date, if it stays.
@@ -273,8 +279,8 @@ impl<'a> Prelude<'a> {
             }
             self.last_part().placed.insert(id);
         }
-        let avatar = self.shown.get(&self.viewer.avatar).map(|it| it.state.version);
-        self.last_part().avatar = avatar.unwrap_or(self.viewer.last_seen.0);
+        let avatar = self.shown.get(&self.viewer.avatar).map(|it| it.state);
+        self.last_part().avatar = avatar;
         Ok(())
     }
 
@@ -330,20 +336,21 @@ impl<'a> Prelude<'a> {
         member.is_some_and(|it| it.life.is_before(objects.created(key)))
     }
 
-    /// A player's avatar with the version, the pose and the parent that its last frame had.
+    /// A player's avatar with the version, the pose, the parent and the settings that its last frame had.
     fn avatar_as_last_seen(&self) -> Option<Object> {
         let (id, (version, pose)) = (self.viewer.avatar, self.viewer.last_seen);
-        let data = self.view.get(id)?.data.clone().with_parent(self.members.parent_of(id));
+        let mut data = self.view.get(id)?.data.clone().with_parent(self.members.parent_of(id));
+        data.edit_extras(|it| it.settings.clone_from(&self.viewer.settings));
         Some(Object { id, version, pose, data })
     }
 
     /// Appends its frames, and notes in `frames` where each is, with the digest after it.
     pub fn write(&mut self, frames: &mut Vec<(Range<usize>, u64)>, out: &mut Vec<u8>) {
-        let Some(avatar) = self.view.get(self.viewer.avatar) else { return };
+        let Some(last_seen) = self.avatar_as_last_seen() else { return };
         let mut digest = self.viewer.digest;
-        for Part { frame, events, avatar: version, .. } in &mut self.parts {
+        for Part { frame, events, avatar, .. } in &mut self.parts {
             let start = out.len();
-            frame.write((avatar, *version), self.viewer.values(), &mut digest, out);
+            frame.write(avatar.unwrap_or(&last_seen), self.viewer.values(), &mut digest, out);
             if !events.is_empty() {
                 events.sort_unstable_by_key(|it| it.0);
                 append_events(events.iter().map(|(_, it)| (it.id, &*it.event.payload)), 0, out);

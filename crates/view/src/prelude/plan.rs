@@ -66,6 +66,9 @@ impl<'p, 'a> Plan<'p, 'a> {
             plan.follow_avatar()?;
         }
         plan.let_go()?;
+        if plan.tells_a_secret() {
+            return Err(Hindrance::Unseen);
+        }
         let emitter = moment.filter(|it| it.logged.is_emitted).map(|it| it.logged.id);
         match emitter.map(|id| plan.fates[&id]) {
             Some(Fate::Leaves(_)) => Err(Hindrance::Unseen),
@@ -86,6 +89,22 @@ impl<'p, 'a> Plan<'p, 'a> {
 
     fn is_hidden(&self, moment: Moment) -> bool {
         !self.from.allows(moment.logged.event.layer)
+    }
+
+    /// Whether it sends anything from a layer that the viewer may not see, in its frame or in the main one. A viewer is
+    /// always sent its avatar, and what that rides.
+    fn tells_a_secret(&self) -> bool {
+        let planned = |id| match self.fates.get(&id) {
+            Some(Fate::Stays(it)) => Some(it),
+            _ => None,
+        };
+        let avatar = planned(self.prelude.viewer.avatar);
+        let ridden = std::iter::successors(avatar, |it| planned(it.state.data.parent()?));
+        self.order.iter().filter_map(|&id| planned(id)).any(|it| {
+            it.standing == Standing::Lacks
+                && !(self.from.allows(it.layer) && self.prelude.from.allows(it.layer))
+                && ridden.clone().all(|own| own.state.id != it.state.id)
+        })
     }
 
     fn line_of(&self, moment: Moment<'a>) -> Result<Vec<Shown<'a>>, Hindrance> {
@@ -242,9 +261,8 @@ impl<'p, 'a> Plan<'p, 'a> {
             |id| planned(id).or_else(|| Some(shown.get(&id)?.state)).or_else(|| unchanged(id));
         let last_seen = self.prelude.avatar_as_last_seen();
         let avatar = find(viewer.avatar).or(last_seen.as_ref()).ok_or(Hindrance::Lasting)?;
-        let pose = world_pose(avatar, &view.land, find);
-        let pose = pose.filter(|_| avatar.data.extras().settings == viewer.settings);
-        self.from.place = pose.ok_or(Hindrance::Lasting)?.place;
+        let pose = world_pose(avatar, &view.land, find).ok_or(Hindrance::Lasting)?;
+        self.from = Viewpoint::of(avatar, pose.place, view.threshold);
         Ok(())
     }
 
