@@ -1478,6 +1478,6 @@ A model tester read these, and had written neither.
 | Two tests of `region` expected `FORBIDDEN` for a login as a camera with a gem in hand | They now demand that the gem stays behind, in public |
 | W235's expected failure asserted that control outlasts a login alone | It was replaced by two tests, of which one has the holder use the term. [No design gives the first](bugs/w235-a-logout-ends-control-late.md) |
 | The checker and the audit owe an event by the state that it came from, and no longer only if its object had been in sight for 250 ms | Stricter: short lives and passers-by had been excused ([W301](bugs/w301-events-that-never-came.md)) |
-| A lost child must have parted 3 s ago on both paths. In the simulator a failure must have hit the owner of one of its regions. In the audit a single machine's must have hit a server that the viewer has used | Stricter. The audit's two tests of this now part 3 s before the leave, and have more cases that must fail. The bench can't tell who owned what, so there any failure still counts |
+| A lost child must have parted 3 s ago on both paths. In the simulator a failure must have hit the owner of one of its regions. In the audit a single machine's must have hit a server that the viewer has used | Stricter. The checker's and the audit's tests of this now part 3 s before the leave, and have more cases that must fail. The bench can't tell who owned what, so there any failure still counts |
 | Three tests in `view/tests/view/lives.rs` expected a player to miss a life that never enters, or a life's last words after its leave | They now demand every life's events, in order |
 | `view/tests/view/rows.rs` lets a frame before a turn's last have a state that an event or a landing came from | Players now get such frames. Any other state must still be the newest, and so must the avatar's in the last frame |

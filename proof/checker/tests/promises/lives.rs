@@ -1,7 +1,7 @@
 //! An update, an event or a child is given to another life of its id, or to a parent that the child has left.
 
-use meridian_checker::{Excuse, Promise::*, Scope, Vacancy};
-use meridian_world::{Edit, Emission, ObjectId, RegionId};
+use meridian_checker::{Excuse, Promise::*, Scope};
+use meridian_world::{Edit, Emission, ObjectId};
 
 use crate::{groups::*, story::*};
 
@@ -46,53 +46,26 @@ fn excuse(mut story: Story, scope: Scope) -> Story {
 }
 
 /// The lamp goes to the post, and then the cart moves. The witness gets the cart's news at `cart_ms`, and the lamp's at 4 s.
-fn parting(cart_ms: u64, is_lamp_lost: bool) -> Story {
+fn parting(cart_ms: u64) -> Story {
     let mut story = street();
     story.write(3000, LAMP, attach(POST));
     story.write(3200, CART, move_to(111_000));
     let mut story = story.serve();
     [3100, 3300].into_iter().for_each(|at| story.frame(at).events.clear());
     let [cart, lamp] = [CART, LAMP].map(|id| story.version(id, 2));
-    story.frame(cart_ms).events.extend(is_lamp_lost.then_some(Event::Leave(lamp.id)));
     story.frame(cart_ms).events.push(Event::Update(cart));
-    story.frame(4000).events.push(if is_lamp_lost {
-        Event::Enter(lamp)
-    } else {
-        Event::Update(lamp)
-    });
+    story.frame(4000).events.push(Event::Update(lamp));
     story
 }
 
 #[test]
 fn no_fault_lets_a_parent_carry_a_child_that_has_just_left_it() {
-    excuse(parting(4000, false), Scope::Everything).check(&[]);
-    excuse(parting(3300, false), Scope::Everything).check(&[WrongState]);
+    excuse(parting(4000), Scope::Everything).check(&[]);
+    excuse(parting(3300), Scope::Everything).check(&[WrongState]);
 }
 
 #[test]
 fn no_stopped_region_lets_a_parent_carry_a_child_that_has_left_it() {
-    excuse(parting(3600, false), Scope::Everything).check(&[WrongState]);
-    excuse(parting(3600, false), Scope::Overload).check(&[WrongState]);
-}
-
-#[test]
-fn a_child_may_not_leave_if_every_region_that_it_needs_is_known_to_have_had_an_owner() {
-    let vacancy =
-        |region, from| Vacancy { region: RegionId(region), from: ms(from), until: ms(4000) };
-    for (vacancies, broken) in [
-        (vec![vacancy(0, 3000)], &[][..]),
-        (vec![], &[Flicker]),
-        (vec![vacancy(0, 3700)], &[Flicker]),
-        (vec![vacancy(999, 3000)], &[Flicker]),
-    ] {
-        let mut story = excuse(parting(3600, true), Scope::Everything);
-        story.run.vacancies = Some(vacancies);
-        story.check(broken);
-    }
-}
-
-#[test]
-fn a_child_may_leave_instead_of_being_carried_beside_a_stop_but_not_in_an_overload() {
-    excuse(parting(3600, true), Scope::Regions(vec![RegionId(0)])).check(&[]);
-    excuse(parting(3600, true), Scope::Overload).check(&[Flicker]);
+    excuse(parting(3600), Scope::Everything).check(&[WrongState]);
+    excuse(parting(3600), Scope::Overload).check(&[WrongState]);
 }

@@ -1,6 +1,6 @@
-//! The lamp comes off the cart, and the witness hears nothing of that for a second.
+//! The lamp comes off the cart, and the witness hears nothing of that for a while.
 
-use meridian_checker::{Excuse, Fault, Promise::*, Scope};
+use meridian_checker::{Excuse, Fault, Promise::*, Scope, Vacancy};
 use meridian_world::{Edit, ObjectId, Patch, RegionId};
 
 use crate::{groups::*, story::*};
@@ -17,18 +17,26 @@ fn street_with(fate: Edit, is_lamp_moved: bool) -> Story {
     story
 }
 
-/// The lamp leaves, and comes back later. The cart leaves at `cart_ms`.
-fn lose_the_lamp(fate: Edit, cart_ms: u64) -> Story {
-    let mut story = street_with(fate, true);
+/// The lamp is sent to the post, and 3 s later the cart has these `fates`. An overload excuses all lateness, and no leave.
+fn long_after_the_parting(fates: Vec<Edit>) -> Story {
+    let mut story = street();
+    story.write(2000, LAMP, attach(POST));
+    fates.into_iter().zip(5040..).for_each(|(fate, at_ms)| _ = story.write(at_ms, CART, fate));
+    let mut story = story.serve();
+    [2100, 5100].into_iter().for_each(|at_ms| story.frame(at_ms).events.clear());
     let lamp = story.version(LAMP, 2);
-    story.frame(3100).events.push(Event::Leave(lamp.id));
-    story.frame(cart_ms).events.push(Event::Leave(ObjectId(CART)));
-    story.frame(4000).events.push(Event::Enter(lamp));
-    story
+    story.frame(5100).events.extend([LAMP, CART].map(|it| Event::Leave(ObjectId(it))));
+    story.frame(6000).events.push(Event::Enter(lamp));
+    excuse(story, 1900, Scope::Overload)
+}
+
+/// The lamp leaves with the cart, and comes back later.
+fn lose_the_lamp(fate: Edit) -> Story {
+    long_after_the_parting(vec![fate])
 }
 
 fn excuse(mut story: Story, from_ms: u64, scope: Scope) -> Story {
-    story.run.excuses.push(Excuse { from: ms(from_ms), until: ms(4000), scope });
+    story.run.excuses.push(Excuse { from: ms(from_ms), until: ms(from_ms + 3500), scope });
     story
 }
 
@@ -39,40 +47,34 @@ fn stop(story: Story) -> Story {
 #[test]
 fn a_child_in_a_stopped_region_may_leave_with_a_parent_that_is_deleted_hidden_or_far_away() {
     for fate in [Edit::Delete, put_on(7), move_to(250_000)] {
-        stop(lose_the_lamp(fate.clone(), 3100)).check(&[]);
-        excuse(lose_the_lamp(fate, 3100), 500, Scope::Overload).check(&[Flicker]);
+        excuse(lose_the_lamp(fate.clone()), 2500, Scope::Regions(vec![RegionId(0)])).check(&[]);
+        excuse(lose_the_lamp(fate), 2500, Scope::Overload).check(&[Flicker]);
     }
 }
 
 #[test]
 fn so_it_may_if_a_new_life_of_that_parent_enters_in_the_same_frame() {
     let story = || {
-        let mut story = street();
-        story.write(3000, LAMP, attach(POST));
-        story.write(3040, CART, Edit::Delete);
-        story.write(3045, CART, create(110_000));
-        let mut story = story.serve();
-        let (lamp, cart) = (story.version(LAMP, 2), story.version(CART, 3));
-        story.frame(3100).events =
-            vec![Event::Leave(lamp.id), Event::Leave(cart.id), Event::Enter(cart)];
-        story.frame(4000).events.push(Event::Enter(lamp));
+        let mut story = long_after_the_parting(vec![Edit::Delete, create(110_000)]);
+        let cart = story.version(CART, 3);
+        story.frame(5100).events.push(Event::Enter(cart));
         story
     };
-    stop(story()).check(&[]);
-    excuse(story(), 500, Scope::Overload).check(&[Flicker]);
+    excuse(story(), 2500, Scope::Regions(vec![RegionId(0)])).check(&[]);
+    excuse(story(), 2500, Scope::Overload).check(&[Flicker]);
 }
 
 #[test]
 fn but_for_no_other_fault_and_not_while_the_stop_may_be_a_failover() {
-    let story = || lose_the_lamp(Edit::Delete, 3100);
-    excuse(story(), 700, Scope::Regions(vec![RegionId(0)])).check(&[Flicker]);
-    excuse(story(), 500, Scope::Overload).check(&[Flicker]);
-    excuse(story(), 500, Scope::Objects(vec![ObjectId(LAMP)])).check(&[Flicker]);
+    let story = || lose_the_lamp(Edit::Delete);
+    excuse(story(), 2700, Scope::Regions(vec![RegionId(0)])).check(&[Flicker]);
+    excuse(story(), 2500, Scope::Overload).check(&[Flicker]);
+    excuse(story(), 2500, Scope::Objects(vec![ObjectId(LAMP)])).check(&[Flicker]);
     let mut blip = story();
-    blip.run.splits.push((ms(500), ms(700)));
-    excuse(blip, 500, Scope::Overload).check(&[Flicker]);
+    blip.run.splits.push((ms(2500), ms(2700)));
+    excuse(blip, 2500, Scope::Overload).check(&[Flicker]);
     let mut failover = story();
-    failover.run.faults.push(Fault { at: ms(500), what: "kill server 1".into() });
+    failover.run.faults.push(Fault { at: ms(2500), what: "kill server 1".into() });
     failover.check(&[Flicker]);
 
     let land = failover.run.world.land;
@@ -80,9 +82,29 @@ fn but_for_no_other_fault_and_not_while_the_stop_may_be_a_failover() {
         [CART, LAMP, POST].iter().all(|&id| land.home_of(ObjectId(id)) != *region)
     };
     let elsewhere = Scope::Regions(land.regions().skip(1).filter(is_needless).collect());
-    let far_from_a_stop = excuse(failover, 500, elsewhere);
+    let far_from_a_stop = excuse(failover, 2500, elsewhere);
     far_from_a_stop.check(&[Flicker]);
-    excuse(far_from_a_stop, 500, Scope::Objects(vec![ObjectId(LAMP)])).check(&[Flicker]);
+    excuse(far_from_a_stop, 2500, Scope::Objects(vec![ObjectId(LAMP)])).check(&[Flicker]);
+}
+
+#[test]
+fn no_stop_lets_a_child_leave_that_has_only_just_come_off() {
+    let mut story = street_with(Edit::Delete, true);
+    let lamp = story.version(LAMP, 2);
+    story.frame(3100).events.extend([LAMP, CART].map(|it| Event::Leave(ObjectId(it))));
+    story.frame(4000).events.push(Event::Enter(lamp));
+    stop(story).check(&[Flicker]);
+}
+
+#[test]
+fn nor_does_a_failure_of_a_server_that_owns_none_of_its_regions() {
+    for (region, broken) in [(0, &[][..]), (999, &[Flicker])] {
+        let mut story = lose_the_lamp(Edit::Delete);
+        story.run.faults.push(Fault { at: ms(2000), what: "kill server 1".into() });
+        let owner = Vacancy { region: RegionId(region), from: ms(2000), until: ms(2500) };
+        story.run.failed_owners = Some(vec![owner]);
+        story.check(broken);
+    }
 }
 
 #[test]
@@ -123,5 +145,33 @@ fn a_child_that_is_excused_keeps_no_deleted_or_hidden_parent_in_the_set() {
         let lamp = story.version(LAMP, 2);
         story.frame(4000).events.extend([Event::Leave(ObjectId(CART)), Event::Update(lamp)]);
         excuse(story, 500, Scope::Objects(vec![ObjectId(LAMP)])).check(broken);
+    }
+}
+
+#[test]
+fn a_child_may_not_leave_if_every_region_that_it_needs_is_known_to_have_had_an_owner() {
+    let vacancy =
+        |region, from| Vacancy { region: RegionId(region), from: ms(from), until: ms(6000) };
+    for (vacancies, broken) in [
+        (vec![vacancy(0, 4500)], &[][..]),
+        (vec![], &[Flicker]),
+        (vec![vacancy(0, 5200)], &[Flicker]),
+        (vec![vacancy(999, 4500)], &[Flicker]),
+    ] {
+        let mut story = excuse(lose_the_lamp(Edit::Delete), 2500, Scope::Everything);
+        story.run.vacancies = Some(vacancies);
+        story.check(broken);
+    }
+}
+
+#[test]
+fn a_child_may_leave_instead_of_being_carried_beside_a_stop_but_not_in_an_overload() {
+    for (scope, broken) in
+        [(Scope::Regions(vec![RegionId(0)]), &[][..]), (Scope::Overload, &[Flicker])]
+    {
+        let mut story = lose_the_lamp(move_to(111_000));
+        let cart = story.version(CART, 2);
+        story.frame(5100).events = vec![Event::Leave(ObjectId(LAMP)), Event::Update(cart)];
+        excuse(story, 2500, scope).check(broken);
     }
 }
