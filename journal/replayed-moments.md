@@ -29,7 +29,7 @@ That removed the log of partings, the reservations, four rounds of deferral and 
 - An event of a group carries about 4 to 12 bytes for each other child, to each mirror. That is up to 4.6 kB in the largest group. An object on its own pays one byte.
 - A child that comes off its parent is published a second time, with its new ancestors.
 - A record with links is 8 bytes larger, and a read's answer lists the object's children.
-- BENCH_RESULT
+- The crowd's path is no dearer, as far as a loaded machine shows. `meridian-benchmarks view concert --servers 24 --only 4 --threads 1 --seconds 2 --seed 1` took 11.5 and 11.0 s of CPU before, and 11.1 and 9.4 s after. That workload has no events.
 
 ## What went wrong
 
@@ -40,6 +40,4 @@ That removed the log of partings, the reservations, four rounds of deferral and 
 - **A stale exit took a child out** of a new view's set (780701170). An exit counts only against a known version.
 - **The first stricter checker owed events that were out of sight**, since a range of versions with no true pairing passed every test.
 
-## What is left
-
-An event of a short-lived child of a player's own avatar or vehicle is dropped, and counted, if that player's frame must be seen from the newest avatar: in the first frame of a new view, or together with an event that the player hears only for having moved.
+[One case is left](bugs/w301-events-that-never-came.md), in a new view's first frame.

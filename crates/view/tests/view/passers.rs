@@ -114,6 +114,21 @@ fn a_short_lived_child_is_shown_on_the_state_that_its_parent_had_then() {
 }
 
 #[test]
+#[should_panic(expected = "known issue W301")]
+fn a_short_lived_child_of_a_moving_avatar_is_heard_in_the_first_frame_of_a_new_view_too() {
+    let (mut stage, mut client) = scene(false);
+    hang(&mut stage, SHOT, AVATAR, 0);
+    emit(&mut stage, SHOT);
+    stage.remove(SHOT);
+    stage.put(AVATAR, east(2));
+    let held = stage.export(&client);
+    stage.open(&mut client, &held);
+    let told = frames(&mut stage, &mut client).join(" ");
+    assert!(told.contains("!2") || told.contains("dropped 1"), "it is not even counted: {told}");
+    assert!(told.contains("!2"), "known issue W301: {told}");
+}
+
+#[test]
 fn a_rationed_player_is_shown_it_too_and_is_sent_no_version_twice() {
     let (mut stage, mut client) = scene(false);
     client.viewer.set_budget(1_000);
