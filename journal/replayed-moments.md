@@ -22,7 +22,7 @@ That removed the log of partings, the reservations, four rounds of deferral and 
 | `--tumble` seeds | fail |
 | --- | --- |
 | 0.3.0, in the check that found these | 780300670, 780300848, 780301570, 780302619, 780308816 |
-| this design, with the stricter checker | SEEDS_RESULT |
+| this design, with the stricter checker | None of the 2,000 from 990000000. Of 4,100 from 780300600, two that only wait for queued attachments |
 
 ## Cost
 
@@ -38,6 +38,7 @@ That removed the log of partings, the reservations, four rounds of deferral and 
 - **A landing on a camera was shown to a subscriber** (780700433). A hidden moment is now a cause to leave.
 - **A rationed player's versions are not known.** We first refused to touch what it holds, which dropped events in 5 of 1,200 seeds. Its debts are now noted before a turn, but only while a child's event is pending.
 - **A stale exit took a child out** of a new view's set (780701170). An exit counts only against a known version.
+- **Landings were at first copied for each mirror**, which made five new mirrors cost 38% more than one in `feed/tests/cohort.rs`.
 - **The first stricter checker owed events that were out of sight**, since a range of versions with no true pairing passed every test.
 
 [One case is left](bugs/w301-events-that-never-came.md), in a new view's first frame.

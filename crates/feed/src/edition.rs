@@ -297,10 +297,19 @@ impl Effects for Edition<'_> {
 
     fn landed(&mut self, child: ObjectId, bounds: [Option<Bounds>; 2], landing: &Emitted) {
         let reaches = bounds.map(|it| it.map(|it| self.ruler.reach(it)));
-        for (rank, at) in self.audience.within(0, u64::MAX) {
+        let event = Event::Landed(child, Cow::Borrowed(landing));
+        let is_shared = self.audience.shares(reaches);
+        if is_shared && !self.audience.sharing.is_empty() {
+            event.append_to(&mut self.shared.up_to_date);
+        }
+        if is_shared && self.audience.has_cohort() {
+            event.append_to(&mut self.shared.cohort);
+        }
+        let first = if is_shared { self.audience.cohort.end } else { 0 };
+        for (rank, at) in self.audience.within(first, u64::MAX) {
             let them = &mut self.subscribers[at];
             if reaches.iter().any(|&it| them.interest().is_reached_by(it)) {
-                Event::Landed(child, Cow::Borrowed(landing)).append_to(them.events());
+                event.append_to(them.events());
                 self.reached = self.reached.max(rank + 1);
             }
         }
