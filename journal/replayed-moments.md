@@ -38,6 +38,7 @@ That removed the log of partings, the reservations, four rounds of deferral and 
 - **A landing on a camera was shown to a subscriber** (780700433). A hidden moment is now a cause to leave.
 - **A rationed player's versions are not known.** We first refused to touch what it holds, which dropped events in 5 of 1,200 seeds. Its debts are now noted before a turn, but only while a child's event is pending.
 - **A stale exit took a child out** of a new view's set (780701170). An exit counts only against a known version.
+- **A late repeat brought a deleted life back** (990100734). No event from before an earlier view's last look now shows its emitter. We first blamed a mirror that forgot a deletion as the next life came, which was a second way.
 - **Landings were at first copied for each mirror**, which made five new mirrors cost 38% more than one in `feed/tests/cohort.rs`.
 - **The first stricter checker owed events that were out of sight**, since a range of versions with no true pairing passed every test.
 

@@ -105,13 +105,15 @@ impl Earshot<'_> {
         if !is_in_range || id == self.avatar || self.is_old(logged) {
             return Audibility::Unheard;
         }
+        // One that had gone before a client's first frame is nothing to it.
+        let passing = self.trail[1].map_or(Audibility::Unheard, |_| Audibility::Passing(distance));
         let state = (event.origin.version, Life::created_at(event.origin.created(0)));
         match self
             .objects
             .last_key(id)
             .is_some_and(|it| self.view.has_seen_go(it, state, self.from))
         {
-            true => Audibility::Passing(distance),
+            true => passing,
             false => Audibility::Undecided,
         }
     }

@@ -130,6 +130,8 @@ pub(crate) struct Objects {
     lingering: VecDeque<(Step, Key)>,
     /// For each that lingers, the version at which it was deleted or out of reach.
     last_seen: HashMap<Key, Observation>,
+    /// For each that has lingered and come back: the version of its last deletion in an earlier step, and that step.
+    deletions: HashMap<Key, (Version, Step)>,
     free: Vec<Key>,
 }
 
@@ -304,7 +306,8 @@ impl Objects {
     /// The step in which an object was removed, if it is known to have been deleted after this `version`.
     pub fn deleted_after(&self, key: Key, version: Version) -> Option<Step> {
         let is_later = |last: &Observation| last.pose.is_none() && last.version > version;
-        self.lives[key as usize].removed.filter(|_| is_later(&self.last_seen[&key]))
+        let earlier = self.deletions.get(&key).filter(|it| it.0 > version).map(|it| it.1);
+        earlier.or(self.lives[key as usize].removed.filter(|_| is_later(&self.last_seen[&key])))
     }
 
     pub fn is_removed(&self, key: Key) -> bool {
@@ -332,10 +335,11 @@ impl Objects {
     }
 
     /// Takes back an object that still lingers, as it was.
-    pub fn revive(&mut self, id: ObjectId) -> Option<Key> {
+    pub fn revive(&mut self, id: ObjectId, now: Step) -> Option<Key> {
         let key = *self.keys.get(id)?;
-        self.lives[key as usize].removed = None;
-        self.last_seen.remove(&key);
+        let removed = self.lives[key as usize].removed.take().filter(|&then| then < now);
+        let deleted = self.last_seen.remove(&key).filter(|last| last.pose.is_none());
+        self.deletions.extend(deleted.zip(removed).map(|(last, then)| (key, (last.version, then))));
         Some(key)
     }
 
@@ -503,6 +507,7 @@ impl Objects {
             {
                 object.data = Data::default();
                 self.last_seen.remove(&key);
+                self.deletions.remove(&key);
                 self.free.push(key);
             }
         }

@@ -98,7 +98,8 @@ impl Prelude<'_> {
         let (hearing, looked) = (&self.viewer.hearing, self.viewer.looked);
         let (stamp, is_new) = (logged.event.order.stamp, self.view.objects.born(key) > looked);
         let precedence = logged.precedence(level);
-        if stamp <= hearing.dropped_until {
+        // An earlier view's mirror may have heard of a deletion, and not yet of what came before it.
+        if stamp <= hearing.dropped_until.max(hearing.shown_before()) {
             return false;
         }
         // A mirror has each event no later than its emitter's next states, and a view sends it with those at the latest.
@@ -106,6 +107,6 @@ impl Prelude<'_> {
             return is_new || precedence != Precedence::Overtaken;
         }
         let is_fresh = matches!(precedence, Precedence::NewestSince(_)) && logged.came > looked;
-        (is_new || is_fresh || stamp > hearing.listened) && stamp > hearing.shown_before()
+        is_new || is_fresh || stamp > hearing.listened
     }
 }

@@ -88,6 +88,19 @@ fn so_does_one_that_is_created_and_deleted_by_one_entry_and_is_never_in_the_mirr
 }
 
 #[test]
+fn no_late_event_brings_back_a_life_that_a_viewer_has_seen_deleted() {
+    let (mut stage, mut client) = scene(false);
+    stage.put(SHOT, east(10));
+    frames(&mut stage, &mut client);
+    let event = emission(&mut stage, SHOT);
+    stage.remove(SHOT);
+    assert_eq!(frames(&mut stage, &mut client), ["-2"]);
+    stage.put(SHOT, east(10));
+    stage.view.hear(ObjectId(SHOT), event, true);
+    assert_eq!(frames(&mut stage, &mut client), ["+2v3 dropped 1"]);
+}
+
+#[test]
 fn a_player_is_shown_no_passer_that_was_hidden_or_out_of_range() {
     for (layer, radius_mm) in [(crate::riders::ROOM, None), (Default::default(), Some(9_999))] {
         let (mut stage, mut client) = scene(false);
