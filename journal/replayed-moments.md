@@ -22,7 +22,7 @@ That removed the log of partings, the reservations, four rounds of deferral and 
 | `--tumble` seeds | fail |
 | --- | --- |
 | 0.3.0, in the check that found these | 780300670, 780300848, 780301570, 780302619, 780308816 |
-| this design, with the stricter checker | None of the 2,000 from 990000000. Of 4,100 from 780300600, two that only wait for queued attachments |
+| this design, with the stricter checker | None of the 2,000 from 990000000. Of 4,100 from 780300600, two that only wait for queued attachments. Of 400 from 991000000, three in which a player's event is counted as dropped |
 
 ## Cost
 
@@ -38,7 +38,7 @@ That removed the log of partings, the reservations, four rounds of deferral and 
 - **A landing on a camera was shown to a subscriber** (780700433). A hidden moment is now a cause to leave.
 - **A rationed player's versions are not known.** We first refused to touch what it holds, which dropped events in 5 of 1,200 seeds. Its debts are now noted before a turn, but only while a child's event is pending.
 - **A stale exit took a child out** of a new view's set (780701170). An exit counts only against a known version.
-- **A late repeat brought a deleted life back** (990100734). No event from before an earlier view's last look now shows its emitter. We first blamed a mirror that forgot a deletion as the next life came, which was a second way.
+- **A late repeat brought a deleted life back** (990100734). The mirror had read of the deletion, which gives no version, and forgot it as the id's next life came. We first blamed an earlier view, and closed that way too.
 - **Landings were at first copied for each mirror**, which made five new mirrors cost 38% more than one in `feed/tests/cohort.rs`.
 - **The first stricter checker owed events that were out of sight**, since a range of versions with no true pairing passed every test.
 

@@ -17,5 +17,6 @@ The guides' excuse for short lives is gone, and so is the checkers'.
 
 **What is left.** A new view knows neither the avatar that the client's last frame was seen from, nor exactly which versions a player holds. So its first frame may be unable to show a short-lived child on a parent that is held, and counts that event as dropped.
 So does a frame that must begin with the newest avatar, for an event that the player hears only for having moved. `a_short_lived_child_of_a_moving_avatar_is_heard_in_the_first_frame_of_a_new_view_too` is expected to fail. The held set would have to carry both facts.
+`--tumble` seeds 991000237 and 991000304 show the first case. 991000020 drops such an event in an older view, and is not traced. Nor is `990101095 --hostile --economy --instances --journal`.
 
 **Cost.** A player is sent an enter and a leave for each such emitter, outside its budget as all enters are.

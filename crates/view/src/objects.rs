@@ -304,9 +304,10 @@ impl Objects {
     }
 
     /// The step in which an object was removed, if it is known to have been deleted after this `version`.
+    /// A read gives no version for a deletion, which is then noted at that of the last state.
     pub fn deleted_after(&self, key: Key, version: Version) -> Option<Step> {
-        let is_later = |last: &Observation| last.pose.is_none() && last.version > version;
-        let earlier = self.deletions.get(&key).filter(|it| it.0 > version).map(|it| it.1);
+        let is_later = |last: &Observation| last.pose.is_none() && last.version >= version;
+        let earlier = self.deletions.get(&key).filter(|it| it.0 >= version).map(|it| it.1);
         earlier.or(self.lives[key as usize].removed.filter(|_| is_later(&self.last_seen[&key])))
     }
 
