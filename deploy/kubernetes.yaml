@@ -57,8 +57,8 @@ spec:
     metadata:
       labels: { app.kubernetes.io/name: meridian }
     spec:
-      # SIGTERM starts a hand-over, which gives up after 20 s.
-      terminationGracePeriodSeconds: 30
+      # SIGTERM starts a hand-over, which gives up after 35 s.
+      terminationGracePeriodSeconds: 45
       automountServiceAccountToken: false
       enableServiceLinks: false
       # Each pod counts as a failure domain, so no two may share a machine.

@@ -115,14 +115,22 @@ impl Accounts {
             return Err(Denial::AheadOfRate);
         }
         match self.account(who) {
-            Some(it) if it.connections.len() >= MAX_CONNECTIONS => Err(Denial::TooManyConnections),
+            Some(it) if it.connections.len() >= 2 * MAX_CONNECTIONS => {
+                Err(Denial::TooManyConnections)
+            }
             _ => Ok(()),
         }
     }
 
-    /// Counts a connection that is welcomed `now`.
+    /// Counts a connection that is welcomed `now`. The player's oldest ones make room for it.
     pub fn connect(&mut self, now: Moment, who: &Identity) {
-        self.open(who).into_iter().for_each(|account| account.connections.push(now));
+        let Some(Account { connections, kept_from, .. }) = self.open(who) else { return };
+        connections.push(now);
+        if let Some(excess @ 1..) = connections.len().checked_sub(MAX_CONNECTIONS) {
+            *kept_from = (*kept_from).max(*connections.select_nth_unstable(excess).1);
+            let kept_from = *kept_from;
+            self.latest_kept_from = self.latest_kept_from.max(kept_from);
+        }
     }
 
     /// Undoes the [`Self::connect`] that was `then`.

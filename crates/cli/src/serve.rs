@@ -36,6 +36,8 @@ use crate::{
 const PULSE: Duration = Duration::from_millis(250);
 /// Shorter than the time after which a silent server is replaced, or systemd loses patience.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(20);
+/// A client that stays longer has a call open, which a service has 30 s to answer.
+const CALLS_PATIENCE: Duration = Duration::from_secs(35);
 /// Time enough for an election, and for the new leader to find a voter silent.
 const VOTERS_PATIENCE: Duration = Duration::from_secs(6);
 /// Time enough for the last two writes of any disk that isn't crawling.
@@ -333,13 +335,14 @@ impl Running {
         tracing::info!("handing regions and clients over; a second signal stops at once");
         self.membership.leave();
         self.server.probe().with_host(|host| host.prepare_to_stop());
-        let deadline = Instant::now() + HANDOVER_PATIENCE;
+        let began = Instant::now();
         loop {
             // A view that is still here counts as a client, wherever its session is.
             let views = self.server.probe().with_views(|it| it.counters().views.views).unwrap_or(0);
             let health = self.pulse()?.map(|it| Health { clients: it.clients.max(views), ..it });
             let left = health.as_ref().map(|health| (health.owned.len(), health.clients));
             let is_serving = |id: &ServerId| self.map.members[id].standing == Standing::Serving;
+            let patience = if let Some((0, _)) = left { CALLS_PATIENCE } else { HANDOVER_PATIENCE };
             let obstacle = if left == Some((0, 0)) && !is_serving(&self.id) {
                 tracing::info!("other servers have taken over its regions and clients");
                 return Ok(());
@@ -351,7 +354,7 @@ impl Running {
                 "the servers that should take the rest are silent"
             } else if !self.membership.is_directory_reachable() {
                 "the directory is down"
-            } else if Instant::now() > deadline {
+            } else if began.elapsed() > patience {
                 "it takes too long"
             } else {
                 continue;

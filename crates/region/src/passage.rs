@@ -194,13 +194,20 @@ fn end(root: ObjectId, forest: &mut Forest, site: Site) -> Option<()> {
         if forest.root_of(part).id == root
             && (forest[part].passage().is_some()
                 || is_locked(part, forest)
-                || layer.is_some() && !passage.may_relayer(&forest[part])
                 || passage.has_delivered(part, forest, site))
         {
             forest.let_off(part, ground);
         }
     }
     if layer.is_some() {
+        // A part that must keep its layer goes back by itself, with its share in the passage.
+        forest[root].links_mut().passage = Some(passage.clone());
+        for part in forest.parts_of(root) {
+            if forest.root_of(part).id == root && !passage.may_relayer(&forest[part]) {
+                forest.let_off(part, ground);
+            }
+        }
+        forest[root].links_mut().passage = None;
         forest.let_off_riders(root, ground);
     }
     forest.let_off_capped_riders(root, ground);

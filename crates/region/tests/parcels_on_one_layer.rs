@@ -147,3 +147,13 @@ fn where_a_held_thing_came_from_refuses_no_login_and_no_drivers_change_of_layer(
     town.by(ADA, STOOL, create(200)).and(town.by(BOB, BOB, hang(STOOL, 0))).unwrap();
     town.by(ADA, STOOL, put_on(HOME)).unwrap();
 }
+
+#[test]
+fn a_part_that_keeps_its_layer_is_not_left_where_the_crate_was() {
+    let town = &mut town_with_a_parcel_on(HOME);
+    pick_up_a_crate(town);
+    town.by(ADA, ADA, put_on(HOME)).unwrap();
+    town.service(GEM, hang(CRATE, 1));
+    town.by(ADA, ADA, go(105)).and(town.by(ADA, ADA, Edit::Delete)).unwrap();
+    assert_eq!([CRATE, GEM].map(|it| rest_of(town, it)), [(101, Layer::PUBLIC), (102, HOME)]);
+}

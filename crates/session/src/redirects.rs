@@ -1,4 +1,4 @@
-//! When a client is asked to move its connection. Nothing depends on its doing so.
+//! When a client is asked to move its connection. Nothing depends on its doing so, since a drain closes one that stays.
 
 use std::time::Duration;
 
@@ -24,6 +24,8 @@ const REMINDER: Duration = Duration::from_secs(1);
 const MOST_LAST_OFFERS: u8 = (2 * TRANSFER_LIFE.as_secs() / REMINDER.as_secs()) as u8;
 /// A client that answers no ping is taken to have read a Redirect after this long.
 const LONGEST_UNREAD: Duration = Duration::from_secs(60);
+/// A client that is frozen, or ignores Redirects, holds a drain up for this long.
+const LONGEST_STAY: Duration = Duration::from_secs(20);
 /// The most servers in one Redirect.
 const MAX_URLS: usize = 3;
 
@@ -75,6 +77,8 @@ pub(crate) struct Redirects {
     ping: u32,
     /// Whether a message waits for that time to pass.
     has_deferred_message: bool,
+    /// When it was first and last asked to leave, in this drain.
+    asked_to_leave: Option<[Moment; 2]>,
 }
 
 impl Redirects {
@@ -91,6 +95,7 @@ impl Redirects {
             leaves_until: Moment(0),
             ping: 0,
             has_deferred_message: false,
+            asked_to_leave: None,
         }
     }
 
@@ -117,6 +122,11 @@ impl Redirects {
         }
     }
 
+    /// Whether a drain has long been asking it to leave, and still has somewhere for it to go.
+    pub fn has_overstayed(&self) -> bool {
+        self.asked_to_leave.is_some_and(|[first, last]| last - first >= LONGEST_STAY)
+    }
+
     /// The Redirect that is due, if any. A client that only writes brings so many `changes`.
     pub fn review(
         &mut self,
@@ -126,7 +136,7 @@ impl Redirects {
         shared: &mut Shared,
     ) -> Option<Redirect> {
         if !cx.balancer.is_draining() {
-            self.last_offers = 0;
+            (self.last_offers, self.asked_to_leave) = (0, None);
         }
         // Reminders would keep a client that can't move from ever getting its messages.
         self.has_deferred_message &= cx.now < self.leaves_until + REMINDER;
@@ -134,6 +144,9 @@ impl Redirects {
             return None;
         }
         let redirect = self.choose(viewing, changes, cx, shared)?;
+        if cx.balancer.is_draining() {
+            self.asked_to_leave.get_or_insert([cx.now; 2])[1] = cx.now;
+        }
         if redirect.transfer.is_empty() {
             self.leaves_until = cx.now + FIRST_PATIENCE;
         }

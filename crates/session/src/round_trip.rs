@@ -1,4 +1,4 @@
-//! How far away a client is.
+//! How far away a client is, and whether it is still there.
 
 use std::time::Duration;
 
@@ -9,6 +9,10 @@ use meridian_world::Moment;
 /// of logins made that slow.
 const FIRST_PING_AFTER: Duration = Duration::from_secs(1);
 const PING_EVERY: Duration = Duration::from_secs(5);
+/// A ping that no frame has taken along for this long is sent by itself.
+const WAIT_FOR_A_FRAME: Duration = Duration::from_secs(1);
+/// The last of so many is sent 18 s after the first.
+const MOST_UNANSWERED_PROBES: u8 = 4;
 /// These pings count from 1 to this. Higher ones are the pacer's.
 pub(crate) const LAST_PING: u32 = 127;
 
@@ -21,6 +25,8 @@ pub(crate) struct RoundTrip {
     /// When the last ping was sent, until it is answered.
     sent_at: Option<Moment>,
     next_ping: Moment,
+    /// The pings that were sent by themselves since it last said anything. It is absent until it has answered any ping.
+    unanswered_probes: Option<u8>,
 }
 
 impl RoundTrip {
@@ -32,6 +38,7 @@ impl RoundTrip {
             last_ping: 0,
             sent_at: None,
             next_ping: now + FIRST_PING_AFTER,
+            unanswered_probes: None,
         }
     }
 
@@ -62,11 +69,33 @@ impl RoundTrip {
         }
     }
 
+    /// Pings a client that gets no frames, and returns whether it has. A proxy's socket would stay open if that one vanished.
+    pub fn probe(&mut self, now: Moment, notice: &mut Notice) -> bool {
+        let is_due = now >= self.next_ping + WAIT_FOR_A_FRAME && notice.ping == 0;
+        if is_due {
+            self.ping(now, notice);
+            self.unanswered_probes.iter_mut().for_each(|it| *it = it.saturating_add(1));
+        }
+        is_due
+    }
+
+    /// The client has said something.
+    #[inline]
+    pub fn note_life(&mut self) {
+        self.unanswered_probes.iter_mut().for_each(|it| *it = 0);
+    }
+
+    /// Whether it used to answer pings, and has stopped.
+    pub fn is_dead(&self) -> bool {
+        self.unanswered_probes >= Some(MOST_UNANSWERED_PROBES)
+    }
+
     /// Returns the measurement, if it is believed.
     ///
     /// A server that `is_late` would measure its own delay. It would then take its clients to be far
     /// away, write them more frames, and stay late for that reason alone.
     pub fn handle_pong(&mut self, now: Moment, ping: u32, is_late: bool) -> Option<Duration> {
+        self.unanswered_probes = Some(0);
         let then = self.sent_at.take_if(|_| ping == self.last_ping)?;
         if !is_late {
             self.samples = Some([self.samples.map_or(now - then, |[_, newer]| newer), now - then]);

@@ -50,8 +50,8 @@ pub(crate) fn serve(
         Kind::Offer(_) | Kind::Reply(_) if role != Role::Service => {
             return Err(Farewell::new(Reason::Forbidden, "only a service answers calls"));
         }
-        Kind::Offer(offer) => cx.exchange.handle_offer(cx.now, id, offer),
-        Kind::Reply(reply) => cx.exchange.handle_reply(cx.now, id, reply),
+        Kind::Offer(offer) => cx.exchange.handle_offer(id, offer),
+        Kind::Reply(reply) => cx.exchange.handle_reply(id, reply),
     }
     Ok(())
 }

@@ -13,8 +13,9 @@ use crate::{Caller, LineState, Lines, letter::Content, mail::Mail};
 
 /// A service is asked for a sign of life, and all servers are told of it, this often.
 const ROUND: Duration = Duration::from_millis(400);
-/// A service whose machine has died closes no connection. Its callers are told after this long.
-const MAX_SILENCE: Duration = Duration::from_millis(1600);
+/// A service whose machine has died closes no connection. Its callers are told once it has left so many probes unanswered
+/// for a round each. Time in which this server stood still, and sent none, doesn't count.
+const MAX_SILENT_ROUNDS: u8 = 4;
 /// The most that one service may leave unanswered.
 const MAX_OPEN_CALLS: usize = 1 << 16;
 
@@ -31,8 +32,16 @@ struct Service {
     takes_calls: bool,
     /// It has said that it reads no more.
     is_leaving: bool,
-    heard_at: Moment,
+    /// The probes that it has been sent since it was last heard.
+    silent_rounds: u8,
     open_calls: usize,
+}
+
+impl Service {
+    /// It gets no calls then, but is still probed.
+    fn is_silent(&self) -> bool {
+        self.silent_rounds >= MAX_SILENT_ROUNDS
+    }
 }
 
 struct OpenCall {
@@ -44,11 +53,19 @@ struct OpenCall {
 
 impl Desk {
     /// An offer is also the answer to a probe.
-    pub fn handle_offer(&mut self, now: Moment, id: ConnectionId, takes_calls: bool) {
+    pub fn handle_offer(&mut self, id: ConnectionId, takes_calls: bool) {
         let old = self.services.get(&id);
-        self.has_news |= old.is_none_or(|it| it.takes_calls != takes_calls);
+        self.has_news |= old.is_none_or(|it| it.takes_calls != takes_calls || it.is_silent());
         let (open_calls, is_leaving) = old.map_or((0, false), |it| (it.open_calls, it.is_leaving));
-        self.services.insert(id, Service { takes_calls, is_leaving, heard_at: now, open_calls });
+        self.services.insert(id, Service { takes_calls, is_leaving, silent_rounds: 0, open_calls });
+    }
+
+    /// Anything that comes from a service shows that it is alive, since its offers may be queued behind that.
+    pub fn note_life(&mut self, id: ConnectionId) {
+        if let Some(service) = self.services.get_mut(&id) {
+            self.has_news |= service.is_silent();
+            service.silent_rounds = 0;
+        }
     }
 
     /// A service is closing, and has read nothing after its `last_call`. So others may have the rest.
@@ -68,16 +85,14 @@ impl Desk {
 
     /// One that has said farewell stays listed until its silence, or the calls on their way to it would be taken for lost.
     pub fn handle_disconnect(&mut self, id: ConnectionId, mail: &mut Mail) {
-        let leaving = self.services.get(&id).filter(|it| it.is_leaving);
-        let rest = leaving.map(|it| (id, Service { takes_calls: false, open_calls: 0, ..*it }));
-        self.dismiss(id, mail);
-        self.services.extend(rest);
+        self.interrupt(id, mail);
+        let leaving = self.services.remove(&id).filter(|it| it.is_leaving && !it.is_silent());
+        self.services.extend(leaving.map(|it| (id, Service { takes_calls: false, ..it })));
     }
 
-    /// Interrupts a service's calls, and gives it no more until it offers again.
-    fn dismiss(&mut self, id: ConnectionId, mail: &mut Mail) {
-        if self.services.remove(&id).is_some() {
-            self.has_news = true;
+    fn interrupt(&mut self, id: ConnectionId, mail: &mut Mail) {
+        if let Some(service) = self.services.get_mut(&id) {
+            (service.open_calls, self.has_news) = (0, true);
             for (_, call) in self.open.extract_if(.., |_, it| it.service == id) {
                 call.answer(Err(Failure::Interrupted), mail);
             }
@@ -93,7 +108,7 @@ impl Desk {
         lines: &mut impl Lines,
         mail: &mut Mail,
     ) -> Result<(), Failure> {
-        let service = self.services.get_mut(&id);
+        let service = self.services.get_mut(&id).filter(|it| !it.is_silent());
         let is_leaving = service.as_ref().is_some_and(|it| it.is_leaving);
         match (service, if is_leaving { LineState::Gone } else { lines.state(id) }) {
             (service, LineState::Gone) => {
@@ -114,12 +129,11 @@ impl Desk {
     /// A reply to a call that is over, or is another service's, is ignored.
     pub fn handle_reply(
         &mut self,
-        now: Moment,
         (id, call): (ConnectionId, u64),
         result: Result<Vec<u8>, Failure>,
         mail: &mut Mail,
     ) {
-        self.services.entry(id).and_modify(|service| service.heard_at = now);
+        self.note_life(id);
         if self.open.get(&call).is_some_and(|it| it.service == id) {
             self.close(call, result, mail);
         }
@@ -132,8 +146,6 @@ impl Desk {
         lines: &mut impl Lines,
         mail: &mut Mail,
     ) {
-        let silent = self.services.iter().filter(|(_, it)| now - it.heard_at > MAX_SILENCE);
-        Vec::from_iter(silent.map(|(id, _)| *id)).into_iter().for_each(|id| self.dismiss(id, mail));
         while let Some((&call, oldest)) = self.open.first_key_value()
             && now - oldest.given_at > CALL_LIFE
         {
@@ -142,12 +154,29 @@ impl Desk {
         let is_due = now >= self.next_round && !self.services.is_empty();
         if is_due {
             self.next_round = now + ROUND;
-            self.services.keys().for_each(|&id| lines.tell(id, Kind::Probe(true)));
+            self.probe(lines, mail);
         }
         if std::mem::take(&mut self.has_news) || is_due {
-            let list = self.services.iter().map(|(id, it)| (*id, it.takes_calls)).collect();
+            let list = self.services.iter().filter(|(_, it)| !it.is_silent());
+            let list = list.map(|(id, it)| (*id, it.takes_calls)).collect();
             mail.post_to_all(running, &Content::Services(list));
         }
+    }
+
+    fn probe(&mut self, lines: &mut impl Lines, mail: &mut Mail) {
+        let mut fallen_silent = Vec::new();
+        for (&id, service) in &mut self.services {
+            // One that reads nothing would find them all when it wakes.
+            if lines.state(id) == LineState::Open {
+                lines.tell(id, Kind::Probe(true));
+            }
+            if !service.is_silent() {
+                service.silent_rounds += 1;
+                fallen_silent.extend(service.is_silent().then_some(id));
+            }
+        }
+        fallen_silent.into_iter().for_each(|id| self.interrupt(id, mail));
+        self.services.retain(|_, it| !(it.is_leaving && it.is_silent()));
     }
 
     fn close(&mut self, call: u64, result: Result<Vec<u8>, Failure>, mail: &mut Mail) {

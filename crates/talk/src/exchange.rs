@@ -106,18 +106,23 @@ impl Exchange {
     }
 
     /// A service says whether it takes new calls.
-    pub fn handle_offer(&mut self, now: Moment, from: ConnectionId, offer: wire::Offer) {
-        self.desk.handle_offer(now, from, offer.takes_calls);
+    pub fn handle_offer(&mut self, from: ConnectionId, offer: wire::Offer) {
+        self.desk.handle_offer(from, offer.takes_calls);
         if let Some(last_call) = offer.last_call {
             self.desk.handle_farewell(from, last_call, &mut self.mail);
         }
     }
 
+    /// A service has sent something, or this server keeps what it sends waiting.
+    pub fn note_life(&mut self, of: ConnectionId) {
+        self.desk.note_life(of);
+    }
+
     /// A service answers a call.
-    pub fn handle_reply(&mut self, now: Moment, from: ConnectionId, reply: wire::Reply) {
+    pub fn handle_reply(&mut self, from: ConnectionId, reply: wire::Reply) {
         let payload = reply.payload.filter(|it| it.len() <= MAX_TALK_BYTES);
         let result = payload.ok_or(Failure::Interrupted);
-        self.desk.handle_reply(now, (from, reply.call), result, &mut self.mail);
+        self.desk.handle_reply((from, reply.call), result, &mut self.mail);
     }
 
     /// A letter has come from a server.

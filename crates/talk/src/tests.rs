@@ -78,7 +78,7 @@ impl Cluster {
     }
 
     fn offer(&mut self, (at, id): End, takes_calls: bool) {
-        self.servers[at].0.handle_offer(self.now, id, wire::Offer { takes_calls, last_call: None });
+        self.servers[at].0.handle_offer(id, wire::Offer { takes_calls, last_call: None });
     }
 
     fn hire(&mut self, at: usize) -> End {
@@ -127,7 +127,7 @@ impl Cluster {
                 continue;
             };
             let reply = wire::Reply { call: it.call, payload: Some(it.payload.clone()) };
-            self.servers[service.0].0.handle_reply(self.now, service.1, reply);
+            self.servers[service.0].0.handle_reply(service.1, reply);
             calls.push(it);
         }
         calls
@@ -202,6 +202,47 @@ fn callers_are_told_within_two_seconds_however_a_service_dies() {
 }
 
 #[test]
+fn a_servers_own_stall_interrupts_no_call_and_costs_no_service_its_place() {
+    let mut cluster = calm();
+    let (ada, service) = (cluster.connect(1, "ada"), cluster.hire(1));
+    cluster.run(5);
+    cluster.serve(service);
+    cluster.now = cluster.now + Duration::from_secs(2);
+    cluster.run(1);
+    cluster.serve(service);
+    cluster.call(ada, "ada");
+    cluster.run(5);
+    assert_eq!(cluster.serve(service).len(), 1);
+}
+
+#[test]
+fn a_service_that_was_silent_gets_calls_again_once_it_answers_a_later_probe() {
+    let mut cluster = calm();
+    let (ada, service) = (cluster.connect(0, "ada"), cluster.hire(1));
+    cluster.run(200);
+    cluster.read(service);
+    cluster.run(25);
+    cluster.serve(service);
+    cluster.call(ada, "ada");
+    cluster.run(5);
+    assert_eq!(cluster.serve(service).len(), 1);
+}
+
+#[test]
+fn a_service_whose_offers_are_queued_behind_its_writes_keeps_its_calls() {
+    let mut cluster = calm();
+    let (ada, service) = (cluster.connect(0, "ada"), cluster.hire(1));
+    cluster.call(ada, "ada");
+    for _ in 0..10 {
+        cluster.run(25);
+        cluster.servers[1].0.note_life(service.1);
+    }
+    cluster.serve(service);
+    cluster.run(5);
+    assert_eq!(cluster.failures(ada), [Failure::Delivered]);
+}
+
+#[test]
 fn a_service_that_withdraws_finishes_its_calls_and_no_other_can_answer_them() {
     let mut cluster = calm();
     let (ada, old) = (cluster.connect(0, "ada"), cluster.hire(1));
@@ -216,7 +257,7 @@ fn a_service_that_withdraws_finishes_its_calls_and_no_other_can_answer_them() {
     assert_eq!(number_in(&called.payload), 1);
     for (from, expected) in [(new, &[][..]), (old, &[Failure::Delivered]), (old, &[])] {
         let reply = wire::Reply { call: called.call, payload: Some(Vec::new()) };
-        cluster.servers[1].0.handle_reply(cluster.now, from.1, reply);
+        cluster.servers[1].0.handle_reply(from.1, reply);
         cluster.run(3);
         assert_eq!(cluster.failures(ada), expected);
     }
@@ -265,11 +306,7 @@ fn a_service_that_closes_interrupts_only_the_calls_that_it_has_read() {
     cluster.run(5);
     let is_call = |it| if let Kind::Called(it) = it { Some(it.call) } else { None };
     let last_call = cluster.read(old).into_iter().find_map(is_call);
-    cluster.servers[0].0.handle_offer(
-        cluster.now,
-        old.1,
-        wire::Offer { takes_calls: false, last_call },
-    );
+    cluster.servers[0].0.handle_offer(old.1, wire::Offer { takes_calls: false, last_call });
     cluster.disconnect(old);
     let (new, on_its_way) = (cluster.hire(2), cluster.call(ada, "ada"));
     cluster.run(10);

@@ -82,10 +82,10 @@ fn one_player_costs_another_nothing_and_a_service_has_no_caps() {
 #[test]
 fn connections_are_counted_until_they_close_and_then_the_account_is_forgotten() {
     let (mut accounts, ada) = (Accounts::new(Caps::default()), client("ada", Role::Player));
-    (0..8).for_each(|_| accounts.connect(START, &ada));
+    (0..16).for_each(|_| accounts.connect(START, &ada));
     accounts.poll_usage(START, [ServerId(0)]);
     assert_eq!(accounts.charge_hello(START, &ada), Err(Denial::TooManyConnections));
-    (0..8).for_each(|_| accounts.disconnect(START, &ada));
+    (0..16).for_each(|_| accounts.disconnect(START, &ada));
     accounts.poll_usage(START + REPORT_INTERVAL, [ServerId(0)]);
     assert!(accounts.accounts.is_empty());
 }
@@ -103,4 +103,16 @@ fn a_player_gains_little_by_spreading_its_messages_over_sixteen_servers() {
         let read = read_in_a_minute(|_, _| each);
         assert!((5000..most).contains(&read), "{read} were read");
     }
+}
+
+#[test]
+fn a_ninth_connection_to_one_server_is_let_in_and_the_oldest_makes_room() {
+    let (mut accounts, ada) = (Accounts::new(Caps::default()), client("ada", Role::Player));
+    let times = Vec::from_iter((0..9).map(|it| START + Duration::from_secs(it)));
+    for &now in &times {
+        assert_eq!(accounts.charge_hello(now, &ada), Ok(()));
+        accounts.connect(now, &ada);
+    }
+    let closed = times.iter().filter(|&&it| accounts.check_connection(it, &ada).is_err());
+    assert_eq!(Vec::from_iter(closed), [&START]);
 }

@@ -209,3 +209,42 @@ fn nor_on_a_transfers_new_connection_until_she_reads_that() {
     town.run(50);
     assert!(events(&mut town, ada).contains(&Event::Message(Vec::new())));
 }
+
+/// Ada stands where nothing moves, on the first server.
+fn town_with_an_idle_player() -> (Town, usize) {
+    let mut town = Town::quiet();
+    let ada = town.invite(grant_of(ADA));
+    town.guests[ada].stays_on = Some(0);
+    town.submit(ada, ADA, Edit::Login(pose(50, 50, 1000), Data::default()));
+    town.run(500);
+    (town, ada)
+}
+
+fn is_connected(town: &mut Town, guest: usize) -> bool {
+    let lines = Vec::from_iter(town.guests[guest].lines.values().map(|it| (it.server, it.end)));
+    lines.into_iter().any(|(server, end)| town.fronts[server].outlet_mut(end).is_some())
+}
+
+#[test]
+fn an_idle_viewer_is_closed_once_it_stops_answering_though_its_socket_stays_open() {
+    let (mut town, ada) = town_with_an_idle_player();
+    town.farewells.clear();
+    town.run(2000);
+    assert!(town.farewells.is_empty());
+    town.guests[ada].is_asleep = true;
+    town.run(1300);
+    assert!(!is_connected(&mut town, ada));
+}
+
+#[test]
+fn a_frozen_service_holds_up_no_drain() {
+    let mut town = Town::quiet();
+    let service = town.invite(Grant::new("shop", Role::Service));
+    town.guests[service].stays_on = Some(0);
+    town.run(100);
+    town.guests[service].is_asleep = true;
+    assert!(is_connected(&mut town, service));
+    drain_first_server(&mut town);
+    town.run(1500);
+    assert!(!is_connected(&mut town, service));
+}

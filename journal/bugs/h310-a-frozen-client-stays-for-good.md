@@ -1,0 +1,15 @@
+# H310. A frozen or vanished client stays for good
+
+**State:** fixed.
+
+**Found by** a model tester of the clients.
+
+**How it showed.** Behind the shipped HAProxy, a vanished player in a quiet place kept her avatar and the ball for 471 s, with 5 s of grace. One suspended game made `meridian drain` fail. Eight such connections on one server locked the player out.
+
+**Cause.** Pings went only with frames, so the only test of an idle client was its socket, which a proxy or the client's kernel keeps alive. A drain waited for clients to follow its Redirects. One server refused a ninth connection, so the cluster never counted more than eight, and never closed the oldest.
+
+**Fix.** An idle viewer is pinged every 6 s. One that has ever answered a ping, and says nothing through four, is closed. No ping counts while long notices may still be on their way. A drain closes a client that it has asked to leave for 20 s, once that has no call open. A server closes its own oldest connection of a player.
+
+**Tests.** The last two in `node/src/front/talk_tests.rs`, and `a_ninth_connection_to_one_server_is_let_in_and_the_oldest_makes_room`. An older test of the cap now needs 16 connections of one instant for its refusal.
+
+**Cost.** A ping and a pong every 6 s for an idle viewer, as a busy one has every 5.
