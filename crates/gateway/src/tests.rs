@@ -8,12 +8,12 @@ mod searches;
 use std::time::Duration;
 
 use meridian_region::{
-    Answer, Batch, Command, Findings, Lead, Operation, Pace, Player, RulingStep, Submission, Trace,
-    WriterId,
+    Answer, Batch, Command, DealStep, Findings, Lead, Operation, Pace, Player, RulingStep, Stretch,
+    Submission, Trace, WriterId,
 };
 use meridian_world::{
-    Change, Data, Edit, Land, Moment, ObjectId, Parcel, Patch, Pose, Refusal, RegionId, Ruling,
-    ServerId, Stamp, Version, limits, timing,
+    Change, Data, DealPart, Edit, Land, Moment, ObjectId, Parcel, Patch, Pose, Refusal, RegionId,
+    Ruling, ServerId, Stamp, Version, limits, timing,
 };
 
 use crate::{Clients, ConnectionId, Gateway, Pending, Sighting, Subject};
@@ -471,4 +471,48 @@ fn a_players_change_says_whether_the_region_of_its_place_could_judge_it() {
         stage.answer(&batch, vec![Answer::Changed(Ok(Version(1)), stopped)]);
         stage.now = stage.now + timing::REGION_STOPPED_AFTER;
     }
+}
+
+#[test]
+fn attachments_and_pledges_tell_their_regions_how_far_timeouts_are_stretched() {
+    let mut stage = Stage::new(None);
+    let [creation] = stage.flush();
+    stage.answer(&creation, vec![Answer::Changed(Ok(Version(1)), LAND.home_of(PARENT))]);
+    stage.gateway.set_stretch(2.5);
+    stage.attach(2);
+    let [attachment] = stage.flush();
+    let stretch = Stretch::new(2.5);
+    assert!(
+        matches!(&attachment.requests[0].operation, Operation::Change(it) if it.stretch == stretch)
+    );
+
+    let pledge = |stretch| {
+        let part = DealPart { id: PARENT, ..DealPart::default() };
+        Operation::Deal(DealStep::Pledge("sale".into(), part, stretch).into())
+    };
+    let to = (stage.connection, Subject::Object(PARENT));
+    stage.gateway.submit(stage.now, to, Pending::new(pledge(Stretch::NONE), 3, false), |_| None);
+    let [pledging] = stage.flush();
+    assert_eq!(pledging.requests[0].operation, pledge(stretch));
+    assert_eq!(stretch.of(Duration::from_secs(2)), Duration::from_secs(5));
+}
+
+#[test]
+fn a_journals_size_is_refused_for_a_stopped_region_only_if_it_has_no_other_copy() {
+    let stopped = LAND.regions().find(|&it| it != LAND.home_of(PARENT)).unwrap();
+    let mut stage = Stage::new(Some(stopped));
+    let [creation] = stage.flush();
+    stage.answer(&creation, vec![Answer::Changed(Ok(Version(1)), LAND.home_of(PARENT))]);
+    for (request, is_in_doubt) in [(2, true), (3, false)] {
+        let pending =
+            Pending::new(Operation::KeepJournal { request, bytes: 0 }, request, is_in_doubt);
+        stage.gateway.submit(
+            stage.now,
+            (stage.connection, Subject::Region(stopped)),
+            pending,
+            |_| None,
+        );
+    }
+    stage.outlast_the_stop();
+    assert_eq!(stage.front.replies, [(1, true), (3, false)]);
 }

@@ -209,7 +209,7 @@ impl Appraiser<'_> {
             Operation::Deal(step) => match &**step {
                 DealStep::Pledge(_, part, _) => part,
                 DealStep::Honour(_, id, _) => &self.forest.get(*id)?.saved.pledge()?.part,
-                DealStep::Decide(..) | DealStep::Drop(..) | DealStep::Close(_) => return None,
+                DealStep::Decide(..) | DealStep::Drop(..) | DealStep::Close(..) => return None,
             },
             _ => return None,
         };

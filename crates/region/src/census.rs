@@ -202,6 +202,15 @@ impl Census {
         self.has_lost_nothing
     }
 
+    /// A number that changes with each recovery, of any region, that may have lost committed entries. It is 0 before the first.
+    pub fn losses(&self) -> u64 {
+        let lossy = self.lineages.iter().filter(|it| it.1 & LOSSES_IN_LINEAGE != 0);
+        lossy.fold(0, |sum: u64, (region, lineage)| {
+            let loss = u64::from(region.0) << 8 | lineage & LOSSES_IN_LINEAGE;
+            sum.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(loss)
+        })
+    }
+
     /// Notes `region`'s lineage, and returns whether that is news.
     pub fn learn(&mut self, region: RegionId, lineage: u64) -> bool {
         let Some(rise @ 1..) = lineage.checked_sub(self.lineage_of(region)) else { return false };

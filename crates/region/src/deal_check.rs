@@ -61,7 +61,7 @@ impl DealCheck {
         let mut steps = DealStep::settling(verdict, met.as_slice());
         // Another part's region may have stopped, which must not keep this one pledged.
         steps.sort_by_key(|it| met.is_none_or(|(id, _)| id != it.subject()));
-        steps.extend((!verdict.owed.is_empty()).then(|| DealStep::Close(verdict.clone())));
+        steps.extend((!verdict.owed.is_empty()).then(|| DealStep::Close(verdict.clone(), None)));
         steps.reverse();
         Self { steps, met: None, hops_left: HOPS }
     }
@@ -85,8 +85,13 @@ impl DealCheck {
                         return self.pass_on(origin, commit);
                     }
                 }
-                DealAnswer::Done => {
-                    self.steps.pop();
+                answer @ (DealAnswer::Done | DealAnswer::Lost) => {
+                    let subject = self.steps.pop().map(|it| it.subject());
+                    if let (DealAnswer::Lost, Some(DealStep::Close(_, lost))) =
+                        (answer, self.steps.first_mut())
+                    {
+                        *lost = subject;
+                    }
                     self.hops_left = HOPS;
                 }
                 DealAnswer::Later | DealAnswer::Pledged(_) => return,

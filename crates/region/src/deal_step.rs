@@ -4,7 +4,7 @@
 //! be taken twice, late, or by two servers at once. A verdict names the very pledges that it makes, so any other is
 //! only ever dropped. No pledge is settled but by a verdict.
 
-use meridian_world::{DealId, DealPart, ObjectId, Refusal, Stamp, Verdict};
+use meridian_world::{DealId, DealPart, DealRefusal, ObjectId, Refusal, Stamp, Verdict};
 use serde::{Deserialize, Serialize};
 
 use crate::{Effects, PledgeEvent, Retrieval, Stretch, commit::Commit, keeper_of, pledge};
@@ -20,8 +20,8 @@ pub enum DealStep {
     Honour(DealId, ObjectId, Stamp),
     /// Forget that pledge instead.
     Drop(DealId, ObjectId, Stamp),
-    /// Note that all this verdict's pledges have been honoured.
-    Close(Verdict),
+    /// Note that all this verdict's pledges have been honoured, unless that of this object was [lost](DealAnswer::Lost).
+    Close(Verdict, Option<ObjectId>),
 }
 
 /// A region's answer to a [`DealStep`].
@@ -35,6 +35,8 @@ pub enum DealAnswer {
     Done,
     /// Nothing was done, such as because a part of the object's group is away. Ask again.
     Later,
+    /// A forced recovery may have lost the pledge before its part was made.
+    Lost,
 }
 
 impl DealAnswer {
@@ -50,6 +52,11 @@ impl DealStep {
         Self::Decide(Verdict::refusing(deal, Refusal::Unavailable), born)
     }
 
+    /// The outcome of a deal whose pledge for this `part` is [lost](DealAnswer::Lost). Its other parts may have been made.
+    pub fn in_doubt(part: ObjectId) -> DealRefusal {
+        DealRefusal { refusal: Refusal::Forgotten, part: Some(part) }
+    }
+
     /// The steps that settle the pledges which a `verdict` makes, and those that have been `met` besides.
     pub fn settling(verdict: &Verdict, met: &[(ObjectId, Stamp)]) -> Vec<Self> {
         let others = met.iter().filter(|it| !verdict.owed.contains(it));
@@ -63,7 +70,7 @@ impl DealStep {
         match self {
             Self::Pledge(_, part, _) => part.id,
             Self::Honour(_, id, _) | Self::Drop(_, id, _) => *id,
-            Self::Decide(verdict, _) | Self::Close(verdict) => keeper_of(&verdict.deal),
+            Self::Decide(verdict, _) | Self::Close(verdict, _) => keeper_of(&verdict.deal),
         }
     }
 
@@ -75,7 +82,7 @@ impl DealStep {
     pub(crate) fn fits(&self) -> bool {
         match self {
             Self::Pledge(deal, part, _) => deal.validate().and(part.validate()).is_ok(),
-            Self::Decide(verdict, _) | Self::Close(verdict) => verdict.validate().is_ok(),
+            Self::Decide(verdict, _) | Self::Close(verdict, _) => verdict.validate().is_ok(),
             Self::Honour(..) | Self::Drop(..) => true,
         }
     }
@@ -89,6 +96,7 @@ impl DealStep {
             Self::Decide(proposal, born) => decide(commit, proposal, *born),
             Self::Honour(deal, id, given) => match pledge::take(commit, deal, *id, *given) {
                 Some(it) => pledge::honour(commit, it),
+                None if commit.horizon.may_have_lost(*given) => DealAnswer::Lost,
                 None => DealAnswer::Done,
             },
             Self::Drop(deal, id, given) => {
@@ -97,9 +105,9 @@ impl DealStep {
                 }
                 DealAnswer::Done
             }
-            Self::Close(verdict) => {
+            Self::Close(verdict, lost) => {
                 if let Some(keeper) = commit.forest.get_mut(self.subject()) {
-                    keeper.saved.edit_dealings(|it| it.close(verdict));
+                    keeper.saved.edit_dealings(|it| it.close(verdict, *lost));
                 }
                 DealAnswer::Done
             }

@@ -2,10 +2,10 @@
 
 use std::mem;
 
-use meridian_world::{Pledge, Verdict, timing};
+use meridian_world::{ObjectId, Pledge, Verdict, timing};
 use serde::{Deserialize, Serialize};
 
-use crate::{COLLECTION_INTERVAL, RETRY_LIMIT, Stretch, outcomes::Outcomes};
+use crate::{COLLECTION_INTERVAL, DealStep, RETRY_LIMIT, Stretch, outcomes::Outcomes};
 
 /// The first may come at once.
 const COLLECTIONS_KEPT: u64 =
@@ -73,8 +73,11 @@ impl Dealings {
         proposal
     }
 
-    pub fn close(&mut self, verdict: &Verdict) {
+    pub fn close(&mut self, verdict: &Verdict, lost: Option<ObjectId>) {
         let Some(at) = self.open.iter().position(|it| it.0 == *verdict) else { return };
+        if let Some(part) = lost {
+            self.open[at].0.outcome = Err(DealStep::in_doubt(part));
+        }
         if self.open[at].1 > 0 {
             self.open[at].0.owed = Vec::new();
         } else {

@@ -31,6 +31,8 @@ pub(crate) struct Horizon {
     earlier_stamp: Stamp,
     /// Where players logged out whose avatars' records have been collected. A service may yet halt them.
     pub last_places: BTreeMap<ObjectId, Place>,
+    /// The world's [losses](crate::census::Census::losses), and when the region heard of the last.
+    last_loss: (u64, Stamp),
 }
 
 impl Horizon {
@@ -47,6 +49,18 @@ impl Horizon {
     /// Whether a region with this `horizon` has fallen behind, as one does by being stopped.
     pub fn is_far_ahead_of(&self, horizon: Stamp) -> bool {
         horizon < self.earlier_stamp
+    }
+
+    /// The region has heard of a forced recovery, after which the world has these `losses`.
+    pub fn note_recovery(&mut self, losses: u64, now: Stamp) {
+        if losses != self.last_loss.0 {
+            self.last_loss = (losses, now);
+        }
+    }
+
+    /// Whether a forced recovery may have undone what any region committed `then`.
+    pub fn may_have_lost(&self, then: Stamp) -> bool {
+        then < self.last_loss.1
     }
 
     /// Counts a collection at `now`.

@@ -106,12 +106,15 @@ pub(crate) fn honour(commit: &mut Commit<impl Effects>, pledge: Box<Pledge>) -> 
         let event = outcome.map_or_else(PledgeEvent::Refused, |it| PledgeEvent::Honoured(Some(it)));
         commit.effects.pledged(&pledge, event);
     }
-    // Nothing deletes a pledged object, but a forced recovery may have left its record with none.
-    if let Answer::Changed(Ok(_) | Err(Refusal::UnknownId), _) = answer {
-        return DealAnswer::Done;
+    match answer {
+        Answer::Changed(Ok(_), _) => DealAnswer::Done,
+        // Nothing deletes a pledged object, but a forced recovery may have left its record with none.
+        Answer::Changed(Err(Refusal::UnknownId), _) => DealAnswer::Lost,
+        _ => {
+            commit.forest[pledge.part.id].saved.edit_dealings(|it| it.pledge = Some(pledge));
+            DealAnswer::Later
+        }
     }
-    commit.forest[pledge.part.id].saved.edit_dealings(|it| it.pledge = Some(pledge));
-    DealAnswer::Later
 }
 
 /// Such a part takes no version, which would tell bystanders when the deal was made.

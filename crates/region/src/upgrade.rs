@@ -11,7 +11,7 @@ mod tests;
 use std::collections::BTreeMap;
 
 use meridian_format13 as old;
-use meridian_world::ObjectId;
+use meridian_world::{ObjectId, Stamp};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -25,6 +25,7 @@ use crate::{
     forest::Forest,
     group::Group,
     handoff::{Handoff, Note, Visit},
+    horizon::Horizon,
     journal::Journal,
     outbox::Outbox,
     record::{Body, Links, Login, Record},
@@ -67,6 +68,11 @@ pub(crate) fn journal(old: old::journal::Journal) -> Journal {
     let old::journal::Journal { max_bytes, asked_at: _, bursts, pages, author: _ } = old;
     let old::journal::pages::Pages { last, bytes, all } = pages;
     unchanged(&(max_bytes, BTreeMap::<(), ()>::new(), bursts, (last, bytes, all)))
+}
+
+/// It has heard of no loss.
+pub(crate) fn horizon(old: old::horizon::Horizon) -> Horizon {
+    unchanged(&(old, (0_u64, Stamp(0))))
 }
 
 fn outbox(old: old::outbox::Outbox) -> Outbox {

@@ -181,7 +181,7 @@ fn a_verdict_outlasts_its_hour_while_it_is_owed_and_is_then_forgotten_and_never_
         |town: &mut Town, minutes| town.stage.regions.iter_mut().for_each(|it| wait(it, minutes));
     pass(&mut town, 120);
     assert_eq!(finish(&mut town, &pledges), Ok(()));
-    take(&mut town, DealStep::Close(verdict));
+    take(&mut town, DealStep::Close(verdict, None));
     pass(&mut town, 1);
     assert_eq!(finish(&mut town, &[]), Err(Refusal::Forgotten));
     pass(&mut town, 60);
@@ -366,4 +366,68 @@ fn a_part_of_a_deal_is_priced_as_the_same_update_is() {
     let honouring = price(&town, Operation::Deal(DealStep::Honour(deal(), id, given).into()));
     assert!(plain >= 50);
     assert_eq!([pledging, honouring], [plain; 2]);
+}
+
+/// Has a region recovered by force, and lets the census end.
+fn recover(town: &mut Town, region: RegionId, is_lossy: bool) {
+    let regions = &mut town.stage.regions;
+    regions.iter_mut().for_each(|it| wait(it, 1));
+    commit(
+        &mut regions[region.index()],
+        &Command::Recover { lineage: 1 << 32 | 8 | u64::from(is_lossy) },
+    );
+    for region in (region.index()..regions.len()).chain((0..regions.len()).cycle().take(30)) {
+        commit(&mut regions[region], &Command::Report);
+        deliver(regions, region);
+    }
+    settle(regions);
+}
+
+/// Two ids of players who have never logged in, of which the second has its home apart from the first's and the keeper's.
+fn distant_purses() -> ([u64; 2], RegionId) {
+    let keeper = WIDE.home_of(deal().keeper());
+    let apart = RegionId((keeper.0 + 1) % 3);
+    (
+        [keeper, apart]
+            .map(|home| (1000..).find(|&it| WIDE.home_of(ObjectId(it)) == home).unwrap()),
+        apart,
+    )
+}
+
+#[test]
+fn a_deal_whose_pledge_a_recovery_has_lost_is_never_said_to_be_made() {
+    let (mut town, (purses, apart)) = (market(), distant_purses());
+    let old_copy = town.stage.regions[apart.index()].clone();
+    let pledges = purses.map(|it| pledge(&mut town, part(it, Edit::Update(giving(1)))).unwrap());
+    decide(&mut town, &pledges);
+    town.stage.regions[apart.index()] = old_copy;
+    recover(&mut town, apart, true);
+    let (id, given) = pledges[1];
+    assert_eq!(take(&mut town, DealStep::Honour(deal(), id, given)), DealAnswer::Lost);
+    sweep(&mut town);
+    assert_eq!(decide(&mut town, &[]).outcome.unwrap_err().refusal, Refusal::Forgotten);
+}
+
+#[test]
+fn a_safe_recovery_puts_no_deal_in_doubt() {
+    let (mut town, (purses, apart)) = (market(), distant_purses());
+    let pledges = purses.map(|it| pledge(&mut town, part(it, Edit::Update(giving(1)))).unwrap());
+    finish(&mut town, &pledges).unwrap();
+    recover(&mut town, apart, false);
+    assert_eq!(finish(&mut town, &pledges), Ok(()));
+}
+
+#[test]
+#[should_panic(expected = "known issue W320")]
+fn a_region_that_is_put_back_to_before_its_part_of_a_deal_is_found_at_odds() {
+    let (mut town, (purses, apart)) = (market(), distant_purses());
+    let old_copy = town.stage.regions[apart.index()].clone();
+    let pledges = purses.map(|it| pledge(&mut town, part(it, Edit::Update(giving(1)))).unwrap());
+    finish(&mut town, &pledges).unwrap();
+    let is_at_odds = town
+        .stage
+        .regions
+        .iter()
+        .any(|it| it.id() != apart && old_copy.is_at_odds_with(&it.tally_for(apart)));
+    assert!(is_at_odds, "known issue W320");
 }

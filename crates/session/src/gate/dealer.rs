@@ -76,7 +76,7 @@ struct UnderWay {
 enum Stage {
     Pledging { awaited: usize, proposal: Verdict, born: Stamp },
     Deciding,
-    Settling { awaited: usize, verdict: Verdict },
+    Settling { awaited: usize, verdict: Verdict, lost: Option<ObjectId> },
 }
 
 impl Dealer {
@@ -113,7 +113,7 @@ impl Dealer {
             }
         }
         for (number, step) in mem::take(&mut self.questions) {
-            let (id, is_awaited) = (step.subject(), !matches!(step, DealStep::Close(_)));
+            let (id, is_awaited) = (step.subject(), !matches!(step, DealStep::Close(..)));
             let pending = Pending::new(Operation::Deal(Box::new(step)), number, false);
             cx.submit(Pass(()), (ConnectionId::SERVER, Subject::Object(id)), pending, None);
             if is_awaited {
@@ -212,8 +212,11 @@ impl Dealer {
             }
             (Stage::Deciding, _, Some(DealAnswer::Decided(verdict))) => {
                 let steps = DealStep::settling(&verdict, &deal.pledges);
-                deal.stage = Stage::Settling { awaited: steps.len(), verdict };
+                deal.stage = Stage::Settling { awaited: steps.len(), verdict, lost: None };
                 self.questions.extend(steps.into_iter().map(|step| (number, step)));
+            }
+            (Stage::Settling { awaited, lost, .. }, step, Some(DealAnswer::Lost)) => {
+                (*awaited, *lost) = (*awaited - 1, Some(step.subject()));
             }
             // A pledge that is only to be dropped can wait for its region's own sweep.
             (Stage::Settling { awaited, .. }, _, Some(DealAnswer::Done))
@@ -227,18 +230,20 @@ impl Dealer {
     }
 
     fn end_if_settled(&mut self, number: u64) -> Option<Ended> {
-        let UnderWay { asker, parties, stage: Stage::Settling { awaited: 0, verdict }, .. } =
-            self.under_way.get(&number)?
+        let UnderWay {
+            asker, parties, stage: Stage::Settling { awaited: 0, verdict, lost }, ..
+        } = self.under_way.get(&number)?
         else {
             return None;
         };
         let outcome = match (verdict.outcome, *parties) {
             (_, None) => Ok(()),
             (Ok(made), Some(asked)) if made != asked => Err(Refusal::DuplicateDeal.into()),
+            _ if let Some(part) = *lost => Err(DealStep::in_doubt(part)),
             (outcome, _) => outcome.map(drop),
         };
         let (asker, is_open) = (*asker, !verdict.owed.is_empty());
-        self.questions.extend(is_open.then(|| (number, DealStep::Close(verdict.clone()))));
+        self.questions.extend(is_open.then(|| (number, DealStep::Close(verdict.clone(), *lost))));
         self.end(number);
         Some((asker, outcome))
     }

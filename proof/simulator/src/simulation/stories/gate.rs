@@ -1,6 +1,6 @@
 //! Deals, rulings and the journals' size are fenced as changes are, and a late copy of one undoes nothing.
 
-use meridian_region::Region;
+use meridian_region::{Region, keeper_of};
 use meridian_world::{Ban, Deal, DealPart, Expected, Ruling};
 
 use super::*;
@@ -139,7 +139,7 @@ fn a_session_whose_avatars_region_has_stopped_has_its_deal_refused() {
     let spares = |stopped, region: RegionId| {
         placement[region.index()].iter().all(|it| !victims(stopped).contains(it))
     };
-    let keeper = land.home_of(meridian_world::DealId::from("paint").keeper());
+    let keeper = land.home_of(keeper_of(&"paint".into()));
     let stopped = land.regions().find(|&it| spares(it, keeper)).unwrap();
     let lamp = open_shop(&mut scenario, [stopped, keeper]);
     scenario.roles[SHOP].entrance = Some(placement[keeper.index()][0]);
@@ -150,4 +150,32 @@ fn a_session_whose_avatars_region_has_stopped_has_its_deal_refused() {
     simulation.play_until(after_opening(15_000));
     simulation.assert_shop_was_told("outcome: Err(DealRefusal { refusal: Unavailable");
     assert_eq!(simulation.colour_of(lamp), "");
+}
+
+#[test]
+fn a_burst_of_deals_is_all_made_and_only_a_few_are_pledged_at_once() {
+    const DEALS: u64 = 600;
+    let mut scenario = Scenario::strip(2, 3, 0);
+    scenario.min_log_bytes = 1 << 24;
+    open_shop(&mut scenario, [RegionId(0), RegionId(1)]);
+    let mut simulation = played_until(&scenario, 1000);
+    let mut patch = Patch::of_private([(0, b"10")]);
+    patch.extras.get_or_insert_default().rules.is_for_avatar = true;
+    for nth in 0..DEALS {
+        let pay = |id| DealPart {
+            id: ObjectId(1000 + 16 * nth + id),
+            patch: patch.clone(),
+            ..DealPart::default()
+        };
+        let deal = Deal { id: format!("pay-{nth}")[..].into(), parts: (0..16).map(pay).collect() };
+        simulation.clients.session_mut(SHOP).unwrap().transact(&deal).unwrap();
+    }
+    simulation.flush_client(SHOP);
+    for ms in (1000..3000).step_by(5) {
+        simulation.play_until(after_opening(ms));
+        let standing = simulation.commits.stock.pledges.all().filter(|it| it.end.is_none());
+        assert!(standing.count() <= meridian_world::limits::DEAL_PARTS_AT_ONCE);
+    }
+    let told = simulation.clients.told.iter().flatten();
+    assert_eq!(told.filter(|it| it.1.contains("outcome: Ok(())")).count() as u64, DEALS);
 }
