@@ -42,6 +42,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [A fair rollback](fair-rollback.md) | What has changed owner is spared, and a filter goes by the file and the world. | argued |
 | [A faster tick](faster-tick.md) | A viewer's wish is one more bound on the tick that distance already shortened. | argued |
 | [Deals](deals.md) | A trade is pledged in each record, and decided in one. The servers run it, and no SDK does. | measured; the rivals were argued |
+| [One gate](one-gate.md) | The one way for writes, deals that wait their turn, and where outcomes live. |
 | [A journal of edits](edits.md) | A region lists what each step has done to its records, in its own state. A cursor is a stamp and a number. | measured; the rivals were argued |
 | [Stored formats](stored-formats.md) | Old log entries are replayed by a frozen copy of the old rules. | argued |
 | [An export of one instant](one-instant.md) | Owners pause for one round trip, and mark their regions. | three rivals argued; the choice is tested |
@@ -229,4 +230,3 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Breaking the economy and rounds](breaking-the-economy-and-rounds.md) | Deals, private properties, locks, squeezed servers, bookings and bursts of attachments, on real processes. |
 | [Breaking the journal and instances](breaking-the-journal-and-instances.md) | The journal of edits, pins, finds, rollbacks and starved servers, on real processes. |
 | [Breaking views and leases](breaking-views-and-leases.md) | New cases for leases, stamps, lost children and respawns, and verdicts on the changed checkers. |
-| [One gate](one-gate.md) | The one way for writes, deals that wait their turn, and where outcomes live. |

@@ -25,11 +25,16 @@ The refusal is `UNAVAILABLE`, and not `SUPERSEDED`, since the heir may send the 
 ## Deals wait their turn
 
 A server begins deals while fewer than 2,048 parts are under way. Connections take turns, and one with fewer than 64 parts under way never waits. A deal gives its room up once it has to wait for a stopped region.
-Only that one bound was tried. These are single runs of a debug build with optimisations, on three or four cores of a busy machine.
+Only that one bound was tried. These are one or two runs each of a debug build with optimisations, on three or four cores of a busy machine.
 
-RESULTS
+| case | 0.3.0 | now |
+| --- | --- | --- |
+| 12 workers send 48,000 payments of 16 parts | 1% to 21% are `UNAVAILABLE` | All are made, in 13 to 22 s |
+| 4,070 sales of ships' parts | A bystander waits for 5.2 to 9.2 s | 0.27 and 0.33 s |
+| 120 workers send 480,000 payments, ten to each purse | Not run | None is `UNAVAILABLE`, in 200 s. Half meet another for the same purse, and are `IN_DEAL` |
+| 40,700 sales, from 20 services | Not run | All are made in 185 s, and a bystander waits for 0.74 s at most. Regions changed owner 19 times |
 
-The first two rows' figures came before parts were priced, so the bound alone mends those cases. The price matters when many servers deal in one region, since each has its own bound.
+The better figure in each of the first two rows came before parts were priced, so the bound alone mends those cases. The price matters when many servers deal in one region, since each has its own bound.
 
 ## Where outcomes live
 
