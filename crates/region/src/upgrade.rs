@@ -11,11 +11,11 @@ mod tests;
 use std::collections::BTreeMap;
 
 use meridian_format13 as old;
-use meridian_world::{ObjectId, Stamp};
+use meridian_world::{Layer, ObjectId, Proviso, Stamp};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    Stretch,
+    Asker, Player, Stretch, Submission,
     absence::Absence,
     append,
     arrival::Duplicates,
@@ -117,7 +117,45 @@ fn handoff(old: old::handoff::Handoff) -> Handoff {
 
 fn visit(old: old::handoff::Visit) -> Visit {
     let old::handoff::Visit { writer, submission, born, hops_left, replaced } = old;
-    unchanged(&(writer, (submission, Stretch::NONE), born, hops_left, replaced))
+    unchanged(&(writer, self::submission(submission), born, hops_left, replaced))
+}
+
+/// A pinned player's creation had a proviso, and named the pin's layer as if the player had.
+fn submission(old: old::request::Submission) -> Submission {
+    let old::request::Submission {
+        change,
+        sequence,
+        retry_depth,
+        age_ms,
+        as_avatar,
+        veto,
+        lead,
+        asker,
+        mut proviso,
+    } = old;
+    let is_pinned = proviso.take_if(|it| **it == Proviso::Hidden).is_some();
+    let pin = change.edit.layer().filter(|_| is_pinned);
+    let asker = match asker {
+        old::request::Asker::Player(it) => Asker::Player(Box::new(Player { pin, ..player(*it) })),
+        other => unchanged(&other),
+    };
+    let (lead, stretch) = (unchanged(&lead), Stretch::NONE);
+    Submission {
+        change,
+        sequence,
+        retry_depth,
+        age_ms,
+        as_avatar,
+        veto,
+        lead,
+        asker,
+        proviso,
+        stretch,
+    }
+}
+
+fn player(old: old::request::Player) -> Player {
+    unchanged(&(old, None::<Layer>))
 }
 
 fn group(old::group::Group(old): old::group::Group) -> Group {
@@ -218,10 +256,11 @@ fn links(old: old::record::Links) -> Links {
         stay: unchanged(&stay),
         obstacle: unchanged(&obstacle),
         other_obstacles: unchanged(&other_obstacles),
-        passage: unchanged(&passage),
-        hung_by_holder: unchanged(&hung_by_holder),
+        passage: passage.map(|it| unchanged(&(it, None::<Layer>))),
+        hung_by_holder: hung_by_holder.map(|it| Box::new(player(*it))),
         fell_from,
         sold_at: unchanged(&sold_at),
+        last_use: None,
         cargo: Cargo::Unknown,
     }
 }

@@ -10,12 +10,13 @@ use crate::{Command, Entry, Gaps, Marks, Region, Unheard};
 /// The fields that only format 13 has, and those that are worked out from others.
 const DROPPED: [&str; 2] = ["cargo", "asked_at"];
 /// Those that only the current format has, as a conversion leaves them.
-const ADDED: [&str; 5] = [
+const ADDED: [&str; 6] = [
     ", stretch: Stretch(0)",
     ", awaits_former: false",
     ", sizers: {}",
     ", logged_in: None",
     ", last_loss: (0, Stamp(0))",
+    ", last_use: None",
 ];
 
 /// Each is a snapshot, an entry, and the snapshot after that.
@@ -67,6 +68,15 @@ fn take_field(text: &mut String, name: &str) -> String {
 /// Every field by its name, but for the parcels' tree. The pointers to other regions are put in order.
 fn text_of(value: &impl Debug, dropped: &[&str]) -> (String, Vec<String>) {
     let mut text = hide_strings(&format!("{value:?}")).replace("index: RTree", "tree: RTree");
+    // A passage's spot is now a part of its origin, and a player's pin has taken the place of a proviso.
+    for (new, old) in [
+        ("Origin { spot: ", ""),
+        ("] }, layer: None }", "] }"),
+        (", pin: None", ""),
+        (", pin: Some(Layer(13)) }), proviso: None", " }), proviso: Some(Hidden)"),
+    ] {
+        text = text.replace(new, old);
+    }
     dropped.iter().chain(&["tree"]).for_each(|name| drop(take_field(&mut text, name)));
     let away = take_field(&mut text, "away").replace(['{', '}', ' ', ','], "");
     let mut away = Vec::from_iter(away.split("ObjectId").map(String::from));
