@@ -10,11 +10,12 @@ use crate::{Command, Entry, Gaps, Marks, Region, Unheard};
 /// The fields that only format 13 has, and those that are worked out from others.
 const DROPPED: [&str; 2] = ["cargo", "asked_at"];
 /// Those that only the current format has, as a conversion leaves them.
-const ADDED: [&str; 5] = [
+const ADDED: [&str; 6] = [
     ", stretch: Stretch(0)",
     ", awaits_former: false",
     ", sizers: {}",
     ", logged_in: None",
+    ", last_loss: (0, Stamp(0))",
     ", last_use: None",
 ];
 

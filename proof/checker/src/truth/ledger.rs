@@ -379,16 +379,8 @@ impl Reader {
                 return self.answer(writer, line.number()?, at, Answer::Accepted(line.number()?));
             }
             b"no" => return self.answer(writer, line.number()?, at, refusal(line.word())?),
-            b"unseen" => {
-                let change = self.submission(writer, line.number()?)?;
-                change.into_iter().for_each(|it| it.was_unseen = true);
-                return Ok(());
-            }
-            b"in-deal" => {
-                let change = self.submission(writer, line.number()?)?;
-                change.into_iter().for_each(|it| it.was_in_deal = true);
-                return Ok(());
-            }
+            b"unseen" => return self.mark(writer, line.number()?, |it| it.was_unseen = true),
+            b"in-deal" => return self.mark(writer, line.number()?, |it| it.was_in_deal = true),
             _ => return self.take_note(word, writer, at, line),
         };
         let (sequence, id) = (line.number()?, ObjectId(line.number()?));
@@ -516,6 +508,17 @@ impl Reader {
                 change.answer = Answer::Contradictory;
             }
         }
+        Ok(())
+    }
+
+    /// Notes what a line says of an earlier change.
+    fn mark(
+        &mut self,
+        writer: Writer,
+        sequence: usize,
+        mark: fn(&mut Submission),
+    ) -> Result<(), Problem> {
+        self.submission(writer, sequence)?.into_iter().for_each(mark);
         Ok(())
     }
 
