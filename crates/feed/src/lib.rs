@@ -62,6 +62,6 @@ pub use merge::{Move, Orphan, Privates, Scene, Source};
 pub use message::{Ask, Delivery, Hanging, Takeover, ToPublisher};
 pub use mirror::Mirror;
 pub use observation::Observation;
-pub use past::Fate;
+pub use past::{Fate, Milestone, Milestones};
 pub use publisher::Publisher;
 pub use tree::{Bundle, Tree};

@@ -3,7 +3,7 @@
 use std::{borrow::Cow, sync::Arc};
 
 use bytes::Bytes;
-use meridian_region::{Departure, Emitted, Pauses, Transition, WriterId};
+use meridian_region::{Departure, Emitted, Stints, Transition, WriterId};
 use meridian_world::{
     Bounds, Data, Land, Layer, Moment, ObjectId, Pose, Private, RegionId, Stamp, Version,
 };
@@ -139,8 +139,8 @@ pub(crate) struct Page {
     pub parts: Vec<Bytes>,
     /// For each source asked about, how many of its handoffs have been admitted.
     pub admitted: Vec<(RegionId, u64)>,
-    /// The region's, on the first page of a snapshot.
-    pub pauses: Pauses,
+    /// The region's, on the first page of a snapshot and on a [`PageKind::NewStint`].
+    pub stints: Option<Box<Stints>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -161,6 +161,8 @@ pub(crate) enum PageKind {
     Lease { asked_at: Moment },
     /// The answer to a [`ToPublisher::Echo`]. All that the sender had acknowledged by then has been sent.
     Echo { asked_at: Moment },
+    /// A stint begins in the entry with the page's stamp. That entry's events follow.
+    NewStint,
 }
 
 /// The part of a region's log that a new owner publishes again.
@@ -330,8 +332,8 @@ impl<'a> Event<'a> {
 impl Page {
     pub fn new(region: RegionId, stamp: Stamp, kind: PageKind, events: impl Into<Bytes>) -> Self {
         let parts = Vec::from_iter(Some(events.into()).filter(|it| !it.is_empty()));
-        let (admitted, pauses) = Default::default();
-        Self { region, stamp, kind, revision: 0, is_partial: false, parts, admitted, pauses }
+        let (admitted, stints) = Default::default();
+        Self { region, stamp, kind, revision: 0, is_partial: false, parts, admitted, stints }
     }
 
     pub fn reader(&self, land: Land) -> EventReader<'_> {

@@ -1,93 +1,107 @@
-//! Whether an entry that a client has been shown is still in the world's history. See [`Pauses`].
+//! Whether what a client has been shown is still in the world's history. See [`Stints`].
+//!
+//! A site is put back to one moment. So if the newest entry that a client has been shown still stands, all the others do.
+//! But that one's region may have stopped, or been recovered by force, and viewers outlast both. So a floor names two.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, VecDeque};
 
-use meridian_region::Pauses;
-use meridian_world::{Moment, RegionId, Stamp};
+use meridian_region::{Stint, Stints, Trail};
+use meridian_world::{RegionId, Stamp};
+use serde::{Deserialize, Serialize};
 
-use crate::message::{Page, PageKind};
+/// A mirror remembers that so many of a region's stints have fed it.
+const MAX_FEEDERS: usize = 256;
 
-/// The regions of a site whose servers an operator starts one by one are heard within this of each other.
-const STRAGGLING: Duration = Duration::from_secs(10);
+/// Names one committed entry, in any history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Milestone {
+    /// Whose log it is in.
+    pub region: RegionId,
+    /// Which owner made it.
+    pub stint: Stint,
+    /// Its stamp.
+    pub stamp: Stamp,
+}
 
-/// What a mirror knows of an entry that has a certain stamp.
+/// The newest entry that a frame has come from, and then the newest of some other region.
+pub type Milestones = [Option<Milestone>; 2];
+
+/// What a mirror knows of a [`Milestone`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {
-    /// Some region may have it.
+    /// Its region has it, or its owner has fed this mirror. No site is put back under a running process.
     Stands,
-    /// No region has it, or it needs proof and no region shows that it ran then.
+    /// The site has been put back to before it.
     Undone,
-    /// A region that may have it is about to be heard.
-    Unknown,
+    /// Its region will never be able to say, as after a recovery that may have lost it.
+    Lost,
+    /// Its region is about to say.
+    Unheard,
+    /// Its region can't say until it runs again.
+    Stopped,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Past {
-    /// As of each region's last snapshot.
-    pauses: BTreeMap<RegionId, Pauses>,
-    /// When a region was last heard for the first time.
-    grew_at: Option<Moment>,
-    /// When this server started. The site may have been put back before that, but not since.
-    pub started_at: Stamp,
-    /// The newest entry that any page has come from.
-    pub newest_entry: Stamp,
+    logs: BTreeMap<RegionId, Log>,
+    /// The newest entry that any page has come from, and the newest of any other region.
+    newest: Milestones,
+}
+
+/// What one region's pages have told.
+#[derive(Debug, Default)]
+struct Log {
+    /// None has been left out that began by `newest`.
+    stints: Stints,
+    newest: Option<Milestone>,
+    /// The stints that were current as they were told, oldest first.
+    feeders: VecDeque<Stint>,
 }
 
 impl Past {
-    pub fn note(&mut self, now: Moment, page: &Page) {
-        self.newest_entry = self.newest_entry.max(page.stamp);
-        if matches!(page.kind, PageKind::Snapshot { .. })
-            && self.pauses.insert(page.region, page.pauses.clone()).is_none()
-        {
-            self.grew_at = Some(now);
+    /// They come before any page from a new stint.
+    pub fn note_stints(&mut self, region: RegionId, stints: &Stints) {
+        let Log { stints: known, feeders, .. } = self.logs.entry(region).or_default();
+        known.clone_from(stints);
+        feeders.extend(stints.current().filter(|it| !feeders.contains(it)));
+        feeders.drain(..feeders.len().saturating_sub(MAX_FEEDERS));
+    }
+
+    /// The region's feed has come to the entry with this `stamp`.
+    pub fn note_entry(&mut self, region: RegionId, stamp: Stamp) {
+        let Some(log) = self.logs.get_mut(&region) else { return };
+        let Some(stint) = log.stints.at(stamp) else { return };
+        log.newest = Some(Milestone { region, stint, stamp });
+        let [first, second] = self.newest;
+        let is_outdone = |it: Option<Milestone>| it.is_none_or(|it| it.stamp <= stamp);
+        if first.is_some_and(|it| it.region == region) {
+            self.newest[0] = log.newest;
+        } else if is_outdone(first) {
+            self.newest = [log.newest, first];
+        } else if is_outdone(second) {
+            self.newest[1] = log.newest;
         }
     }
 
-    /// `regions` are all of them, each with whether it has stopped. The entry may be of one that has, or have been lost
-    /// in a forced recovery, and viewers outlast both. But one from before this server's start stands only on a region's word,
-    /// if it `is_from_watch`. Otherwise a process that still runs has shown it, and no site is put back under one.
-    pub fn fate_of(
-        &self,
-        now: Moment,
-        entry: Stamp,
-        is_from_watch: bool,
-        regions: impl Iterator<Item = (RegionId, bool)>,
-    ) -> Fate {
-        let needs_proof = is_from_watch && entry < self.started_at;
-        let is_growing = self.grew_at.is_none_or(|then| now - then < STRAGGLING);
-        let mut fate = Fate::Undone;
-        for (region, is_stopped) in regions {
-            match self.pauses.get(&region) {
-                Some(pauses) if pauses.cover(entry) => {}
-                None if !is_stopped || needs_proof && is_growing => fate = Fate::Unknown,
-                None if needs_proof => {}
-                Some(pauses) if needs_proof && pauses.are_unsure_of(entry) => {}
-                _ => return Fate::Stands,
-            }
+    pub fn newest(&self) -> Milestones {
+        self.newest
+    }
+
+    pub fn newest_of(&self, region: RegionId) -> Option<Milestone> {
+        self.logs.get(&region)?.newest
+    }
+
+    /// `is_stopped` says whether its region has stopped.
+    pub fn fate_of(&self, Milestone { region, stint, stamp }: Milestone, is_stopped: bool) -> Fate {
+        let unheard = if is_stopped { Fate::Stopped } else { Fate::Unheard };
+        let Some(log) = self.logs.get(&region) else { return unheard };
+        let has_passed = log.newest.is_some_and(|it| it.stamp >= stamp);
+        match log.stints.trail_of(stint, stamp) {
+            Trail::Present => Fate::Stands,
+            Trail::Absent if has_passed => Fate::Undone,
+            _ if log.feeders.contains(&stint) => Fate::Stands,
+            Trail::Unsure if has_passed => Fate::Lost,
+            _ => unheard,
         }
-        fate
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_stopped_region_is_trusted_to_have_an_entry_unless_that_is_from_before_the_servers_start() {
-        let fate = |started_at, seconds: u64| {
-            let past = Past { grew_at: Some(Moment(0)), started_at, ..Past::default() };
-            let regions = [(RegionId(0), true)].into_iter();
-            past.fate_of(Moment(seconds * 1_000_000), Stamp(50), true, regions)
-        };
-        assert_eq!(fate(Stamp(40), 2), Fate::Stands);
-        assert_eq!([2, 20].map(|it| fate(Stamp(60), it)), [Fate::Unknown, Fate::Undone]);
-    }
-
-    #[test]
-    fn an_entry_that_a_running_session_has_been_shown_needs_no_proof_on_a_newer_server() {
-        let past = Past { grew_at: Some(Moment(0)), started_at: Stamp(60), ..Past::default() };
-        let regions = [(RegionId(0), true)].into_iter();
-        assert_eq!(past.fate_of(Moment(20_000_000), Stamp(50), false, regions), Fate::Stands);
     }
 }

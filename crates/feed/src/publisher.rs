@@ -337,6 +337,10 @@ impl Publisher {
     }
 
     fn send_events(&mut self, region: &Region, reached: usize, kind: PageKind) {
+        if region.stints().began_at(region.stamp()) {
+            self.subscribers.iter_mut().for_each(|them| them.send_stints(region));
+            self.owe_all();
+        }
         for at in self.audiences[&region.id()].positions(0..reached) {
             let subscriber = &mut self.subscribers[at];
             if subscriber.has_events() {

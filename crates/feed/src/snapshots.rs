@@ -100,7 +100,7 @@ impl Snapshots {
         let kind = if old.is_none() { snapshot } else { PageKind::Changes };
         let mut page = Page::new(region.id(), region.stamp(), kind, owned);
         if old.is_none() {
-            page.pauses = region.pauses().clone();
+            page.stints = Some(Box::new(region.stints().clone()));
         }
         page.parts.extend((!departed.is_empty()).then(|| departed.into()));
         page

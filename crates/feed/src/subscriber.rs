@@ -129,6 +129,12 @@ impl Subscriber {
         self.send(Page::new(region, stamp, PageKind::Continued(takeover), Vec::new()));
     }
 
+    /// Says that a stint has begun in the region's last entry.
+    pub fn send_stints(&mut self, region: &Region) {
+        let page = Page::new(region.id(), region.stamp(), PageKind::NewStint, Vec::new());
+        self.send(Page { stints: Some(Box::new(region.stints().clone())), ..page });
+    }
+
     /// Whether it has been sent no snapshot since this server took the region over.
     pub fn is_continued(&self, region: RegionId) -> bool {
         self.continued.contains(&region)

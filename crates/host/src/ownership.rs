@@ -36,6 +36,8 @@ pub(crate) struct Ownership {
     pub commit_watch: CommitWatch,
     /// The forced recovery that the region had yet to hear of when this owner took over, or 0.
     pub lineage: u64,
+    /// Names this owner's [stint](meridian_region::Stints).
+    lot: u32,
     pub drafts: Drafts,
     /// By the steady clock, for each entry that is not yet committed. Replication bounds those.
     pub proposed_at: VecDeque<Moment>,
@@ -54,20 +56,23 @@ pub(crate) struct Ownership {
 }
 
 impl Ownership {
+    /// `seed` is random for each process.
     pub fn new(
         (now, real_now): (Moment, Moment),
-        region: RegionId,
+        (region, seed): (RegionId, u64),
         world: &World,
         collection_interval: Duration,
     ) -> Self {
         // A collection looks at every record, so one server's regions take turns.
         let turn = collection_interval * region.0 / world.land.region_count() as u32;
         let grace = Duration::from_millis(world.avatar_grace_ms.into());
+        let lot = ((seed ^ real_now.0).wrapping_mul(0xD6E8_FEB8_6659_FD93) >> 32) as u32;
         Self {
             is_open: false,
             commit_watch: CommitWatch::default(),
             lineage: 0,
-            drafts: Drafts::starting_with(&Command::TakeOver.encode()),
+            lot,
+            drafts: Drafts::starting_with(&Command::TakeOver { lot }.encode()),
             proposed_at: VecDeque::new(),
             courier: Courier::default(),
             tallies_due: world.land.regions().collect(),
@@ -90,7 +95,8 @@ impl Ownership {
     /// Makes the first thing that this owner commits the news that the log was recovered by force.
     pub fn begin_with_recovery(&mut self, lineage: u64) {
         self.lineage = lineage;
-        self.drafts = Drafts::starting_with(&Command::Recover { lineage }.encode());
+        let commands = [Command::Recover { lineage }, Command::TakeOver { lot: self.lot }];
+        self.drafts = Drafts::starting_with(&commands.map(|it| it.encode()).concat());
     }
 
     /// Counts what it took to give `answers`.

@@ -112,8 +112,11 @@ pub enum Command {
     PassRuling(std::sync::Arc<crate::RulingCopy>),
     /// Mark the region for a cut, or keep or drop that mark.
     Cut(CutId, CutStep),
-    /// Note the [pause](crate::Pauses) before this entry. A new owner begins with it.
-    TakeOver,
+    /// Begin a [stint](crate::Stints). A new owner does, in its first entry.
+    TakeOver {
+        /// A random number.
+        lot: u32,
+    },
     /// Go on with a deal that its server has left unfinished.
     CheckDeal(crate::DealCheck),
 }
@@ -178,7 +181,7 @@ impl Command {
             Self::CheckDeal(check) => check.fits(),
             Self::CheckAbsence(_) | Self::AgeBans(_) => true,
             // No server sends these to another.
-            Self::Elapse { .. } | Self::Cut(..) | Self::TakeOver => false,
+            Self::Elapse { .. } | Self::Cut(..) | Self::TakeOver { .. } => false,
         }
     }
 }

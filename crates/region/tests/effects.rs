@@ -158,7 +158,9 @@ fn a_command_or_an_answer_that_does_not_fit_the_land_is_unsound() {
         let soundness = [LAND, narrow].map(|land| Command::is_sound(&encoded, &land));
         assert_eq!(soundness, [true, false], "{command:?}");
     }
-    for command in [batch(1, [change(1, set_data(MAX_DATA_BYTES + 1))]), Command::TakeOver] {
+    for command in
+        [batch(1, [change(1, set_data(MAX_DATA_BYTES + 1))]), Command::TakeOver { lot: 0 }]
+    {
         assert!(!Command::is_sound(&command.encode(), &LAND));
     }
     for stray in [0, 63, 64, 150, 299] {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use meridian_gateway::ConnectionId;
 use meridian_region::WriterId;
-use meridian_view::{HeldSet, Observation};
+use meridian_view::{HeldSet, Milestones, Observation};
 use meridian_world::{Land, Layers, ObjectId, Place, Private, ServerId, Stamp, Version, Viewpoint};
 use serde::{Deserialize, Serialize};
 
@@ -102,6 +102,8 @@ pub struct Opening {
     pub earlier: Option<(ServerId, ViewId)>,
     /// What the client holds.
     pub held: Arc<HeldSet>,
+    /// That of the avatar's private properties, as the session has them.
+    pub private_revision: u64,
     /// As in [`ToView::Poll`].
     pub credit: u64,
     /// As in [`ToView::Poll`].
@@ -123,8 +125,6 @@ pub struct Terms {
     pub takes_packed: bool,
     /// Whether its server's clients have so much left to read that sets must fill in small portions.
     pub is_short_of_memory: bool,
-    /// That of the avatar's private properties, as the session has them. So the loss of a [`FromView::Private`] shows.
-    pub private_revision: u64,
 }
 
 /// From a view to its session.
@@ -167,12 +167,10 @@ pub enum FromView {
     Undone,
     /// There is no such view here.
     Unknown,
-    /// The avatar's private properties, and a version at which it had them.
-    Private(Version, Arc<Private>),
 }
 
 /// What a session must know of a frame.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FrameHeader {
     /// Counts the view's frames from 0.
     pub number: u64,
@@ -192,6 +190,11 @@ pub struct FrameHeader {
     pub is_replayable: bool,
     /// The step of its [`Bookmark`](meridian_view::Bookmark), if it has one.
     pub bookmark: Option<u32>,
+    /// Which history it comes from.
+    pub milestones: Milestones,
+    /// The avatar's private properties, if they have changed, and a version at which it had them.
+    /// They come with a frame, so that the client's floor covers them.
+    pub private: Option<(Version, Arc<Private>)>,
 }
 
 /// A view's last word.

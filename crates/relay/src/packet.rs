@@ -79,7 +79,6 @@ pub(crate) fn read_message<'a>(packet: &Bytes, rest: &'a [u8]) -> Option<(Item, 
 #[cfg(test)]
 mod tests {
     use meridian_gateway::ConnectionId;
-    use meridian_world::Stamp;
 
     use super::*;
     use crate::{Body, FrameHeader, FromView, ViewId};
@@ -87,18 +86,7 @@ mod tests {
     #[test]
     fn frames_of_any_length_come_out_as_they_went_in_among_other_messages() {
         let view = ViewId { connection: ConnectionId::SERVER, number: 1 };
-        let (floor, is_throttled, layers) = (Stamp(0), false, Default::default());
-        let header = FrameHeader {
-            number: 0,
-            floor,
-            digest: 0,
-            set_size: 0,
-            bookmark: None,
-            seen: 0,
-            is_throttled,
-            layers,
-            is_replayable: false,
-        };
+        let header = FrameHeader::default();
         let frames = [Some(3), None, Some(LONG_FRAME_BYTES), Some(0), None]
             .map(|length| length.map(|length| Bytes::from_iter((0..length).map(|it| it as u8))));
         let mut packet = Packet::new(&());

@@ -25,6 +25,7 @@ mod context;
 mod counters;
 mod farewell;
 mod finds;
+mod floor;
 mod gate;
 mod greeter;
 mod held_changes;

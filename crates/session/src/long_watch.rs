@@ -85,22 +85,15 @@ pub(crate) fn check_length(
 
 #[cfg(test)]
 mod tests {
-    use meridian_world::Stamp;
-
     use super::*;
 
     /// What is vouched for while some of the objects that a Watch has `brought` have no news.
     fn vouched(brought: u32, seen: u32, earlier: Option<u32>) -> Option<u32> {
         let header = FrameHeader {
-            bookmark: None,
-            number: 0,
-            floor: Stamp(0),
-            digest: 0,
             set_size: brought + seen,
             seen,
-            is_throttled: false,
-            layers: Default::default(),
             is_replayable: true,
+            ..FrameHeader::default()
         };
         size_to_vouch_for(&header, earlier)
     }

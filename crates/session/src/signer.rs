@@ -1,17 +1,15 @@
 //! What a client carries from server to server, signed so that it can't be forged.
 
-use meridian_view::{Bookmark, DigestKey};
-use meridian_world::{ObjectId, ServerId, Stamp};
+use meridian_view::DigestKey;
+use meridian_world::{ObjectId, Stamp};
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
-use crate::redirects::Transfer;
+use crate::{floor::Floor, redirects::Transfer};
 
 /// Short, since every frame carries one. A forger gets one guess for each connection.
 const TAG_BYTES: usize = 10;
-/// A signed stamp, without anything that may follow it.
-const FLOOR_BYTES: usize = size_of::<Stamp>() + TAG_BYTES;
-/// A signed size of a set, which is longer than a bookmark.
+/// A signed size of a set, which may follow a floor.
 const SET_SIZE_BYTES: usize = size_of::<u32>() + TAG_BYTES;
 
 /// Names a session.
@@ -30,12 +28,14 @@ pub(crate) type Bearer = ([u8; 16], Option<ObjectId>);
 #[derive(Clone, Copy)]
 enum Label {
     Ticket,
-    Floor,
+    /// A floor of release 0.3.0 or earlier. Sessions outlive an upgrade.
+    BareFloor,
     Timestamp,
     Writer,
     DigestKey,
     Transfer,
     SetSize,
+    Floor,
 }
 
 /// Signs and checks with the cluster's secret.
@@ -82,15 +82,12 @@ impl Signer {
     /// Puts in `signed` a floor that is good only for this `avatar`, with the set that has `digest`.
     pub(crate) fn sign_floor(
         &self,
-        (floor, bookmark): (Stamp, Option<Bookmark>),
+        floor: Floor,
         (avatar, digest): (ObjectId, u64),
         signed: &mut Vec<u8>,
     ) {
         signed.clear();
-        signed.extend(floor.0.to_le_bytes());
-        if let Some(Bookmark { server, step }) = bookmark {
-            signed.extend([server.0, step].into_iter().flat_map(u32::to_le_bytes));
-        }
+        floor.write(signed);
         // No client knows any digest, so none can make up for another avatar with another set.
         signed.extend(self.tag(Label::Floor, signed, digest ^ avatar.0));
     }
@@ -99,14 +96,14 @@ impl Signer {
         &self,
         signed: &[u8],
         (avatar, digest): (ObjectId, u64),
-    ) -> Option<(Stamp, Option<Bookmark>)> {
-        let body = self.check(Label::Floor, split_floor(signed).0, digest ^ avatar.0)?;
-        let (floor, rest) = body.split_first_chunk()?;
-        let bookmark = rest.split_first_chunk().and_then(|(server, step)| {
-            let server = ServerId(u32::from_le_bytes(*server));
-            Some(Bookmark { server, step: u32::from_le_bytes(step.try_into().ok()?) })
-        });
-        Some((Stamp(u64::from_le_bytes(*floor)), bookmark))
+    ) -> Option<Floor> {
+        let without_size = self.set_size_in(signed, avatar).map_or(0, |_| SET_SIZE_BYTES);
+        let check =
+            |label| self.check(label, &signed[..signed.len() - without_size], digest ^ avatar.0);
+        match check(Label::Floor) {
+            Some(body) => Floor::read(body),
+            None => Floor::read_bare(check(Label::BareFloor)?),
+        }
     }
 
     /// Adds to a `signed` floor that this avatar has had a set of this `size`.
@@ -116,7 +113,7 @@ impl Signer {
     }
 
     pub(crate) fn set_size_in(&self, floor: &[u8], avatar: ObjectId) -> Option<u32> {
-        let body = self.check(Label::SetSize, split_floor(floor).1, avatar.0)?;
+        let body = self.check(Label::SetSize, floor.last_chunk::<SET_SIZE_BYTES>()?, avatar.0)?;
         Some(u32::from_le_bytes(body.try_into().ok()?))
     }
 
@@ -151,12 +148,6 @@ impl Signer {
     }
 }
 
-/// A floor without the size of its set, and that size. Its length says whether it has one.
-fn split_floor(signed: &[u8]) -> (&[u8], &[u8]) {
-    let has_size = signed.len() >= FLOOR_BYTES + SET_SIZE_BYTES;
-    signed.split_at(signed.len() - if has_size { SET_SIZE_BYTES } else { 0 })
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -165,7 +156,7 @@ mod tests {
     fn only_an_untouched_floor_of_this_cluster_is_good_and_only_with_its_own_avatar_and_set() {
         let own = (ObjectId(7), 0);
         let (signer, mut floor) = (Signer::new(b"secret", 1), Vec::new());
-        let body = (Stamp(1 << 40), Some(Bookmark { server: ServerId(3), step: 9 }));
+        let body = Floor::EXAMPLE;
         signer.sign_floor(body, own, &mut floor);
         assert_eq!(signer.check_floor(&floor, own), Some(body));
         assert_eq!(signer.check_floor(&floor, (ObjectId(7), 1)), None);
@@ -176,6 +167,19 @@ mod tests {
             let mut forged = floor.clone();
             forged[at] ^= 1;
             assert_eq!(signer.check_floor(&forged, own), None);
+        }
+    }
+
+    #[test]
+    fn a_floor_that_release_0_3_0_has_signed_is_still_good() {
+        let (signer, own) = (Signer::new(b"secret", 1), (ObjectId(7), 5));
+        let bare = Floor { bookmark: None, milestones: [None; 2], ..Floor::EXAMPLE };
+        for bookmark in [&[][..], &[3, 0, 0, 0, 9, 0, 0, 128]] {
+            let mut floor = [&bare.stamp.0.to_le_bytes(), bookmark].concat();
+            floor.extend(signer.tag(Label::BareFloor, &floor, 7 ^ 5));
+            assert_eq!(signer.check_floor(&floor, own), Some(bare));
+            signer.add_set_size(70_000, own.0, &mut floor);
+            assert_eq!(signer.check_floor(&floor, own), Some(bare));
         }
     }
 

@@ -10,7 +10,7 @@ use std::{mem, sync::Arc};
 use bytes::Bytes;
 use meridian_protocol::wire::close::Reason;
 use meridian_relay::{Ending, FrameHeader, Heir, ViewId};
-use meridian_view::HeldSet;
+use meridian_view::{HeldSet, Milestones};
 use meridian_world::{Moment, ServerId, Stamp};
 
 use crate::{avatar::Destination, farewell::Farewell, relayed_set::RelayedSet};
@@ -41,6 +41,7 @@ pub(crate) struct Live {
     /// It has been told to end, and to hand the set back.
     pub is_stopping: bool,
     floor: Stamp,
+    milestones: Milestones,
     /// As in the last frame's header. Losing a view must not end the secrecy of its drops.
     is_replayable: bool,
     /// The set, if the view is on another server. One here can't die alone, and one that
@@ -64,6 +65,7 @@ impl ViewLink {
             frames,
             is_stopping: false,
             floor,
+            milestones: [None; 2],
             is_replayable,
             copy: None,
         })
@@ -129,6 +131,7 @@ impl ViewLink {
                 frames: 0,
                 is_stopping: false,
                 floor: held.floor,
+                milestones: held.milestones,
                 is_replayable: held.is_replayable,
                 copy,
             });
@@ -139,7 +142,7 @@ impl ViewLink {
             return Err(Gap);
         }
         (live.frames, live.floor) = (header.number + 1, header.floor);
-        live.is_replayable = header.is_replayable;
+        (live.milestones, live.is_replayable) = (header.milestones, header.is_replayable);
         Ok(())
     }
 
@@ -156,9 +159,13 @@ impl ViewLink {
                     (Some(handed_back.unwrap_or_else(as_it_came)), false)
                 }
                 Self::Opening { held, .. } => (Some(held), false),
-                Self::Live(Live { copy, floor, is_replayable, .. }) => {
+                Self::Live(Live { copy, floor, milestones, is_replayable, .. }) => {
                     let followed = || {
-                        Some(Arc::new(HeldSet { is_replayable, ..copy?.into_held(floor).ok()? }))
+                        Some(Arc::new(HeldSet {
+                            milestones,
+                            is_replayable,
+                            ..copy?.into_held(floor).ok()?
+                        }))
                     };
                     (handed_back.or_else(followed), true)
                 }
@@ -188,6 +195,7 @@ mod tests {
             frames: 3,
             is_stopping: false,
             floor,
+            milestones: [None; 2],
             is_replayable: false,
             copy,
         })
@@ -196,17 +204,11 @@ mod tests {
     #[test]
     fn a_set_from_a_watch_is_still_one_when_its_view_is_lost() {
         let mut link = relayed();
-        let (floor, is_throttled, layers) = (Stamp(40), false, Default::default());
         let header = FrameHeader {
             number: 3,
-            floor,
-            digest: 0,
-            set_size: 0,
-            seen: 0,
-            is_throttled,
-            layers,
+            floor: Stamp(40),
             is_replayable: true,
-            bookmark: None,
+            ..FrameHeader::default()
         };
         let nothing_new = Bytes::from_static(&[1, 0, 0, 0, 0, 0]);
         assert!(link.take_frame((Moment(0), ServerId(0)), &header, &nothing_new).is_ok());

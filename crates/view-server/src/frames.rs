@@ -103,9 +103,8 @@ impl FrameWriter {
         self.jobs.resize_with(workers.count(), Job::default);
         let mirror = Mirrored {
             view: &state.view,
-            privates: state.mirror.privates(),
-            horizon: state.mirror.horizon(),
-            newest_entry: state.mirror.newest_entry(),
+            mirror: &state.mirror,
+            land: state.land,
             first_bookmark: state.first_bookmark(),
         };
         workers.share(due, &mut self.jobs, piece, |job, due| {
@@ -154,6 +153,7 @@ pub(crate) fn longest_waiting_first(due: &mut Vec<Due>) {
 
 impl Job {
     fn write(&mut self, me: ServerId, mirror: Mirrored, due: &mut [Due]) {
+        due.iter_mut().for_each(|it| it.view.prepare(mirror));
         let memory = (&mut self.scratch, &mut self.frame);
         mirror.view.write_frames(
             due,
@@ -161,7 +161,6 @@ impl Job {
             |due: &mut Due, _, scratch: &mut Scratch, out: &mut Vec<u8>| {
                 let Due { view, is_fed } = due;
                 let session = view.session();
-                self.frames.extend(view.take_private(mirror.privates).map(|it| (session, it)));
                 view.send_frames(mirror, (scratch, out), |header, frame| {
                     self.bytes.all += frame.len() as u64;
                     self.bytes.relayed += if session.0 == me { 0 } else { frame.len() as u64 };

@@ -9,6 +9,7 @@
 mod coverage;
 mod denials;
 mod frames;
+mod history;
 mod hosted_view;
 mod lookups;
 mod mirror_state;

@@ -4,11 +4,11 @@ use meridian_feed::{Delivery, Mirror, Observation};
 use meridian_region::Answer;
 use meridian_relay::Clearance;
 use meridian_view::{
-    Bookmark, Config, DigestKey, FIRST_ENTERS, HeldSet, Key, Known, Reading, Step, View, Viewer,
+    Config, DigestKey, FIRST_ENTERS, HeldSet, Key, Known, Reading, Step, View, Viewer,
 };
 use meridian_world::{
-    MAX_GROUP_RADIUS_MM, Moment, Object, ObjectId, Place, RegionId, ServerId, Stamp, Threshold,
-    TimeoutClock, World, timing,
+    Land, MAX_GROUP_RADIUS_MM, Moment, Object, ObjectId, Place, RegionId, ServerId, Stamp,
+    Threshold, TimeoutClock, World, timing,
 };
 
 use crate::{
@@ -24,6 +24,7 @@ pub(crate) struct MirrorState {
     pub view: View,
     pub coverage: Coverage,
     pub lookups: Lookups,
+    pub land: Land,
     threshold: Threshold,
     /// Leases go by its steady reading.
     pub clock: TimeoutClock,
@@ -51,6 +52,7 @@ impl MirrorState {
             view: View::new(world, config, digest_key),
             coverage: Coverage::new(world.land),
             lookups: Lookups::default(),
+            land: world.land,
             threshold: world.threshold,
             clock: TimeoutClock::new(now),
             deliveries: Vec::new(),
@@ -112,8 +114,7 @@ impl MirrorState {
     /// All that the mirror knows of a set from a `Watch`, if it has lately written that set's last frame.
     pub fn resume(&self, me: ServerId, avatar: ObjectId, held: &HeldSet) -> Option<HeldSet> {
         let (bookmark, now) = (held.bookmark.filter(|it| it.server == me)?, self.view.steps());
-        let age = self.first_bookmark.wrapping_add(now as u32).wrapping_sub(bookmark.step)
-            & !Bookmark::ON_ENTRY;
+        let age = self.first_bookmark.wrapping_add(now as u32).wrapping_sub(bookmark.step);
         self.view.resume(avatar, held, now.checked_sub(Step::from(age))?, self.mirror.horizon())
     }
 
@@ -259,7 +260,7 @@ impl MirrorState {
         tracing::debug!(%id, is_found = found.is_some(), "has read an object by id");
         let reading = Reading { found: Observation::of_read(found), asked, clock };
         self.view.handle_reading(id, reading);
-        // A viewer's floor may rise to that reading, and after a restart some log must show that it got so far.
+        // A viewer may be told of that reading, which no feed has brought. Its next milestone then covers it.
         self.mirror.await_stamp_at_home(id, clock);
         if let Some(orphan) = orphan {
             self.has_changed = true;

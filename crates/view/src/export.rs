@@ -55,7 +55,7 @@ impl View {
             waits,
             crowded_steps: viewer.ration.crowding.steps_left(self.now),
             bookmark: None,
-            is_on_entry: false,
+            milestones: [None; 2],
             is_from_watch: false,
         })
     }

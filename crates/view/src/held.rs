@@ -2,7 +2,7 @@
 
 mod objects;
 
-use meridian_feed::Observation;
+use meridian_feed::{Milestones, Observation};
 use meridian_protocol::frame::Carry;
 use meridian_world::{Area, ObjectId, Place, Stamp, Threshold, Version};
 use serde::{Deserialize, Serialize};
@@ -33,8 +33,8 @@ pub struct HeldSet {
     pub crowded_steps: Step,
     /// The frame that left it so, if it is straight from a `Watch` whose floor says that.
     pub bookmark: Option<Bookmark>,
-    /// Whether its floor is still that of a `Watch`, and is the stamp of an entry that a restore may have undone.
-    pub is_on_entry: bool,
+    /// Which history its last frame came from.
+    pub milestones: Milestones,
     /// Whether it came in a `Watch`, and no view has written a frame on it since.
     pub is_from_watch: bool,
 }
@@ -90,7 +90,7 @@ impl HeldSet {
             waits: Vec::new(),
             crowded_steps: 0,
             bookmark: None,
-            is_on_entry: false,
+            milestones: [None; 2],
             is_from_watch: false,
         }
     }

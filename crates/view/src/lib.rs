@@ -75,7 +75,7 @@ pub use hearing::Heard;
 pub use held::{HeldObjects, HeldSet, Known, Standpoint};
 pub use inspection::Prospect;
 pub use life::Life;
-pub use meridian_feed::{Observation, Source};
+pub use meridian_feed::{Milestone, Milestones, Observation, Source};
 pub use meridian_index::{Edge, Key, prefetch};
 pub use readings::Reading;
 pub use resumption::Bookmark;

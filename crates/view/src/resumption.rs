@@ -23,18 +23,8 @@ pub(crate) const MAX_UNNAMED: usize = 64;
 pub struct Bookmark {
     /// The mirror's.
     pub server: ServerId,
-    /// The frame's step, counted from a number that is random for each process. The top bit is [`Self::ON_ENTRY`].
+    /// The frame's step, counted from a number that is random for each process.
     pub step: u32,
-}
-
-impl Bookmark {
-    /// Set if the frame's floor is the stamp of a committed entry, and no mere reading of a clock.
-    pub const ON_ENTRY: u32 = 1 << 31;
-
-    /// Whether that is so.
-    pub fn is_on_entry(self) -> bool {
-        self.step & Self::ON_ENTRY != 0
-    }
 }
 
 /// What more there is to say of some frames, by the avatar and the frame's step.
@@ -93,7 +83,7 @@ impl View {
             objects: held.objects.iter().map(observed).collect(),
             heard: Some(Heard::below(held.floor)),
             bookmark: None,
-            is_on_entry: false,
+            is_from_watch: false,
             ..held.clone()
         })
     }

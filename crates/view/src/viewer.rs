@@ -61,6 +61,8 @@ pub struct Viewer {
     /// Whether its last turn had only a [portion](crate::portions) of what was to enter.
     pub(crate) has_more_to_enter: bool,
     pub(crate) is_short_of_memory: bool,
+    /// Its next turn writes a frame, even with nothing to say.
+    pub(crate) is_owed_a_frame: bool,
     /// Whether its client reads packed frames.
     pub(crate) packs: bool,
 }
@@ -186,6 +188,16 @@ impl Viewer {
     /// Makes it due in the coming step, whenever its turn is.
     pub fn hurry(&mut self) {
         self.due = 0;
+    }
+
+    /// Says whether its next turn must write a frame, even with nothing to say.
+    pub fn set_owed_a_frame(&mut self, is_owed: bool) {
+        self.is_owed_a_frame = is_owed;
+    }
+
+    /// Whether it must.
+    pub fn is_owed_a_frame(&self) -> bool {
+        self.is_owed_a_frame
     }
 
     /// Has its view end in the coming step, so that a new one can take over the set.

@@ -98,7 +98,7 @@ fn a_conversion_keeps_every_field_of_every_recorded_state() {
 
 #[test]
 fn replicas_agree_after_the_upgrade_wherever_each_took_its_last_snapshot() {
-    let first = Entry::encode(Stamp(0), &Command::TakeOver.encode());
+    let first = Entry::encode(Stamp(0), &Command::TakeOver { lot: 0 }.encode());
     for [before, entry, after] in
         ["format2", "format7", "format12-simulated", "format13"].into_iter().flat_map(recorded)
     {

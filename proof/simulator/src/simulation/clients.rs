@@ -651,11 +651,9 @@ impl Simulation<'_> {
 
     fn take_end(&mut self, index: usize, why: &Error) {
         tracing::debug!(client = index, %why, "ends");
-        let (now, Clients { all, log, outages, .. }) = (self.agenda.now, &mut self.clients);
+        let (now, Clients { all, log, .. }) = (self.agenda.now, &mut self.clients);
         let client = &mut all[index];
         let is_replaced = client.role.and_then(|role| role.replaced).is_some_and(|at| at <= now);
-        let mut processes = self.servers.iter().filter_map(|it| it.process.as_ref());
-        let has_a_newer_server = processes.any(|it| client.first_frame_at < Some(it.started_at));
         match why {
             Error::Stopped => {}
             Error::Closed { reason: CloseReason::Banned, .. } => log.banned(index as u64, now),
@@ -671,12 +669,6 @@ impl Simulation<'_> {
                         .extend(is_lost.then(|| format!("client {index} lost its avatar")));
                 }
             }
-            // Only a region that is stopped or recovered can leave a true floor without proof, and only a newer server asks for any.
-            Error::Closed { reason: CloseReason::BadTicket, .. }
-                if why.to_string().contains("put back")
-                    && has_a_newer_server
-                    && (self.operator.forced.is_some()
-                        || outages.has_lately_met_one(index, now)) => {}
             _ => self.complaints.push(format!("client {index} was ended: {why}")),
         }
         log.quit(index as u64, now);

@@ -1,0 +1,126 @@
+//! The owners that a region's log has had, which tell its history from one that has been undone.
+//!
+//! A site that is put back from copies gives out the same stamps and versions again, for other changes. But each owner
+//! draws a random name for its *stint*. So a name and a stamp mean one entry in any history, whatever the clocks say.
+
+use std::collections::VecDeque;
+
+use meridian_world::{LOSSES_IN_LINEAGE, Stamp};
+use serde::{Deserialize, Serialize};
+
+/// Far more changes of owner than follow a restart, in the time for which a client can wait.
+const MAX_KEPT: usize = 32;
+
+/// Names one owner's part of a region's log. Its lowest bits count the recoveries before it that may have lost entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stint(#[serde(with = "postcard::fixint::le")] pub u32);
+
+impl Stint {
+    const LOSSES: u32 = LOSSES_IN_LINEAGE as u32;
+
+    fn losses(self) -> u32 {
+        self.0 & Self::LOSSES
+    }
+}
+
+/// What a region's log says of one entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trail {
+    /// It has the entry.
+    Present,
+    /// It lacks the entry, and has neither lost nor forgotten anything that would explain that.
+    Absent,
+    /// A forced recovery may have lost the entry, or its stint is forgotten.
+    Unsure,
+}
+
+/// A region's latest stints.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stints {
+    /// Oldest first, each with the stamp of the entry before its first.
+    kept: VecDeque<(Stint, Stamp)>,
+    /// The stamp of the last one's first entry.
+    began: Stamp,
+}
+
+impl Stints {
+    /// An owner has drawn this `lot` in this `lineage`. Its first entry has the second of the stamps.
+    pub(crate) fn add(&mut self, (lot, lineage): (u32, u64), [before, first]: [Stamp; 2]) {
+        if self.kept.len() >= MAX_KEPT {
+            self.kept.pop_front();
+        }
+        self.kept.push_back((Stint(lot & !Stint::LOSSES | lineage as u32 & Stint::LOSSES), before));
+        self.began = first;
+    }
+
+    /// The last one.
+    pub fn current(&self) -> Option<Stint> {
+        self.kept.back().map(|&(stint, _)| stint)
+    }
+
+    /// Whether that began in the entry with this `stamp`.
+    pub fn began_at(&self, stamp: Stamp) -> bool {
+        !self.kept.is_empty() && self.began == stamp
+    }
+
+    /// The one that the entry with this `stamp` is in.
+    pub fn at(&self, stamp: Stamp) -> Option<Stint> {
+        self.kept.iter().rfind(|&&(_, before)| before < stamp).map(|&(stint, _)| stint)
+    }
+
+    /// Whether the log has the entry that was given this `stamp` in this `stint`. The last stint may have gone on since
+    /// these were copied. Any later one is unknown here, so they must be from after that stamp.
+    pub fn trail_of(&self, stint: Stint, stamp: Stamp) -> Trail {
+        let may_be_forgotten = self.kept.len() >= MAX_KEPT && stamp <= self.kept[0].1;
+        if self.at(stamp) == Some(stint) {
+            Trail::Present
+        } else if may_be_forgotten || self.current().is_none_or(|it| it.losses() != stint.losses())
+        {
+            Trail::Unsure
+        } else {
+            Trail::Absent
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_world::{Land, RegionId};
+
+    use super::*;
+    use crate::{Command, Command::*, Entry, Region};
+
+    /// The stints after these commands, which are stamped 10, 20 and so on.
+    fn after(commands: impl IntoIterator<Item = Command>) -> Stints {
+        let mut region =
+            Region::new(RegionId(0), Land { columns: 1, rows: 1, region_side_mm: 1000 });
+        for (command, stamp) in commands.into_iter().zip((10..).step_by(10)) {
+            region.apply(&Entry::encode(Stamp(stamp), &command.encode()), &mut crate::Unheard);
+        }
+        region.stints().clone()
+    }
+
+    #[test]
+    fn an_undone_entry_is_absent_though_the_next_owner_has_given_out_its_stamp_again() {
+        let stints = after([TakeOver { lot: 8 }, Collect, TakeOver { lot: 16 }, Collect]);
+        let trails = [20, 30, 40].map(|it| stints.trail_of(Stint(8), Stamp(it)));
+        assert_eq!(trails, [Trail::Present, Trail::Absent, Trail::Absent]);
+        assert_eq!(stints.trail_of(Stint(24), Stamp(40)), Trail::Absent);
+    }
+
+    #[test]
+    fn only_a_recovery_that_may_have_lost_entries_explains_a_missing_one() {
+        for (losses, trail) in [(0, Trail::Absent), (1, Trail::Unsure)] {
+            let recovery = Recover { lineage: 1 << 32 | losses };
+            let stints = after([TakeOver { lot: 8 }, recovery, TakeOver { lot: 16 }]);
+            assert_eq!(stints.trail_of(Stint(8), Stamp(10)), Trail::Present);
+            assert_eq!(stints.trail_of(Stint(8), Stamp(25)), trail);
+        }
+    }
+
+    #[test]
+    fn a_region_neither_vouches_for_a_stint_that_it_has_forgotten_nor_denies_it() {
+        let stints = after((1..=2 * MAX_KEPT as u32).map(|it| TakeOver { lot: 8 * it }));
+        assert_eq!(stints.trail_of(Stint(8), Stamp(10)), Trail::Unsure);
+    }
+}

@@ -1,0 +1,71 @@
+//! What a floor says, and its bytes. Every frame carries one, so they are few.
+
+use meridian_region::Stint;
+use meridian_view::{Bookmark, Milestone, Milestones};
+use meridian_world::{RegionId, ServerId, Stamp};
+use prost::encoding::{decode_varint, encode_varint};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Floor {
+    /// As high as anything that the client has been shown.
+    pub stamp: Stamp,
+    pub bookmark: Option<Bookmark>,
+    pub milestones: Milestones,
+}
+
+impl Floor {
+    #[cfg(test)]
+    pub const EXAMPLE: Self = Self {
+        stamp: Stamp(1 << 50),
+        bookmark: Some(Bookmark { server: ServerId(3), step: 9 }),
+        milestones: [
+            Some(Milestone { region: RegionId(4), stint: Stint(!0), stamp: Stamp(1 << 50) }),
+            Some(Milestone {
+                region: RegionId(5),
+                stint: Stint(8),
+                stamp: Stamp((1 << 50) - 90_000),
+            }),
+        ],
+    };
+
+    pub fn write(self, out: &mut Vec<u8>) {
+        out.extend(self.stamp.0.to_le_bytes());
+        encode_varint(self.bookmark.map_or(0, |it| u64::from(it.server.0) + 1), out);
+        out.extend(self.bookmark.iter().flat_map(|it| it.step.to_le_bytes()));
+        for Milestone { region, stint, stamp } in self.milestones.into_iter().flatten() {
+            encode_varint(region.0.into(), out);
+            out.extend(stint.0.to_le_bytes());
+            encode_varint(self.stamp.0.wrapping_sub(stamp.0), out);
+        }
+    }
+
+    pub fn read(mut bytes: &[u8]) -> Option<Self> {
+        let rest = &mut bytes;
+        let mut floor = Self::read_bare(rest.split_off(..size_of::<Stamp>())?)?;
+        if let Some(server) = number(rest)?.checked_sub(1) {
+            floor.bookmark = Some(Bookmark { server: ServerId(server as u32), step: word(rest)? });
+        }
+        for milestone in &mut floor.milestones {
+            if !rest.is_empty() {
+                let (region, stint) = (RegionId(number(rest)? as u32), Stint(word(rest)?));
+                let stamp = Stamp(floor.stamp.0.wrapping_sub(number(rest)?));
+                *milestone = Some(Milestone { region, stint, stamp });
+            }
+        }
+        Some(floor)
+    }
+
+    /// Reads only the stamp, with which the floors of every release begin.
+    pub fn read_bare(bytes: &[u8]) -> Option<Self> {
+        let stamp = Stamp(u64::from_le_bytes(*bytes.first_chunk()?));
+        Some(Self { stamp, bookmark: None, milestones: [None; 2] })
+    }
+}
+
+fn number(rest: &mut &[u8]) -> Option<u64> {
+    decode_varint(rest).ok()
+}
+
+fn word(rest: &mut &[u8]) -> Option<u32> {
+    Some(u32::from_le_bytes(*rest.split_off(..size_of::<u32>())?.first_chunk()?))
+}
