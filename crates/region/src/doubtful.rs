@@ -13,6 +13,7 @@ use crate::{
     census::{History, Offer, Origin, Verdict},
     forest::Forest,
     group::Group,
+    leap::Leap,
     record::Record,
 };
 
@@ -31,23 +32,11 @@ impl Doubtful {
         self.groups.push((group, origin));
     }
 
-    /// This region has lost some of its past. Its log may end with changes whose versions other
-    /// changes were given, so no retry may be told one of those versions.
-    ///
-    /// If the recovery `is_lossy`, that goes for terms of control too, which the lost end may also
-    /// have ended. If not, a term is its holder's alone, who may know it already, so it stays.
+    /// This region has lost some of its past.
     pub fn distrust(&mut self, floor: Version, is_lossy: bool) {
         for (group, origin) in &mut self.groups {
             *origin = Origin::RecoveredOutbox.max(*origin);
-            for (_, record) in &mut group.0 {
-                if is_lossy {
-                    record.raise_term(|term| leap(term, floor));
-                    record.receipts.raise(|version| leap(version, floor));
-                    continue;
-                }
-                let term = record.control().term;
-                record.receipts.raise_but_for(term, |version| leap(version, floor));
-            }
+            group.0.iter_mut().for_each(|(_, record)| Leap(floor).distrust(record, is_lossy));
         }
     }
 
@@ -82,10 +71,7 @@ impl Doubtful {
             group: index as u32,
             progress: record.progress(),
             origin: *origin,
-            is_live: record.body.is_some()
-                || record.saved.layers().is_some()
-                || record.saved.inheritance().is_some()
-                || record.saved.private_if_any().is_some(),
+            is_live: record.body.is_some() || record.saved.has_anything_for_a_login(),
             history: Some(history(record, *origin)),
         })
     }
@@ -132,7 +118,7 @@ impl Doubtful {
             restored.extend(Forest::split(group, |id| chosen.get(&id) != Some(&index), land).0);
         }
         for (_, record) in restored.iter_mut().flat_map(|group| &mut group.0) {
-            record.version = leap(record.version, floor);
+            Leap(floor).restore(record);
         }
         restored
     }
@@ -144,9 +130,4 @@ fn history(record: &Record, origin: Origin) -> History {
         _ => record.progress(),
     };
     History { committed, changed_by: record.receipts.newest_stamp() }
-}
-
-/// Takes `version` up to the high bits of a census's `floor`. The low bits go on counting.
-fn leap(version: Version, floor: Version) -> Version {
-    Version(floor.0 | u64::from(version.0 as u32)).max(version)
 }

@@ -101,6 +101,7 @@ mod id_order;
 mod id_table;
 mod inheritance;
 mod journal;
+mod leap;
 mod line;
 mod locks;
 mod merged;

@@ -65,6 +65,15 @@ impl Saved {
         self.0.is_none()
     }
 
+    /// Whether a service has saved anything that the avatar's next login would meet.
+    pub fn has_anything_for_a_login(&self) -> bool {
+        self.0.as_deref().is_some_and(|parts| {
+            let Parts { revoked, presence, private, pin, delivered: _, repeals: _, dealings: _ } =
+                parts;
+            !revoked.is_empty() || presence.is_some() || private.is_some() || pin.is_some()
+        })
+    }
+
     /// The layers that are revoked, if any are.
     pub fn layers(&self) -> Option<&Layers> {
         self.0.as_deref().map(|it| &it.revoked).filter(|it| !it.is_empty())
@@ -104,6 +113,13 @@ impl Saved {
     pub fn with_private(&self, changes: &Properties) -> Result<Self, Refusal> {
         let before = self.private_if_any().map_or(const { &Private::NONE }, |it| it);
         Ok(Self::new(Parts { private: Some(before.after(changes)?.into()), ..self.parts() }))
+    }
+
+    /// Edits its private properties, if it has ever had any or they `are_needed`.
+    pub fn edit_private(&mut self, are_needed: bool, edit: impl FnOnce(&mut Private)) {
+        if are_needed || self.private_if_any().is_some() {
+            edit(Arc::make_mut(self.0.get_or_insert_default().private.get_or_insert_default()));
+        }
     }
 
     /// The same for an object that has been deleted, and was no avatar.

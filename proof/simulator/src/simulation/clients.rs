@@ -70,7 +70,6 @@ struct Client<'a> {
     cues_taken: usize,
     session: Option<Session>,
     sights: Option<SightLog>,
-    first_frame_at: Option<Moment>,
     frame_bytes: usize,
     frames: usize,
     pipes: BTreeMap<ConnectionId, usize>,
@@ -419,7 +418,7 @@ impl Simulation<'_> {
 
     pub(super) fn reach_client(&mut self, index: usize, id: ConnectionId, segment: Segment) {
         let (now, told) = (self.agenda.now, &mut self.clients.told);
-        let Client { session: Some(session), sights, first_frame_at, frame_bytes, frames, .. } =
+        let Client { session: Some(session), sights, frame_bytes, frames, .. } =
             &mut self.clients.all[index]
         else {
             return;
@@ -444,7 +443,6 @@ impl Simulation<'_> {
                         }
                     })?;
                     sights.frame(now, version);
-                    first_frame_at.get_or_insert(now);
                     *frame_bytes += frame.len();
                     *frames += 1;
                     Ok(())

@@ -55,11 +55,6 @@ impl Outages {
         self.submitted.entry(client).or_default().push(submitted);
     }
 
-    /// Whether a region has just been stopped for the server that `client` uses.
-    pub fn has_lately_met_one(&self, client: usize, now: Moment) -> bool {
-        self.last_stopped.iter().any(|(&(it, _), &at)| it == client && at + GLANCE >= now)
-    }
-
     pub fn note_answer(&mut self, client: usize, sequence: u64, now: Moment, outcome: Outcome) {
         let mut own = self.submitted.get_mut(&client).into_iter().flatten();
         if let Some(it) = own.rfind(|it| it.sequence == sequence) {
