@@ -90,7 +90,8 @@ impl<E: Effects> Arrivals<'_, '_, E> {
             Handoff::Group { group, .. } => self.take_group(group),
             Handoff::Note(note) => steps::heeding_first_parcel(self.commit, |commit| {
                 let Commit { exchange, forest, rulebook, .. } = commit;
-                exchange.hear(source, note, forest, rulebook, stamp)
+                exchange.hear(source, note, forest, rulebook, stamp);
+                commit.regain_journal_size();
             }),
         }
     }

@@ -14,6 +14,7 @@ use crate::{
     group::Group,
     handoff::{Handoff, Note},
     horizon::Horizon,
+    journal::{Size, Sizes},
     outbox::{Inbox, Outbox},
     record::Record,
     rulebook::Rulebook,
@@ -29,6 +30,7 @@ pub(crate) struct Exchange {
     whereabouts: Whereabouts,
     census: Census,
     doubtful: Doubtful,
+    journal_sizes: Sizes,
 }
 
 /// The region's own log has been recovered by force.
@@ -41,8 +43,8 @@ struct Recovered {
 /// Handoffs and pointers.
 impl Exchange {
     pub fn new(here: RegionId, land: Land) -> Self {
-        let (outbox, inbox, whereabouts, census, doubtful) = Default::default();
-        Self { here, land, outbox, inbox, whereabouts, census, doubtful }
+        let (outbox, inbox, whereabouts, census, doubtful, journal_sizes) = Default::default();
+        Self { here, land, outbox, inbox, whereabouts, census, doubtful, journal_sizes }
     }
 
     pub fn outbox(&self) -> &Outbox {
@@ -140,6 +142,8 @@ impl Exchange {
             Note::Doubtful { id, record, is_from_old_copy } => {
                 self.take_doubtful(id, *record, is_from_old_copy);
             }
+            Note::JournalSize(size) if size.region == self.here && !self.may_lack_rulings() => {}
+            Note::JournalSize(size) => self.journal_sizes.note(size),
             Note::ParcelsInUse | Note::Ruling(..) if !self.may_lack_rulings() => {}
             Note::ParcelsInUse => rulebook.expect_parcels(),
             Note::Ruling(stamp, ruling) => rulebook.regain(stamp, &ruling, now),
@@ -280,8 +284,8 @@ impl Exchange {
         self.census.is_incomplete() && self.census.has_had_losses(self.here)
     }
 
-    /// Whether it may have lost a ban that a keeper has which it has yet to hear from.
-    pub fn may_lack_bans(&self) -> bool {
+    /// Whether it may have lost a ban, or its journal's size, which a keeper has that it has yet to hear from.
+    pub fn awaits_its_keepers(&self) -> bool {
         self.may_lack_rulings()
             && !self.census.has_lost_nothing()
             && Ban::keepers(&self.land).iter().any(|it| self.census.awaited().contains(it))
@@ -333,6 +337,7 @@ impl Exchange {
             self.doubtful.distrust(self.census.version_floor(), is_lossy);
         }
         self.share_rulings(rulebook);
+        self.share_journal_sizes();
         self.claim_records(forest);
     }
 
@@ -349,6 +354,32 @@ impl Exchange {
                 }
             }
         }
+    }
+
+    /// Word of its own may have gone with the last epoch's outbox, or with a keeper's log.
+    fn share_journal_sizes(&mut self) {
+        self.tell_keepers_of_journal();
+        let may_lack_it = |it: &RegionId| *it != self.here && self.census.has_had_losses(*it);
+        for size in self.land.regions().filter(may_lack_it).filter_map(|it| self.journal_sizes.of(it)) {
+            self.outbox.post(size.region, Handoff::Note(Note::JournalSize(size)));
+        }
+    }
+
+    /// This region's journal has been given a size.
+    pub fn announce_journal_size(&mut self, bytes: u64, now: Stamp) {
+        self.journal_sizes.note(Size { region: self.here, set_at: (self.lineage(), now), bytes });
+        self.tell_keepers_of_journal();
+    }
+
+    fn tell_keepers_of_journal(&mut self) {
+        for (keeper, size) in self.journal_sizes.for_keepers(self.here, &self.land) {
+            self.outbox.post(keeper, Handoff::Note(Note::JournalSize(size)));
+        }
+    }
+
+    /// The newest size that its journal is known to have been given.
+    pub fn journal_size(&self) -> Option<u64> {
+        self.journal_sizes.of(self.here).map(|it| it.bytes)
     }
 
     /// Tells every home which of its records are here, and that this is all.

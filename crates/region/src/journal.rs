@@ -4,6 +4,7 @@
 //! knows nothing of its readers. When it is full it drops its oldest entries, and a cursor from before those finds a gap.
 
 mod pages;
+mod sizes;
 
 use std::collections::BTreeMap;
 
@@ -13,7 +14,7 @@ use meridian_world::{
 };
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::pages::Page;
+pub(crate) use self::{pages::Page, sizes::{Size, Sizes}};
 use self::pages::Pages;
 use crate::{
     Effects, WriterId, append, commit::Commit, request::Attempt, snapshot::Tail, touched::Likeness,
@@ -59,6 +60,10 @@ impl Journal {
     #[inline]
     pub fn is_on(&self) -> bool {
         self.max_bytes > 0
+    }
+
+    pub fn max_bytes(&self) -> u64 {
+        self.max_bytes
     }
 
     /// The present step has made a change. An avatar's plain move names no account, so it goes by the record's.
@@ -193,7 +198,8 @@ impl<E: Effects> Commit<'_, E> {
     pub fn read_journal(&self, after: Option<JournalCursor>) -> Result<Vec<JournalEntry>, Refusal> {
         JournalRequest::Read(after).validate(self.here, &self.land)?;
         if !self.journal.is_on() {
-            return Err(Refusal::NoJournal);
+            let may_be_lost = self.exchange.awaits_its_keepers();
+            return Err(if may_be_lost { Refusal::Unavailable } else { Refusal::NoJournal });
         } else if !E::HEARD {
             return Ok(Vec::new());
         }
@@ -214,6 +220,25 @@ impl<E: Effects> Commit<'_, E> {
             return Ok(());
         }
         journal.sizers.insert(writer, (request, self.stamp));
+        // A size that was lost in a recovery must not come back over this one, even if this changes nothing.
+        if bytes != journal.max_bytes || self.exchange.awaits_its_keepers() {
+            self.exchange.announce_journal_size(bytes, self.stamp);
+        }
+        self.resize_journal(bytes);
+        Ok(())
+    }
+
+    /// Takes the size that a keeper has sent back, if any has.
+    pub fn regain_journal_size(&mut self) {
+        let kept = self.exchange.journal_size();
+        if let Some(bytes) = kept.filter(|&it| it != self.journal.max_bytes) {
+            self.resize_journal(bytes);
+            self.journal.note_gap(self.stamp);
+        }
+    }
+
+    fn resize_journal(&mut self, bytes: u64) {
+        let journal = &mut *self.journal;
         if std::mem::replace(&mut journal.max_bytes, bytes) != bytes {
             journal.pages.trim(bytes);
             if bytes == 0 {
@@ -222,6 +247,5 @@ impl<E: Effects> Commit<'_, E> {
             }
             self.forest.table_mut().watch(bytes > 0);
         }
-        Ok(())
     }
 }

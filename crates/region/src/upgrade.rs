@@ -55,6 +55,8 @@ pub(crate) fn exchange(old: old::exchange::Exchange) -> Exchange {
         whereabouts,
         census,
         self::doubtful(doubtful),
+        // Each region announces its own in its first entry of this format.
+        crate::journal::Sizes::default(),
     ))
 }
 

@@ -219,6 +219,22 @@ fn a_forced_recovery_is_a_gap_in_the_journals_of_other_regions_too() {
 }
 
 #[test]
+fn a_region_that_is_started_empty_gets_the_size_of_its_journal_back_and_tells_a_gap() {
+    for (bytes, expected) in [(AMPLE, Ok(vec![0])), (0, Err(Refusal::NoJournal))] {
+        let regions = &mut town_with_journals().stage.regions;
+        ask(&mut regions[B.index()], JournalRequest::Keep(bytes)).unwrap();
+        settle(regions);
+        let cursor = JournalCursor { region: B, stamp: regions[B.index()].stamp(), number: 7 };
+        let read_on = |region: &mut Region| ask(region, JournalRequest::Read(Some(cursor)));
+        regions[B.index()] = Region::new(B, LAND);
+        commit(&mut regions[B.index()], &Command::Recover { lineage: 1 << 32 | 1 });
+        assert_eq!(read_on(&mut regions[B.index()]), Err(Refusal::Unavailable));
+        end_census(regions);
+        assert_eq!(read_on(&mut regions[B.index()]).map(|it| versions(&it)), expected);
+    }
+}
+
+#[test]
 fn a_journal_that_was_off_tells_a_gap_and_a_late_request_does_not_turn_it_off_again() {
     let region = &mut lone_region(AMPLE);
     paint(region, 2..4);

@@ -308,3 +308,44 @@ fn no_rule_is_lifted_if_the_value_that_it_hides_would_not_fit() {
     let lift = reserve(Reserved { properties: 1 << 1, ..Reserved::NONE });
     assert_eq!(town.edit(ADA, for_avatar(lift)), Err(Refusal::PropertiesTooLong));
 }
+
+fn recover_all(town: &mut Town) {
+    for region in &mut town.stage.regions {
+        let lineage = 1 << 32 | u64::from(region.id().0) << 8;
+        commit(region, &meridian_region::Command::Recover { lineage });
+    }
+    end_census(&mut town.stage.regions);
+}
+
+#[test]
+fn a_move_that_awaits_its_acknowledgement_leaps_with_the_login_that_brought_it() {
+    let town = &mut without_ada();
+    town.service(ADA, for_avatar(go(900)));
+    town.by(ADA, ADA, login_with(Extras { acknowledges_moves: true, ..Extras::NONE })).unwrap();
+    recover_all(town);
+    let ada = town.read(ADA);
+    assert_eq!(ada.data.extras().rules.unacknowledged_move, Some(ada.version));
+    assert!(ada.version.0 > 1 << 32);
+}
+
+#[test]
+fn a_restored_avatars_private_properties_are_newer_than_any_that_were_lost_even_if_it_has_none() {
+    let town = &mut Town::new();
+    town.service(BOB, Edit::Update(Patch::of_private([(0, b"100")])));
+    recover_all(town);
+    for (id, revision) in [(ADA, 0), (BOB, 1)] {
+        let mut owned = town.stage.regions.iter().flat_map(|it| it.owned());
+        let private = owned.find(|it| it.id == ObjectId(id)).unwrap().private;
+        assert_eq!(private.map(|it| it.revision), Some(1 << 32 | revision));
+    }
+}
+
+#[test]
+fn a_recovery_lists_a_logged_out_avatar_that_has_only_a_pin() {
+    let town = &mut without_ada();
+    let pin = meridian_world::Access::Pin(Layer(7));
+    town.service(ADA, extras(|it| it.access = Some(pin)));
+    recover_all(town);
+    let restored = Vec::from_iter(town.stage.regions.iter().flat_map(|it| &it.affected().restored));
+    assert!(restored.contains(&&ObjectId(ADA)), "{restored:?}");
+}

@@ -73,13 +73,7 @@ fn all_comes_through_a_handoff_a_snapshot_and_a_census() {
     for region in &mut regions {
         commit(region, &Command::Recover { lineage: 1 << 32 });
     }
-    for _ in 0..5 {
-        for at in 0..regions.len() {
-            regions[at] = Region::restore(&regions[at].snapshot());
-            deliver(&mut regions, at);
-            commit(&mut regions[at], &Command::Report);
-        }
-    }
+    end_census(&mut regions);
     assert_eq!(Vec::from_iter(regions.iter().map(stored)), before);
 }
 

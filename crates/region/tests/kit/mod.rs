@@ -227,3 +227,14 @@ pub fn stop_the_clock(region: &mut Region, land: Land) {
     *region = Region::restore(&snapshot);
     assert_eq!(region.stamp().0, 0);
 }
+
+/// Takes all regions through the census that a recovery has begun, and through snapshots on the way.
+pub fn end_census(regions: &mut [Region]) {
+    for _ in 0..5 {
+        for at in 0..regions.len() {
+            regions[at] = Region::restore(&regions[at].snapshot());
+            deliver(regions, at);
+            commit(&mut regions[at], &Command::Report);
+        }
+    }
+}

@@ -155,11 +155,9 @@ impl Simulation<'_> {
         record.was_recovered = self.operator.forced.is_some();
         if self.operator.forced.as_ref().is_some_and(|it| *it.start() <= all_kept_at) {
             return;
-        } else if !record.was_recovered && !lost.is_empty() {
+        } else if !lost.is_empty() {
             self.complaints.push(format!("the regions {lost:?} have turned their journals off"));
         }
-        // Such a refusal tells its reader as much as a gap does.
-        record.taken.retain(|region, _| !lost.contains(region));
         let as_read = |it: &Object| wire::Object::from(it).into();
         record.committed =
             self.commits.stock.states().map(|(&key, it)| (key, it.as_ref().map(as_read))).collect();
