@@ -360,7 +360,9 @@ impl Exchange {
     fn share_journal_sizes(&mut self) {
         self.tell_keepers_of_journal();
         let may_lack_it = |it: &RegionId| *it != self.here && self.census.has_had_losses(*it);
-        for size in self.land.regions().filter(may_lack_it).filter_map(|it| self.journal_sizes.of(it)) {
+        for size in
+            self.land.regions().filter(may_lack_it).filter_map(|it| self.journal_sizes.of(it))
+        {
             self.outbox.post(size.region, Handoff::Note(Note::JournalSize(size)));
         }
     }

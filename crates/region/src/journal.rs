@@ -14,8 +14,11 @@ use meridian_world::{
 };
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::{pages::Page, sizes::{Size, Sizes}};
 use self::pages::Pages;
+pub(crate) use self::{
+    pages::Page,
+    sizes::{Size, Sizes},
+};
 use crate::{
     Effects, WriterId, append, commit::Commit, request::Attempt, snapshot::Tail, touched::Likeness,
 };

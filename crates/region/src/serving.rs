@@ -184,7 +184,9 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             Operation::StepRuling(step) => {
                 steps::heeding_first_parcel(self.commit, |commit| steps::take(commit, writer, step))
             }
-            Operation::ReadBans(_) if !E::HEARD || exchange.awaits_its_keepers() => Answer::Unavailable,
+            Operation::ReadBans(_) if !E::HEARD || exchange.awaits_its_keepers() => {
+                Answer::Unavailable
+            }
             Operation::ReadBans(cursor) => Answer::Bans(Box::new(rulebook.bans_after(*cursor))),
         }
     }

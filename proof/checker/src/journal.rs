@@ -54,22 +54,19 @@ impl JournalRecord {
                 _ => {}
             }
         }
-        if !self.was_recovered {
-            let has_gap = |entries: &Vec<JournalEntry>| entries.iter().any(|it| it.edit.is_none());
-            let gappy =
-                BTreeSet::from_iter(self.taken.iter().filter(|it| has_gap(it.1)).map(|it| *it.0));
-            for (id, edits) in self.edits_by_object() {
-                let is_whole =
-                    self.regions.get(&id).map_or(gappy.is_empty(), |it| it.is_disjoint(&gappy));
-                let mut outcome = self.check_each(&edits).and_then(|()| self.check_authors(&edits));
-                if is_whole {
-                    outcome = outcome
-                        .and_then(|()| self.check_whole(id, &edits))
-                        .and_then(|()| self.check_listed(id, &edits));
-                }
-                complaints
-                    .extend(outcome.err().map(|it| format!("in the journal, object {id} {it}")));
+        let has_gap = |entries: &Vec<JournalEntry>| entries.iter().any(|it| it.edit.is_none());
+        let gappy =
+            BTreeSet::from_iter(self.taken.iter().filter(|it| has_gap(it.1)).map(|it| *it.0));
+        for (id, edits) in self.edits_by_object() {
+            let is_whole =
+                self.regions.get(&id).map_or(gappy.is_empty(), |it| it.is_disjoint(&gappy));
+            let mut outcome = self.check_each(&edits).and_then(|()| self.check_authors(&edits));
+            if is_whole && !self.was_recovered {
+                outcome = outcome
+                    .and_then(|()| self.check_whole(id, &edits))
+                    .and_then(|()| self.check_listed(id, &edits));
             }
+            complaints.extend(outcome.err().map(|it| format!("in the journal, object {id} {it}")));
         }
         complaints
     }
@@ -81,7 +78,10 @@ impl JournalRecord {
     fn edits_by_object(&self) -> BTreeMap<ObjectId, Vec<&JournalEdit>> {
         let ids = self.committed.keys().map(|it| it.0).chain(self.stored.keys().copied());
         let mut all = BTreeMap::from_iter(ids.map(|id| (id, Vec::new())));
-        for edit in self.taken.values().flatten().flat_map(|it| &it.edit) {
+        // A recovery may have undone all that came before its gap.
+        let is_undone = |it: &JournalEntry| self.was_recovered && it.edit.is_none();
+        let standing = self.taken.values().filter_map(|it| it.rsplit(is_undone).next());
+        for edit in standing.flatten().flat_map(|it| &it.edit) {
             all.entry(edit.id).or_default().push(edit);
         }
         all.values_mut().for_each(|edits| edits.sort_by_key(|it| (it.version, it.revision)));

@@ -10,8 +10,14 @@ use crate::{Command, Entry, Gaps, Marks, Region, Unheard};
 /// The fields that only format 13 has, and those that are worked out from others.
 const DROPPED: [&str; 3] = ["cargo", "asked_at", "pauses"];
 /// Those that only the current format has, as a conversion leaves them.
-const ADDED: [&str; 6] =
-    [", stretch: Stretch(0)", ", awaits_former: false", ", sizers: {}", ", logged_in: None", ", journal_sizes: Sizes({})", ", stints: Stints { kept: [], began: Stamp(0) }"];
+const ADDED: [&str; 6] = [
+    ", stretch: Stretch(0)",
+    ", awaits_former: false",
+    ", sizers: {}",
+    ", logged_in: None",
+    ", journal_sizes: Sizes({})",
+    ", stints: Stints { kept: [], began: Stamp(0) }",
+];
 
 /// Each is a snapshot, an entry, and the snapshot after that.
 #[expect(clippy::disallowed_methods, reason = "the recorded files are another crate's")]

@@ -68,6 +68,7 @@ pub(super) fn trace(
         past: Vec::new(),
         fork,
         allowances: Vec::new(),
+        has_conditions: changes.iter().any(|it| it.asked().values.expects_a_property()),
         changes,
         open,
         reports,
@@ -200,6 +201,8 @@ struct Chain<'a> {
     /// The versions that get extra time because their writers are far away.
     allowances: Vec<(usize, Allowance)>,
     changes: &'a [Submission],
+    /// Whether any of those expects a property to have some value.
+    has_conditions: bool,
     open: Vec<(&'a Submission, [u64; 2])>,
     /// With the gaps in their versions closed.
     reports: Versions,
@@ -568,6 +571,9 @@ impl Chain<'_> {
             track.authors.extend(asked.filter_map(|it| Some((version, it.author?))));
         }
         track.saved.extend(guesses.iter().any(Guess::is_saved).then_some(version));
+        if self.has_conditions {
+            track.properties.insert(version, guesses.iter().map(Guess::properties_met).collect());
+        }
         if guesses.iter().any(|it| it.pin() != 0) {
             track.pins.insert(version, guesses.iter().map(Guess::pin).collect());
         }

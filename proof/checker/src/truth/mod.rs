@@ -180,7 +180,7 @@ impl Truth {
         let ruled = objects.par_iter().filter(|(_, all)| all.iter().any(sets_rules));
         self.ruled.extend(ruled.map(|(id, _)| *id).collect::<Vec<_>>());
         self.rulings.clone_from(&sessions.rulings);
-        self.rulings.may_be_lost = terms.forced.is_some();
+        self.rulings.forced.clone_from(&terms.forced);
     }
 
     fn has_rules(&self, id: ObjectId) -> bool {
@@ -222,7 +222,7 @@ impl Truth {
             groups::check_steps(self, track, &mut findings);
             groups::check_parking(self, track, &mut findings);
             let told = evidence.sessions.tellings.get(&id).map_or(&[][..], Vec::as_slice);
-            Values { changes: &changes, terms: evidence.terms }.check(track, told, &mut findings);
+            Values { changes: &changes, track, terms: evidence.terms }.check(told, &mut findings);
             answers::check(track, &changes, self, evidence, &mut findings);
             findings
         };

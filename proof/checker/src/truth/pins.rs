@@ -6,6 +6,7 @@ use super::{
     Track, Truth,
     ledger::{Submission, Verb},
     rights::PUBLIC,
+    rollbacks::may_have_lost_an_attempt,
 };
 use crate::{
     Terms,
@@ -18,8 +19,10 @@ pub(super) fn note_in_creations(changes: &mut [Submission], others: &Truth, term
         let avatar = change.player.as_ref().and_then(|it| others.track(it.avatar));
         let Some(avatar) = avatar.filter(|it| others.pinned.contains_key(&it.id)) else { continue };
         let end = if change.is_open() { NEVER } else { change.answered + 1 };
+        let is_blurred = avatar.is_rolled_back
+            && terms.forced.as_ref().is_some_and(|it| may_have_lost_an_attempt(change, it));
         let pins = match avatar.pins_during(&(change.scheduled..end), others) {
-            Some(pins) if terms.forced.is_none() => pins,
+            Some(pins) if !is_blurred => pins,
             _ => others.pinned[&avatar.id].iter().copied().chain([PUBLIC]).collect(),
         };
         change.pins = pins.iter().any(|&it| it != PUBLIC).then(|| Box::new(pins));

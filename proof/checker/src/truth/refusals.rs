@@ -203,7 +203,7 @@ impl Request<'_> {
             (Refusal::OverLimit, Some(player)) => player.cap_passed(id, change, caps).is_some(),
             _ => false,
         };
-        let values = Values { changes: self.changes, terms: self.terms };
+        let values = Values { changes: self.changes, track: self.track, terms: self.terms };
         if is_earned_alone
             || values.have_cause(change, refusal)
             || flaws(id, change, self.terms).any(|flaw| flaw == refusal)

@@ -119,6 +119,11 @@ pub(super) fn may_have_lost_an_attempt(change: &Submission, forced: &Span) -> bo
     change.scheduled <= forced.end && change.answered >= forced.start
 }
 
+/// Whether no `forced` recovery can have undone, by the time `until`, what was acknowledged after being `asked` for then.
+pub(super) fn outlasts(asked: Time, until: Time, forced: Option<&Span>) -> bool {
+    forced.is_none_or(|it| asked > it.end || until < it.start)
+}
+
 /// The first attempts at such `changes`, and at those that were refused before a recovery revived one of the `commits`.
 pub(super) fn lost_attempts(
     changes: &[Submission],

@@ -6,6 +6,7 @@ use super::{
     ledger::Writer,
     players::Player,
     rights::{Area, PUBLIC},
+    rollbacks::outlasts,
 };
 use crate::{
     Terms,
@@ -52,8 +53,8 @@ pub(super) enum Certainty {
 #[derive(Clone, Default)]
 pub(super) struct Rulings {
     all: Vec<Ruling>,
-    /// A forced recovery may have lost any of them.
-    pub may_be_lost: bool,
+    /// From the first forced recovery to the last, if there was any. Those may have lost earlier rulings.
+    pub forced: Option<Span>,
 }
 
 impl Rulings {
@@ -156,8 +157,10 @@ impl Rulings {
     ) -> bool {
         let (mut rivals, own) =
             (self.all.iter().filter(|it| it.subject == ruling.subject), &ruling.under_way);
-        let has_replaced_it =
-            |it: &Ruling| own.end < it.under_way.start && it.under_way.end < span.start;
+        let is_kept = |it: &Ruling| outlasts(it.under_way.start, span.end, self.forced.as_ref());
+        let has_replaced_it = |it: &Ruling| {
+            is_kept(it) && own.end < it.under_way.start && it.under_way.end < span.start
+        };
         let may_lift_it = |it: &Ruling| {
             (it.may_run_out || !it.binds(account))
                 && own.start <= it.under_way.end
@@ -165,11 +168,9 @@ impl Rulings {
         };
         ruling.binds(account)
             && match certainty {
-                Certainty::Perhaps => {
-                    own.start < span.end && (self.may_be_lost || !rivals.any(has_replaced_it))
-                }
+                Certainty::Perhaps => own.start < span.end && !rivals.any(has_replaced_it),
                 Certainty::Surely => {
-                    own.end < span.start && !self.may_be_lost && !rivals.any(may_lift_it)
+                    own.end < span.start && is_kept(ruling) && !rivals.any(may_lift_it)
                 }
             }
     }

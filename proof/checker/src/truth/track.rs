@@ -181,6 +181,8 @@ pub(crate) struct Track {
     pub revoked: BTreeMap<u64, Vec<BTreeSet<u32>>>,
     /// The same for its pin. The public layer stands for none.
     pub pins: BTreeMap<u64, BTreeSet<u32>>,
+    /// If any change has a condition on one: the properties that each version may have, or have saved for a login.
+    pub(super) properties: BTreeMap<u64, Vec<super::properties::Properties>>,
     /// The versions at which it may be a logged-out avatar of which something is saved.
     pub saved: BTreeSet<u64>,
     pub(super) adoptions: Adoptions,
@@ -249,6 +251,7 @@ impl Track {
             ties: Vec::new(),
             revoked: BTreeMap::new(),
             pins: BTreeMap::new(),
+            properties: BTreeMap::new(),
             saved: BTreeSet::new(),
             adoptions: Adoptions::default(),
             last_known: 0,

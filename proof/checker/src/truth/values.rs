@@ -5,7 +5,7 @@
 //! some change wrote, and no change may surely have come between the two. Of two changes that each expected one write's
 //! value and replaced it, only one may have been made. That is exact if no value is written twice.
 //!
-//! An avatar's other properties also change with its logins, so conditions on those are believed.
+//! An avatar's other properties also change with its logins and logouts, so conditions on those are held to its track.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -15,7 +15,7 @@ use super::{
     Player, Track,
     ledger::{Answer, Submission, Verb},
     properties::Properties,
-    rollbacks::may_have_lost_an_attempt,
+    rollbacks::{may_have_lost_an_attempt, outlasts},
 };
 use crate::{
     Promise, Terms,
@@ -62,6 +62,10 @@ impl AskedValues {
         Ok(true)
     }
 
+    pub fn expects_a_property(&self) -> bool {
+        self.expected.iter().any(|it| matches!(it.0, Register::Property(_)))
+    }
+
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
     }
@@ -91,16 +95,17 @@ struct Write<'a> {
 /// One id's registers.
 pub(super) struct Values<'a> {
     pub changes: &'a [Submission],
+    pub track: &'a Track,
     pub terms: &'a Terms<'a>,
 }
 
 impl Values<'_> {
     /// Checks each condition that held, and all that clients were `told`.
-    pub fn check(&self, track: &Track, told: &[Telling], findings: &mut Findings) {
-        let id = track.id;
+    pub fn check(&self, told: &[Telling], findings: &mut Findings) {
+        let id = self.track.id;
         for change in self.changes.iter().filter(|it| matches!(it.answer, Answer::Accepted(_))) {
             let span = self.span_of(change);
-            for &(register, value) in self.conditions(change) {
+            for &(register, value) in &change.asked().values.expected {
                 if !self.may_find(register, &span, Some(change), |it| it == value) {
                     findings.broke(Promise::WrongState, change.answered, || {
                         format!("object {id}: {change} was accepted, though {register:?} wasn't as it expected")
@@ -112,10 +117,11 @@ impl Values<'_> {
                 }
             }
         }
-        told.iter().for_each(|it| self.check_telling(track, it, findings));
+        told.iter().for_each(|it| self.check_telling(it, findings));
     }
 
-    fn check_telling(&self, track: &Track, told: &Telling, findings: &mut Findings) {
+    fn check_telling(&self, told: &Telling, findings: &mut Findings) {
+        let track = self.track;
         let (id, Telling { player, under_way, version, private }) = (track.id, told);
         if let Some(player) = player.as_ref().filter(|it| it.avatar != id) {
             let states = track.possible(*version);
@@ -154,8 +160,7 @@ impl Values<'_> {
                 let may_differ = |&(register, value): &(Register, Value)| {
                     self.may_find(register, &span, None, |it| it != value)
                 };
-                self.conditions(change).count() < asked.expected.len()
-                    || self.conditions(change).any(may_differ)
+                asked.expected.iter().any(may_differ)
             }
             Refusal::PropertiesTooLong => {
                 let longest =
@@ -187,13 +192,36 @@ impl Values<'_> {
         self.changes.iter().any(|it| is_so(it) && self.may_be_made(it))
     }
 
-    /// Those of a change's that can be judged.
-    fn conditions<'a>(
+    /// The property's number, if only the track knows the register's values.
+    fn tracked(&self, register: Register) -> Option<u32> {
+        let Register::Property(number) = register else { return None };
+        self.is_for_an_avatar().then_some(number)
+    }
+
+    /// Whether an avatar's property may have had a wanted value in `span`, just before any version that `finder` made.
+    fn may_have_had(
         &self,
-        change: &'a Submission,
-    ) -> impl Iterator<Item = &'a (Register, Value)> {
-        let expected = change.asked().values.expected.iter();
-        expected.filter(|it| !matches!(it.0, Register::Property(_)) || !self.is_for_an_avatar())
+        number: u32,
+        span: &Span,
+        finder: Option<&Submission>,
+        is_wanted: impl Fn(Value) -> bool,
+    ) -> bool {
+        let made = finder.and_then(Submission::version);
+        let mut versions =
+            made.map_or(self.track.versions_in(span, 0), |it| it.saturating_sub(1)..it);
+        let has_it = |it: &Properties| is_wanted(value_in(it, number).unwrap_or(NOTHING));
+        versions.end > self.track.untraced_from
+            || versions.any(|version| match self.track.properties.get(&version) {
+                Some(ways) => ways.iter().any(has_it),
+                None => version > 0 || is_wanted(NOTHING),
+            })
+    }
+
+    /// Whether no recovery has touched the id. One that had no version yet may have been lost without a trace.
+    fn is_spared(&self) -> bool {
+        let began = self.terms.forced.as_ref().map_or(NEVER, |it| it.start);
+        !self.track.is_rolled_back
+            && self.changes.iter().any(|it| it.version().is_some() && it.answered < began)
     }
 
     fn span_of(&self, change: &Submission) -> Span {
@@ -202,7 +230,9 @@ impl Values<'_> {
         change.scheduled - error..if is_open { NEVER } else { change.answered + 1 + error }
     }
 
-    fn writes(&self, register: Register) -> Vec<Write<'_>> {
+    /// A write is sure if nothing can have undone it `until` then.
+    fn writes(&self, register: Register, until: Time) -> Vec<Write<'_>> {
+        let forced = self.terms.forced.as_ref().filter(|_| !self.is_spared());
         let first = Write {
             change: None,
             value: NOTHING,
@@ -216,8 +246,7 @@ impl Values<'_> {
                 change: Some(change),
                 value: written_by(change, register)?,
                 span: self.span_of(change),
-                // A forced recovery may undo any change.
-                is_sure: !change.answer.is_open() && self.terms.forced.is_none(),
+                is_sure: !change.answer.is_open() && outlasts(change.scheduled, until, forced),
                 replaces: expected.iter().find(|it| it.0 == register).map(|it| it.1),
             })
         };
@@ -235,7 +264,10 @@ impl Values<'_> {
         finder: Option<&Submission>,
         is_wanted: impl Fn(Value) -> bool,
     ) -> bool {
-        let mut writes = self.writes(register);
+        if let Some(number) = self.tracked(register) {
+            return self.may_have_had(number, span, finder, is_wanted);
+        }
+        let mut writes = self.writes(register, span.end);
         writes.retain(|it| {
             !it.change
                 .zip(finder)
@@ -260,7 +292,9 @@ impl Values<'_> {
 
     /// An earlier accepted change that replaced the very write that `change` did.
     fn rival(&self, change: &Submission, register: Register) -> Option<&Submission> {
-        let writes = self.writes(register);
+        // Logins write such a register too, and versions put its changes in order anyway.
+        self.tracked(register).is_none().then_some(())?;
+        let writes = self.writes(register, NEVER);
         let own = writes
             .iter()
             .position(|it| it.is_sure && it.change.is_some_and(|it| std::ptr::eq(it, change)))?;

@@ -72,6 +72,7 @@ struct Client<'a> {
     cues_taken: usize,
     session: Option<Session>,
     sights: Option<SightLog>,
+    first_frame_at: Option<Moment>,
     frame_bytes: usize,
     frames: usize,
     pipes: BTreeMap<ConnectionId, usize>,
@@ -426,7 +427,7 @@ impl Simulation<'_> {
 
     pub(super) fn reach_client(&mut self, index: usize, id: ConnectionId, segment: Segment) {
         let (now, told) = (self.agenda.now, &mut self.clients.told);
-        let Client { session: Some(session), sights, frame_bytes, frames, .. } =
+        let Client { session: Some(session), sights, first_frame_at, frame_bytes, frames, .. } =
             &mut self.clients.all[index]
         else {
             return;
@@ -451,6 +452,7 @@ impl Simulation<'_> {
                         }
                     })?;
                     sights.frame(now, version);
+                    first_frame_at.get_or_insert(now);
                     *frame_bytes += frame.len();
                     *frames += 1;
                     Ok(())
@@ -662,6 +664,8 @@ impl Simulation<'_> {
         let (now, Clients { all, log, .. }) = (self.agenda.now, &mut self.clients);
         let client = &mut all[index];
         let is_replaced = client.role.and_then(|role| role.replaced).is_some_and(|at| at <= now);
+        let mut processes = self.servers.iter().filter_map(|it| it.process.as_ref());
+        let has_a_newer_server = processes.any(|it| client.first_frame_at < Some(it.started_at));
         match why {
             Error::Stopped => {}
             Error::Closed { reason: CloseReason::Banned, .. } => log.banned(index as u64, now),
@@ -677,6 +681,11 @@ impl Simulation<'_> {
                         .extend(is_lost.then(|| format!("client {index} lost its avatar")));
                 }
             }
+            // That is then true, and a server that has started since can't tell it from a restore.
+            Error::Closed { reason: CloseReason::BadTicket, .. }
+                if why.to_string().contains("put back")
+                    && has_a_newer_server
+                    && self.commits.have_lost_any() => {}
             _ => self.complaints.push(format!("client {index} was ended: {why}")),
         }
         log.quit(index as u64, now);

@@ -7,12 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_checker::StateLog;
 use meridian_region::{
-    Admission, Affected, Answer, Effects, Emitted, Emitter, Entry, PledgeEvent, Region, Stretch,
-    Transition, Unheard,
+    Admission, Affected, Answer, Effects, Emitted, Emitter, Entry, PledgeEvent, Region, Stint,
+    Stretch, Transition, Unheard,
 };
 use meridian_replication::{Event, Risk};
 use meridian_world::{
-    HashMap, Hashing, Land, Moment, Object, ObjectId, Pledge, RegionId, ServerId, Version,
+    HashMap, Hashing, Land, Moment, Object, ObjectId, Pledge, RegionId, ServerId, Stamp, Version,
 };
 
 use super::{censuses::Censuses, excursions::Excursions, pledges::Pledges, visits::Visits};
@@ -26,6 +26,8 @@ pub(super) struct Commits {
     pub stock: Stock,
     /// A recovery has been forced.
     is_recovering: bool,
+    /// The stamp of the last entry that each owner of each region has committed.
+    stint_ends: BTreeMap<(RegionId, u32), Stamp>,
     /// The regions that are committing what their chosen copies had, in a recovery that can lose
     /// entries. Each has the time of its order.
     reviving: BTreeMap<RegionId, Moment>,
@@ -57,6 +59,7 @@ impl Commits {
         Self {
             shadows: BTreeMap::new(),
             is_recovering: false,
+            stint_ends: BTreeMap::new(),
             reviving: BTreeMap::new(),
             stock: Stock {
                 log,
@@ -81,11 +84,17 @@ impl Commits {
         }
     }
 
-    /// The regions that a follower would have in another state than an owner, after the same entries.
-    pub fn has_recovered(&self) -> bool {
-        self.is_recovering
+    /// Whether a forced recovery has left some region without an entry that it had committed.
+    pub fn have_lost_any(&self) -> bool {
+        let is_lost = |(&(region, stint), &end): (&(RegionId, u32), &Stamp)| {
+            let copies = self.shadows.values().map(|[it, _]| it).filter(|it| it.id() == region);
+            let newest = copies.max_by_key(|it| (it.lineage(), it.stamp()));
+            newest.is_some_and(|it| it.lineage() > 0 && it.stints().at(end) != Some(Stint(stint)))
+        };
+        self.stint_ends.iter().any(is_lost)
     }
 
+    /// The regions that a follower would have in another state than an owner, after the same entries.
     pub fn divergent_regions(&self) -> BTreeSet<RegionId> {
         let divergent = self.shadows.iter().filter(|(_, [owner, follower])| owner != follower);
         divergent.map(|(&(_, region), _)| region).collect()
@@ -126,6 +135,10 @@ impl Commits {
                     has_ended_census: false,
                 };
                 owner.apply(&entry, &mut listener);
+                if let Some(Stint(stint)) = owner.stints().current() {
+                    let end = self.stint_ends.entry((region, stint)).or_default();
+                    *end = owner.stamp().max(*end);
+                }
                 if !is_repeat {
                     owner.check_invariants();
                 }

@@ -2,29 +2,38 @@
 
 use std::collections::BTreeMap;
 
-use meridian_world::{Filter, Object, ObjectId, Refusal, Version};
+use meridian_world::{Filter, Moment, Object, ObjectId, Refusal, Version};
 
 use super::{Simulation, commits::Stock};
 
 /// A find that has no answer yet.
 pub(super) struct Asked {
     filter: Filter,
-    /// Each id's newest version at the time.
+    at: Moment,
+    /// Each id's newest version at the time, unless a recovery may have taken that back.
     versions: BTreeMap<ObjectId, Version>,
 }
 
 impl Simulation<'_> {
     pub(super) fn find(&mut self, client: usize, filter: Filter) {
         if let Some(request) = self.clients.find(client, &filter) {
-            let versions = self.commits.stock.newest_versions().collect();
-            self.clients.finds.insert((client, request), Asked { filter, versions });
+            let at = self.agenda.now;
+            let mut versions = BTreeMap::from_iter(self.commits.stock.newest_versions());
+            if let Some(forced) = &self.operator.forced {
+                // Those that have leapt as far as any have been made or restored since.
+                let leap = versions.values().map(|it| it.0 >> 32).max().filter(|&it| it > 0);
+                let is_over = self.commits.stock.censuses.have_settled_in(*forced.end()..at);
+                versions.retain(|_, it| is_over && Some(it.0 >> 32) == leap);
+            }
+            self.clients.finds.insert((client, request), Asked { filter, at, versions });
         }
     }
 
-    /// A forced recovery may take back what was committed.
     pub(super) fn judge_find(&mut self, asked: &Asked, result: Result<&[Object], Refusal>) {
+        let is_overtaken = self.operator.forced.as_ref().is_some_and(|it| *it.end() >= asked.at);
         match result {
-            Ok(_) if self.commits.has_recovered() => {}
+            // A forced recovery may take back what was committed.
+            Ok(_) if is_overtaken => {}
             Ok(found) => {
                 self.count("finds: objects found", found.len() as u64);
                 self.complaints.extend(asked.objection(found, &self.commits.stock));

@@ -121,6 +121,14 @@ impl Inheritance {
 }
 
 impl Guess {
+    /// The properties that a condition meets. Those of an avatar that is logged out are the saved ones.
+    pub(in crate::truth) fn properties_met(&self) -> Properties {
+        match &self.saved {
+            _ if self.body.is_some() => self.properties.clone(),
+            saved => saved.as_ref().map(|it| it.values().properties).unwrap_or_default(),
+        }
+    }
+
     /// What the next login would inherit.
     pub(super) fn inheritance(&self) -> Option<Box<Inheritance>> {
         let Some((pose, data_crc)) = self.body else { return self.saved.clone() };
