@@ -1467,3 +1467,13 @@ A model tester read these, and had written neither.
 | The checker, `IN_DEAL` | It has a cause only for a service's change that the simulator marks as having met a pledge. It had none. |
 | The journal's check | Stricter: authors, logins, parts of deals, and a gap excuses only its own region's objects. A run in which a region never confirms its journal fails. One thing is new and allowed: an `updated` entry that alters nothing, for an avatar's version that is a login or was never answered. A gap in a small journal is still believed, whether or not that was full. |
 | The simulator's account of excursions | It goes by the time that each was allowed, as the regions do. |
+
+## Parcels on one layer, pins, locks and sales
+
+| change | why it is as strict |
+| --- | --- |
+| The checker passes the layer to each question about a parcel, and demands that a thing goes back to its layer | It was blind to one-layer parcels there. Another layer's parcel is no longer a cause for a put-back. It now allows that change of layer, and the riders and parts that it sheds ([S303](bugs/s303-a-parcel-on-one-layer-keeps-nobody-out.md)) |
+| Two excuses for refusals are gone: a pin that ended, and any parcel on the new layer. Nothing that an avatar carries excuses a refused login that names no parent | Stricter. In exchange a login may leave behind what can't follow ([W305](bugs/w305-legal-requests-are-refused-around-pins-and-locks.md)) |
+| A sale ends a term, any lock forbids deletion, and a release leaves a locked thing on. A sale that takes a thing out of a hand may deliver it | The rules were changed on purpose ([S304](bugs/s304-a-seller-keeps-control-and-locks-are-passed.md)), and each is held both ways |
+| Two tests of `region` expected `FORBIDDEN` for a login as a camera with a gem in hand | They now demand that the gem stays behind, in public |
+| W235's expected failure asserted that control outlasts a login alone | It was replaced by two tests, of which one has the holder use the term. [No design gives the first](bugs/w235-a-logout-ends-control-late.md) |

@@ -4,7 +4,7 @@
 //! value must leap past those, together with the version. Each type is taken apart here with every field named, so that
 //! whoever adds one must say whether it counts.
 
-use meridian_world::{Extras, ObjectRules, Private, Version};
+use meridian_world::{Edit, Extras, ObjectRules, Private, Version};
 
 use crate::record::{Body, Links, Record};
 
@@ -29,6 +29,7 @@ impl Leap {
     pub fn distrust(self, record: &mut Record, is_lossy: bool) {
         if is_lossy {
             record.raise_term(|term| self.version(term));
+            record.links.iter_mut().for_each(|links| links.last_use = None);
             record.receipts.raise(|version| self.version(version));
         } else {
             let term = record.control().term;
@@ -70,6 +71,9 @@ impl Leap {
             }
         }
         links.iter_mut().for_each(|links| self.restore_links(links));
+        if let Some(moved) = record.rules().unacknowledged_move {
+            record.links_mut().leapt_move = Some(Box::new(moved));
+        }
     }
 
     fn restore_extras(self, extras: &mut Extras) {
@@ -97,6 +101,10 @@ impl Leap {
 
     fn restore_links(self, links: &mut Links) {
         let Links {
+            // It has ended in `distrust`, if its term has leapt.
+            last_use: _,
+            // It is set afresh.
+            leapt_move: _,
             // It counts only on top of the version.
             handoffs: _,
             // A ticket must stay equal to its other half, which may be in a record that doesn't leap.
@@ -118,4 +126,14 @@ impl Leap {
             cargo: _,
         } = links;
     }
+}
+
+/// Whether `edit` acknowledges the service's move that an avatar awaits that for. The client may have sent it before
+/// the move leapt, and its next moves behind it.
+pub(crate) fn acknowledges(edit: &Edit, avatar: &Record) -> bool {
+    let named = edit.extras_patch().and_then(|it| it.acknowledged_move);
+    named.zip(avatar.rules().unacknowledged_move).is_some_and(|(named, moved)| {
+        let leapt = avatar.links.as_ref().and_then(|it| it.leapt_move.as_deref());
+        named == moved || leapt == Some(&moved) && named.0 as u32 == moved.0 as u32
+    })
 }

@@ -329,6 +329,22 @@ fn a_move_that_awaits_its_acknowledgement_leaps_with_the_login_that_brought_it()
 }
 
 #[test]
+fn an_acknowledgement_from_before_a_recovery_counts_for_its_own_move_and_for_no_later_one() {
+    let town = &mut without_ada();
+    town.by(ADA, ADA, login_with(Extras { acknowledges_moves: true, ..Extras::NONE })).unwrap();
+    town.service(ADA, go(900));
+    let moved = town.read(ADA).version;
+    recover_all(town);
+    let acknowledge = |version| extras(|it| it.acknowledged_move = Some(version));
+    town.by(ADA, ADA, acknowledge(moved)).and(town.by(ADA, ADA, go(901))).unwrap();
+
+    town.service(ADA, go(100));
+    let lost_move = meridian_world::Version(town.read(ADA).version.0 - (1 << 32));
+    town.by(ADA, ADA, acknowledge(lost_move)).unwrap();
+    assert_eq!(town.by(ADA, ADA, go(902)), Err(Refusal::Moved));
+}
+
+#[test]
 fn a_restored_avatars_private_properties_are_newer_than_any_that_were_lost_even_if_it_has_none() {
     let town = &mut Town::new();
     town.service(BOB, Edit::Update(Patch::of_private([(0, b"100")])));

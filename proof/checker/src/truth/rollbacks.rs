@@ -199,7 +199,18 @@ pub(super) fn rename_versions(changes: &mut [Submission], commits: &Versions) {
         }
         _ => term,
     };
-    changes.iter_mut().flat_map(|it| &mut it.rights).for_each(|it| it.renumber_term(rename));
+    // A service's move is the same one, whatever it is called since a restoration.
+    let first_name = |moved: u64| {
+        let is_it = |(&version, it): &(&u64, &Reported)| {
+            version as u32 == moved as u32 && it.origin == Origin::Usual
+        };
+        let has_leapt = rename(moved) != moved;
+        commits.range(..moved).rfind(is_it).filter(|_| has_leapt).map_or(moved, |it| *it.0)
+    };
+    for rights in changes.iter_mut().flat_map(|it| &mut it.rights) {
+        rights.rules.acknowledged_move = rights.rules.acknowledged_move.map(first_name);
+        rights.renumber_term(rename);
+    }
     let expectations = changes.iter_mut().flat_map(|it| &mut it.expected);
     expectations.filter(|it| is_lost(commits, **it)).for_each(|it| *it = u64::MAX);
 }

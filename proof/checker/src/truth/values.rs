@@ -246,7 +246,8 @@ impl Values<'_> {
                 change: Some(change),
                 value: written_by(change, register)?,
                 span: self.span_of(change),
-                is_sure: !change.answer.is_open() && outlasts(change.scheduled, until, forced),
+                is_sure: matches!(change.answer, Answer::Accepted(_))
+                    && outlasts(change.scheduled, until, forced),
                 replaces: expected.iter().find(|it| it.0 == register).map(|it| it.1),
             })
         };

@@ -84,6 +84,11 @@ impl Commits {
         }
     }
 
+    /// That of each copy of each region.
+    pub fn lineages(&self) -> impl Iterator<Item = (RegionId, u64)> {
+        self.shadows.values().map(|[it, _]| (it.id(), it.lineage()))
+    }
+
     /// Whether a forced recovery has left some region without an entry that it had committed.
     pub fn have_lost_any(&self) -> bool {
         let is_lost = |(&(region, stint), &end): (&(RegionId, u32), &Stamp)| {

@@ -20,8 +20,8 @@ impl Simulation<'_> {
             let at = self.agenda.now;
             let mut versions = BTreeMap::from_iter(self.commits.stock.newest_versions());
             if let Some(forced) = &self.operator.forced {
-                // Those that have leapt as far as any have been made or restored since.
-                let leap = versions.values().map(|it| it.0 >> 32).max().filter(|&it| it > 0);
+                // Those that have leapt with the last one have been made or restored since.
+                let leap = self.commits.lineages().map(|(_, it)| it >> 32).max();
                 let is_over = self.commits.stock.censuses.have_settled_in(*forced.end()..at);
                 versions.retain(|_, it| is_over && Some(it.0 >> 32) == leap);
             }

@@ -6,8 +6,8 @@ use meridian_checker::JournalRecord;
 use meridian_protocol::wire;
 use meridian_region::PledgeEvent;
 use meridian_world::{
-    Change, Edit, Editor, JournalCursor, JournalEntry, JournalRequest, Moment, Object, ObjectId,
-    Outcome, Refusal, RegionId, SavedRule, Version,
+    Ban, Change, Edit, Editor, JournalCursor, JournalEntry, JournalRequest, LOSSES_IN_LINEAGE,
+    Moment, Object, ObjectId, Outcome, Refusal, RegionId, SavedRule, Version,
 };
 
 use super::Simulation;
@@ -155,9 +155,11 @@ impl Simulation<'_> {
         record.was_recovered = self.operator.forced.is_some();
         if self.operator.forced.as_ref().is_some_and(|it| *it.start() <= all_kept_at) {
             return;
-        } else if !lost.is_empty() {
+        } else if !lost.is_empty() && !self.may_have_lost_all_sizes() {
             self.complaints.push(format!("the regions {lost:?} have turned their journals off"));
         }
+        // Such a refusal tells its reader as much as a gap does.
+        record.taken.retain(|region, _| !lost.contains(region));
         let as_read = |it: &Object| wire::Object::from(it).into();
         record.committed =
             self.commits.stock.states().map(|(&key, it)| (key, it.as_ref().map(as_read))).collect();
@@ -188,6 +190,15 @@ impl Simulation<'_> {
                 record.authors.insert((part.id, version), Editor::Deal(deal.clone()));
             }
         }
+    }
+
+    /// Whether each region that keeps the sizes of journals has been through a recovery that can lose entries.
+    fn may_have_lost_all_sizes(&self) -> bool {
+        Ban::keepers(&self.scenario.world.land).into_iter().all(|keeper| {
+            self.commits
+                .lineages()
+                .any(|(it, lineage)| it == keeper && lineage & LOSSES_IN_LINEAGE != 0)
+        })
     }
 
     fn read_to_the_end(&mut self) {
