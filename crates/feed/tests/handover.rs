@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use meridian_feed::{Config, Interest, Mirror, Observation, Publisher, Scene, Source, ToPublisher};
+use meridian_feed::{
+    Config, Fate, Interest, Milestone, Mirror, Observation, Publisher, Scene, Source, ToPublisher,
+};
 use meridian_region::{
-    Batch, Command, Entry, Operation, Region, Request, Submission, Unheard, WriterId,
+    Batch, Command, Entry, Operation, Region, Request, Stint, Submission, Unheard, WriterId,
 };
 use meridian_world::*;
 
@@ -242,4 +244,34 @@ fn a_region_that_was_recovered_by_force_with_an_older_stamp_is_asked_to_catch_up
     stage.mirror.set_publishers(stage.now, &[NEW]);
     stage.take_over(7, &[], &[], 5);
     assert_eq!(stage.mirror.owner(REGION), Some(NEW));
+}
+
+fn take_over(stamp: u64, lot: u32) -> Bytes {
+    Entry::encode(Stamp(stamp), &Command::TakeOver { lot }.encode()).into()
+}
+
+#[test]
+fn a_mirror_that_carries_on_learns_of_every_stint_in_between_and_of_where_each_ended() {
+    let mut stage = Stage::after(&[]);
+    let early = [take_over(10, 8), entry(20)];
+    early.iter().for_each(|it| stage.servers[0].commit(it));
+    stage.talk(&[OLD]);
+    let new = &mut stage.servers[1];
+    early.iter().for_each(|it| new.region.apply(it, &mut Unheard));
+    new.publisher.open(&mut new.region, 0, &[take_over(30, 16), entry(40)], &take_over(50, 24));
+    new.commit(&take_over(50, 24));
+    new.is_owner = true;
+    stage.talk(&[NEW]);
+    assert_eq!(stage.snapshots(), 0);
+
+    let milestone =
+        |stint, stamp| Milestone { region: REGION, stint: Stint(stint), stamp: Stamp(stamp) };
+    assert_eq!(stage.mirror.find_fate_of(milestone(16, 40)), Fate::Stands);
+    // These are from a history that went on differently. The region is asked to pass their stamps.
+    for undone in [milestone(32, 70), milestone(16, 60)] {
+        stage.mirror.find_fate_of(undone);
+        stage.talk(&[NEW]);
+        assert_eq!(stage.mirror.find_fate_of(undone), Fate::Undone);
+    }
+    assert_eq!(stage.mirror.newest_entries(), [Some(milestone(24, 70)), None]);
 }

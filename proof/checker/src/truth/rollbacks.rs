@@ -201,7 +201,7 @@ pub(super) fn rename_versions(changes: &mut [Submission], commits: &Versions) {
     };
     // A service's move is the same one, whatever it is called since a restoration.
     let first_name = |moved: u64| {
-        let is_it = |(&version, it): &(&u64, &Reported)| {
+        let is_it = |&(&version, it): &(&u64, &Reported)| {
             version as u32 == moved as u32 && it.origin == Origin::Usual
         };
         let has_leapt = rename(moved) != moved;

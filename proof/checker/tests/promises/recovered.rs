@@ -29,7 +29,7 @@ fn street() -> Story {
 }
 
 #[track_caller]
-fn check(story: &Story, broken: &[Promise]) {
+pub fn check(story: &Story, broken: &[Promise]) {
     check_forced(story, 4000, broken);
 }
 

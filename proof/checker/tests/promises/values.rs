@@ -148,3 +148,41 @@ fn a_player_gets_round_no_lock_and_is_refused_for_none_that_is_not_there() {
         }
     }
 }
+
+#[test]
+fn a_recovery_excuses_the_loss_of_no_value_that_was_acknowledged_after_it_or_that_it_never_touched()
+{
+    for (paid_ms, is_restored, broken) in
+        [(3500, true, &[][..]), (5000, true, &[WrongState]), (3500, false, &[WrongState])]
+    {
+        let mut story = with_a_chest();
+        story.pay((paid_ms, 101), "7", None, Some(Ok(())));
+        story.tellings.push((100, 6000, CHEST, purse("10")));
+        let mut story = story.serve();
+        let chest = story.stored.iter_mut().find(|it| it.1.id.0 == CHEST && is_restored);
+        chest.into_iter().for_each(|(_, it)| it.version.0 += 1 << 32);
+        crate::recovered::check(&story, broken);
+    }
+}
+
+#[test]
+fn a_condition_on_an_avatars_property_is_judged_like_any_other() {
+    for (expected, answer, broken) in [
+        ("10", Ok(Version(3)), &[][..]),
+        ("11", Ok(Version(3)), &[WrongState]),
+        ("11", Err(Refusal::WrongValue), &[]),
+        ("10", Err(Refusal::WrongValue), &[Refused]),
+    ] {
+        let mut story = with_a_pack();
+        let set =
+            |gold| Edit::Update(ExtrasPatch { properties: purse(gold), ..<_>::default() }.into());
+        story.write(3000, ADA, set("10")).session = 100;
+        let entry = match answer {
+            Ok(_) => story.write(4000, ADA, set("7")),
+            Err(_) => story.submit(4000, ADA, set("7"), Some(answer)),
+        };
+        entry.session = 101;
+        entry.expected = Some(Expected { properties: purse(expected), ..Expected::default() });
+        story.judge(broken);
+    }
+}

@@ -138,6 +138,7 @@ impl Commits {
                     revived_at,
                     is_repeat,
                     has_ended_census: false,
+                    used_again: BTreeSet::new(),
                 };
                 owner.apply(&entry, &mut listener);
                 if let Some(Stint(stint)) = owner.stints().current() {
@@ -147,8 +148,8 @@ impl Commits {
                 if !is_repeat {
                     owner.check_invariants();
                 }
-                if listener.has_ended_census {
-                    stock.note_census(now, owner);
+                if let Listener { has_ended_census: true, used_again, .. } = listener {
+                    stock.note_census(now, owner, &used_again);
                 }
                 stock.censuses.note_entry(now, owner);
                 stock.excursions.end_entry(now, owner);
@@ -185,7 +186,7 @@ impl Stock {
     }
 
     /// Records the ids that are lost, as a census ends in their `home`.
-    fn note_census(&mut self, now: Moment, home: &Region) {
+    fn note_census(&mut self, now: Moment, home: &Region, used_again: &BTreeSet<ObjectId>) {
         if !self.censuses.note_end(now, home) {
             return;
         }
@@ -195,8 +196,11 @@ impl Stock {
         let is_known = |it: &Transition| self.versions.contains_key(&(it.id, it.version));
         let owned = home.owned().filter(is_known).map(|it| it.id);
         let kept = BTreeSet::from_iter(owned.chain(home.affected().restored.iter().copied()));
-        for id in BTreeSet::from_iter(self.newest.keys().copied()).difference(&kept) {
-            if self.censuses.land.home_of(*id) == home.id() && home.trail(*id).is_none() {
+        let is_lost = |id: &ObjectId| {
+            used_again.contains(id) || !kept.contains(id) && home.trail(*id).is_none()
+        };
+        for id in &BTreeSet::from_iter(self.newest.keys().copied()) {
+            if self.censuses.land.home_of(*id) == home.id() && is_lost(id) {
                 self.log.lost(since, *id);
             }
         }
@@ -240,6 +244,8 @@ struct Listener<'a> {
     /// A replica that lags may repeat an object's newest version from before the object left with it.
     is_repeat: bool,
     has_ended_census: bool,
+    /// The ids that its census has found lost, and that the same entry has created again.
+    used_again: BTreeSet<ObjectId>,
 }
 
 impl Effects for Listener<'_> {
@@ -254,6 +260,9 @@ impl Effects for Listener<'_> {
         if version == Version(0) {
             return;
         }
+        let has_leapt = stock.newest.get(&id).is_some_and(|it| it.0.0 >> 32 < version.0 >> 32);
+        let is_creation = after.is_some() && step.created == version;
+        self.used_again.extend((self.has_ended_census && has_leapt && is_creation).then_some(id));
         // A replica that lags only repeats what is known.
         let is_behind = stock.newest.get(&id).is_some_and(|newest| version < newest.0);
         let is_new = !stock.versions.contains_key(&(id, version));

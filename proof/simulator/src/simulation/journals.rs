@@ -53,7 +53,7 @@ impl Authors {
             .filter(|it| it.role == meridian_access::Role::Player);
         let account = |name: &String| (!name.is_empty()).then(|| name[..].into());
         let editor = grant.map_or(Editor::Service, |it| Editor::Player(account(&it.subject)));
-        if change.edit.takes_a_version() {
+        if change.edit.takes_a_version() && !change.is_an_empty_list() {
             self.unanswered.insert(key, (editor, matches!(change.edit, Edit::Login(..))));
         }
     }
