@@ -56,6 +56,8 @@ pub(crate) fn exchange(old: old::exchange::Exchange) -> Exchange {
         whereabouts,
         census,
         self::doubtful(doubtful),
+        // Each region announces its own in its first entry of this format.
+        crate::journal::Sizes::default(),
     ))
 }
 
@@ -261,6 +263,7 @@ fn links(old: old::record::Links) -> Links {
         fell_from,
         sold_at: unchanged(&sold_at),
         last_use: None,
+        leapt_move: None,
         cargo: Cargo::Unknown,
     }
 }

@@ -8,15 +8,18 @@ use meridian_world::{Land, RegionId, Stamp};
 use crate::{Command, Entry, Gaps, Marks, Region, Unheard};
 
 /// The fields that only format 13 has, and those that are worked out from others.
-const DROPPED: [&str; 2] = ["cargo", "asked_at"];
+const DROPPED: [&str; 3] = ["cargo", "asked_at", "pauses"];
 /// Those that only the current format has, as a conversion leaves them.
-const ADDED: [&str; 6] = [
+const ADDED: [&str; 9] = [
     ", stretch: Stretch(0)",
     ", awaits_former: false",
     ", sizers: {}",
     ", logged_in: None",
     ", last_loss: (0, Stamp(0))",
+    ", journal_sizes: Sizes({})",
+    ", stints: Stints { kept: [], began: Stamp(0) }",
     ", last_use: None",
+    ", leapt_move: None",
 ];
 
 /// Each is a snapshot, an entry, and the snapshot after that.
@@ -114,7 +117,7 @@ fn a_conversion_keeps_every_field_of_every_recorded_state() {
 
 #[test]
 fn replicas_agree_after_the_upgrade_wherever_each_took_its_last_snapshot() {
-    let first = Entry::encode(Stamp(0), &Command::TakeOver.encode());
+    let first = Entry::encode(Stamp(0), &Command::TakeOver { lot: 0 }.encode());
     for [before, entry, after] in
         ["format2", "format7", "format12-simulated", "format13"].into_iter().flat_map(recorded)
     {
