@@ -79,7 +79,7 @@ impl HostFindings {
             work: host.work_by_region().collect(),
             counters: host.counters(),
             replication: host.replicas().counters(),
-            handoffs_in_flight: host.owned_regions().map(|region| region.departed().count()).sum(),
+            handoffs_in_flight: host.owned_regions().map(|region| region.departed_count()).sum(),
             conditions: conditions(host),
             kept: recovery::kept_copies(host),
             affected: recovery::affected(host, servers),

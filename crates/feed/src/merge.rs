@@ -612,13 +612,9 @@ impl<K: Copy> Merge<K> {
     }
 
     /// What regions must say before withheld objects and slow handoffs are settled.
-    pub fn questions(&self, now: Moment) -> impl Iterator<Item = (RegionId, Ask)> {
+    pub fn questions(&mut self, now: Moment) -> impl Iterator<Item = (RegionId, Ask)> {
         let floors = self.withheld.floors().map(|(it, past)| (it, Ask { past, ..Ask::default() }));
-        let slow = self.handoffs.lanes().filter(move |&(.., since)| now - since > HANDOFF_PATIENCE);
-        floors.chain(
-            slow.map(|(source, target, _)| {
-                (target, Ask { sources: vec![source], ..Ask::default() })
-            }),
-        )
+        let slow = self.handoffs.next_overdue(|since| now - since > HANDOFF_PATIENCE).into_iter();
+        floors.chain(slow.map(|(target, sources)| (target, Ask { sources, ..Ask::default() })))
     }
 }

@@ -7,6 +7,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod backlog;
 mod ban_wait;
 mod connection_id;
 mod flights;

@@ -29,6 +29,9 @@ const ROUND_TRIPS_PER_VISIT: u32 = 6;
 const SHORTEST_SUMMONS: Duration = Duration::from_millis(100);
 /// The group may be somebody else's, and a player might summon it with no wish to come.
 const LONGEST_SUMMONS_BY_A_PLAYER: Duration = Duration::from_millis(120);
+/// A read follows so many pointers without a rest.
+const QUICK_MISSES: u8 = 8;
+const LONGEST_REST: Duration = Duration::from_secs(2);
 
 /// What a track is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -164,6 +167,14 @@ impl Pending {
             };
             self.summons_steps = wait.div_duration_f32(timing::STEP) as u8;
         }
+    }
+
+    /// A region lacked its object. Returns how long a read is to rest before it asks the next, if it has asked so many
+    /// that they must be sending it round in a circle, as they do until a census has ended.
+    pub(crate) fn note_miss(&mut self) -> Option<Duration> {
+        self.misses = self.misses.saturating_add(self.is_read().into());
+        let doublings = self.misses.checked_sub(QUICK_MISSES).filter(|_| self.is_read())?;
+        Some(LONGEST_REST.min(timing::TICK * (1 << doublings.min(8))))
     }
 
     /// The lowest number that it stands for.

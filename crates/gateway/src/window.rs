@@ -22,7 +22,7 @@ const REGION_SHARE: Cost =
     Cost { sent_bytes: 16 << 10, answer_bytes: 16 << 10, work: limits::LIGHT_WORK };
 
 /// The cost of the batches that have no answer yet.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Window {
     by_owner: BTreeMap<ServerId, Cost>,
     by_region: BTreeMap<RegionId, Cost>,

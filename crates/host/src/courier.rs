@@ -1,261 +1,328 @@
-//! Keeps an owner's outbox moving.
+//! Keeps the outboxes of all of a server's regions moving.
 //!
-//! A handoff is sent again after a known loss, or to a new owner. A target that is only slow is left in peace
-//! until [`timing::HANDOFF_PATIENCE`] is up.
+//! A thousand regions have a million lanes between them, so nothing here walks them all. A lane is looked at when an entry
+//! changes it, when its turn comes, or when its confirmation is overdue. It takes its turn in a [window](window) to its
+//! target's owner, which confirmations refill. A lane whose target has no owner is in no window's line, and costs no time.
+//!
+//! A handoff is sent again after a known loss, or to a new owner. A target that is only slow is left in peace until
+//! [`timing::HANDOFF_PATIENCE`] is up, and then for longer. (`journal/handoff-windows.md`)
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+mod flight;
+mod line;
+#[cfg(test)]
+mod tests;
+mod window;
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_region::{Region, Shipment};
-use meridian_world::{Moment, RegionId, limits, timing};
+use meridian_routing::{RegionState, RoutingTable};
+use meridian_world::{Land, Moment, RegionId, ServerId, Stamp, timing};
 
-const MAX_UNCONFIRMED_HANDOFFS: u64 = 16_384;
-/// A census goes round a thousand regions in about 3 s. Its owner's handoffs wait their turn too.
-const CENSUS_TARGETS_A_TURN: usize = 8;
-const CENSUS_TURN: Duration = Duration::from_millis(15);
+use self::{
+    flight::{Flight, Progress},
+    line::Sources,
+    window::Windows,
+};
 
-/// A lane may always have this much on its way, so that no other can keep it waiting.
-const LANE_SHARE_BYTES: usize = 4 << 10;
-
-/// The data and properties in all of one server's handoffs that are sent and not confirmed.
-///
-/// A crowd's handoffs, sent all at once, would take so long that they were sent again behind themselves.
-#[derive(Default)]
-pub(crate) struct Window {
-    pub used_bytes: usize,
-}
-
-impl Window {
-    fn room_for(&self, lane: &Lane) -> usize {
-        let share = LANE_SHARE_BYTES.saturating_sub(lane.unconfirmed_bytes());
-        let free = limits::CHANGE_WINDOW_BYTES.saturating_sub(self.used_bytes);
-        if lane.is_overdue { share } else { free.max(share) }
-    }
-}
-
-/// What has been sent of one region's outbox. A new owner has sent nothing, so it resends all.
-#[derive(Default)]
-pub(crate) struct Courier {
-    lanes: BTreeMap<RegionId, Lane>,
-    /// In a census, when to look at more targets, and from which on.
-    next_turn: (Moment, RegionId),
-}
-
+#[derive(Clone, Copy)]
 struct Lane {
-    confirmed: u64,
-    sent: u64,
-    waiting_since: Moment,
-    patience: Duration,
-    /// Its target has confirmed nothing in time, and may be stopped for hours. Until it confirms
-    /// something, the lane sends only its share, and takes none of the window.
-    is_overdue: bool,
-    /// The end of each unconfirmed shipment that carries any bytes, and how many.
-    shipments: VecDeque<(u64, usize)>,
+    source: RegionId,
+    target: RegionId,
 }
 
-impl Lane {
-    fn unconfirmed_bytes(&self) -> usize {
-        self.shipments.iter().map(|(_, bytes)| bytes).sum()
-    }
+/// Each has a window of its own, so that none waits for another.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Class {
+    /// A record has only just set out, or a request is waiting for one.
+    Prompt,
+    /// Notes, and records that have waited for a stopped region.
+    Backlog,
+    /// Its last shipments were never confirmed, and nothing says why.
+    Repeat,
+}
+
+impl Class {
+    const ALL: [Self; 3] = [Self::Prompt, Self::Backlog, Self::Repeat];
+}
+
+/// This server's lanes to one region.
+#[derive(Default)]
+struct Target {
+    owner: Option<ServerId>,
+    has_stopped: bool,
+    /// By source. There are none while it has no owner.
+    flights: BTreeMap<RegionId, Flight>,
+    /// The lanes that have more to send, each in one class.
+    waiting: [Sources; Class::ALL.len()],
+}
+
+/// What has been sent of the outboxes. A region's new owner has sent nothing, so it resends all.
+pub(crate) struct Courier {
+    targets: Vec<Target>,
+    windows: Windows,
+    /// The owners for which something may be ready to go.
+    stirred: BTreeSet<ServerId>,
+    /// No flight is due before this.
+    next_due: Option<Moment>,
+    /// How many times a lane has been looked at.
+    visits: u64,
 }
 
 impl Courier {
-    /// The shipments that are new, or overdue.
-    pub fn dispatch(
-        &mut self,
-        now: Moment,
-        region: &Region,
-        window: &mut Window,
-    ) -> Vec<(RegionId, Shipment)> {
-        if region.unconfirmed_claims() > CENSUS_TARGETS_A_TURN {
-            return self.dispatch_in_turn(now, region, window);
-        }
-        let mut old_lanes = std::mem::take(&mut self.lanes);
-        let advance = |(target, confirmed)| {
-            self.advance(now, region, (target, confirmed), old_lanes.remove(&target), window)
-        };
-        region.targets().filter_map(advance).collect()
+    pub fn new(land: &Land) -> Self {
+        let targets = land.regions().map(|_| Target::default()).collect();
+        let (windows, stirred, next_due, visits) = Default::default();
+        Self { targets, windows, stirred, next_due, visits }
     }
 
-    /// In a census every region has something for every other. With a thousand regions, sending it
-    /// all at once, or even looking through it after each entry, would silence the host.
-    fn dispatch_in_turn(
-        &mut self,
-        now: Moment,
-        region: &Region,
-        window: &mut Window,
-    ) -> Vec<(RegionId, Shipment)> {
-        let (due, first) = self.next_turn;
-        if now < due {
-            return Vec::new();
-        }
-        let targets = region.targets_from(first).chain(region.targets());
-        let advance = |(target, confirmed): (RegionId, u64)| {
-            self.next_turn = (now + CENSUS_TURN, RegionId(target.0 + 1));
-            let old = self.lanes.remove(&target);
-            self.advance(now, region, (target, confirmed), old, window)
-        };
-        targets.take(CENSUS_TARGETS_A_TURN).filter_map(advance).collect()
+    /// The lane from `region` to `target` has changed, or is new to this server.
+    pub fn note_lane(&mut self, (now, clock): (Moment, Stamp), region: &Region, target: RegionId) {
+        let is_recent =
+            |it: Stamp| clock.0.saturating_sub(it.0) < timing::RECOVERY.as_micros() as u64;
+        let is_prompt = !self.targets[target.index()].has_stopped
+            && region.last_departure_to(target).is_some_and(is_recent);
+        self.review(now, region, target, if is_prompt { Class::Prompt } else { Class::Backlog });
     }
 
-    /// Brings the lane to one target up to date, and returns what to send on it.
-    fn advance(
-        &mut self,
-        now: Moment,
-        region: &Region,
-        (target, confirmed): (RegionId, u64),
-        old: Option<Lane>,
-        window: &mut Window,
-    ) -> Option<(RegionId, Shipment)> {
-        let fresh = |sent: u64| Lane {
-            confirmed,
-            sent: sent.max(confirmed),
-            waiting_since: now,
-            patience: timing::HANDOFF_PATIENCE,
-            is_overdue: false,
-            shipments: VecDeque::new(),
-        };
-        let mut lane = match old {
-            None => fresh(0),
-            Some(lane) if lane.confirmed < confirmed => {
-                Lane { shipments: lane.shipments, ..fresh(lane.sent) }
+    /// A request is following a record along that lane.
+    pub fn hasten(&mut self, now: Moment, region: &Region, target: RegionId) {
+        self.review(now, region, target, Class::Prompt);
+    }
+
+    /// Takes note of what has been confirmed, and has the lane wait for its turn if it has more to send.
+    fn review(&mut self, now: Moment, region: &Region, target: RegionId, class: Class) {
+        let (lane, confirmed) = (Lane { source: region.id(), target }, region.confirmed_by(target));
+        let mut unsent = confirmed;
+        if let Some(mut flight) = self.take_flight(lane) {
+            flight.confirm(now, confirmed);
+            unsent = flight.end();
+            self.put_flight(lane, flight);
+        }
+        let earlier = self.withdraw(lane).filter(|(_, it)| it.confirmed == confirmed);
+        if region.next_volume_for(target, unsent).is_some() {
+            match earlier {
+                Some((Class::Repeat, progress)) => self.queue(lane, Class::Repeat, progress),
+                Some((earlier, progress)) => self.queue(lane, class.min(earlier), progress),
+                None => self.queue(lane, class, Progress::new(confirmed)),
             }
-            Some(lane) if lane.sent == confirmed => Lane { waiting_since: now, ..lane },
-            Some(lane) if now - lane.waiting_since < lane.patience => lane,
-            Some(_) => Lane { is_overdue: true, ..fresh(0) },
-        };
-        let has_room = lane.sent - confirmed < MAX_UNCONFIRMED_HANDOFFS;
-        lane.shipments.retain(|&(end, _)| end > confirmed);
-        let ship = || region.ship_within(target, lane.sent, window.room_for(&lane));
-        let shipment = has_room.then(ship).flatten();
+        }
+    }
+
+    /// This server no longer owns `source`.
+    pub fn forget(&mut self, source: RegionId) {
+        for target in (0..self.targets.len() as u32).map(RegionId) {
+            self.take_flight(Lane { source, target });
+            self.withdraw(Lane { source, target });
+        }
+    }
+
+    /// Regions have gained or lost owners since the `older` table. A new owner has been sent nothing.
+    pub fn follow_routes(&mut self, table: &RoutingTable, older: &RoutingTable) {
+        for (region, _) in table.new_owners(older) {
+            self.park(region);
+        }
+        for region in (0..self.targets.len() as u32).map(RegionId) {
+            self.targets[region.index()].has_stopped = table.state(region) == RegionState::Stopped;
+            if self.targets[region.index()].owner != table.owner(region) {
+                self.park(region);
+                if let Some(owner) = table.owner(region) {
+                    self.reopen(region, owner);
+                }
+            }
+        }
+        let owners = BTreeSet::from_iter(table.owners().map(|(_, owner)| owner));
+        self.windows.keep_only(|server| owners.contains(&server));
+    }
+
+    fn park(&mut self, target: RegionId) {
+        let Some(owner) = self.targets[target.index()].owner else { return };
+        for source in Vec::from_iter(self.targets[target.index()].flights.keys().copied()) {
+            let lane = Lane { source, target };
+            let flight = self.take_flight(lane).expect("it was just listed");
+            let class = self.withdraw(lane).map_or(flight.class, |it| it.0.min(flight.class));
+            self.queue(lane, class, Progress::new(flight.progress().confirmed));
+        }
+        let Target { waiting, owner: its_owner, .. } = &mut self.targets[target.index()];
+        *its_owner = None;
+        for (sources, class) in waiting.iter_mut().zip(Class::ALL) {
+            sources.leave(target, self.windows.line(owner, class));
+        }
+    }
+
+    fn reopen(&mut self, target: RegionId, owner: ServerId) {
+        let Target { waiting, owner: its_owner, .. } = &mut self.targets[target.index()];
+        *its_owner = Some(owner);
+        for (sources, class) in waiting.iter_mut().zip(Class::ALL) {
+            sources.join(target, self.windows.line(owner, class));
+        }
+        self.stirred.insert(owner);
+    }
+
+    /// Handoffs for `server` may have been lost, or their confirmations.
+    pub fn handle_loss(&mut self, server: ServerId) {
+        let targets = self.targets.iter_mut().filter(|it| it.owner == Some(server));
+        for flight in targets.flat_map(|it| it.flights.values_mut()) {
+            flight.note_loss();
+            self.next_due = earliest(self.next_due, flight.due());
+        }
+    }
+
+    /// Has the lanes that are overdue wait for another turn. The windows bound how many it looks at.
+    pub fn handle_tick(&mut self, now: Moment) {
+        if self.next_due.take_if(|due| now >= *due).is_none() {
+            return;
+        }
+        let mut overdue = Vec::new();
+        for (target, Target { flights, .. }) in (0..).map(RegionId).zip(&self.targets) {
+            self.visits += flights.len() as u64;
+            for (&source, flight) in flights {
+                match flight.due() {
+                    due if now >= due => overdue.push(Lane { source, target }),
+                    due => self.next_due = earliest(self.next_due, due),
+                }
+            }
+        }
+        for lane in overdue {
+            let flight = self.take_flight(lane).expect("it was just listed");
+            let (class, progress) = (flight.class, flight.give_up());
+            self.withdraw(lane);
+            self.queue(
+                lane,
+                if progress.has_timed_out() { Class::Repeat } else { class },
+                progress,
+            );
+        }
+    }
+
+    /// The next shipment that there is room for, with its target. `open` gives each region that may send.
+    pub fn poll_shipment<'a>(
+        &mut self,
+        now: Moment,
+        open: impl Fn(RegionId) -> Option<&'a Region>,
+    ) -> Option<(RegionId, Shipment)> {
+        while let Some(&owner) = self.stirred.first() {
+            let next =
+                Class::ALL.into_iter().find_map(|it| Some((it, self.next_in_line(owner, it)?)));
+            let Some((class, (lane, progress))) = next else {
+                self.stirred.pop_first();
+                continue;
+            };
+            // Its next census will have something for every lane.
+            let region =
+                open(lane.source).filter(|it| class == Class::Prompt || !it.is_census_overtaken());
+            let fresh = Flight::new(now, class, progress);
+            if let Some(shipment) = region.and_then(|it| self.ship(it, (owner, lane), fresh)) {
+                return Some((lane.target, shipment));
+            }
+        }
+        None
+    }
+
+    fn next_in_line(&mut self, owner: ServerId, class: Class) -> Option<(Lane, Progress)> {
+        if !self.windows.is_open(owner, class) {
+            return None;
+        }
+        let line = self.windows.line(owner, class);
+        loop {
+            let target = line.first_target()?;
+            if let Some((source, progress)) =
+                line.pop(&mut self.targets[target.index()].waiting[class as usize])
+            {
+                self.visits += 1;
+                return Some((Lane { source, target }, progress));
+            }
+        }
+    }
+
+    /// It is `lane`'s turn. What it sends goes in a `fresh` flight, unless it has one.
+    fn ship(
+        &mut self,
+        region: &Region,
+        (owner, lane): (ServerId, Lane),
+        fresh: Flight,
+    ) -> Option<Shipment> {
+        let class = fresh.class;
+        let mut flight = self.take_flight(lane).unwrap_or(fresh);
+        let next = region.next_volume_for(lane.target, flight.end());
+        if class == Class::Prompt && next.is_some_and(|it| self.windows.is_too_bulky(owner, it)) {
+            self.queue(lane, Class::Backlog, flight.progress());
+            self.put_flight(lane, flight);
+            return None;
+        }
+        flight.class = class;
+        let room = self.windows.room_for(owner, &flight);
+        let shipment = region.ship_within(lane.target, flight.end(), room);
         if let Some(shipment) = &shipment {
-            let bytes = shipment.carried_bytes();
-            lane.sent = shipment.end();
-            window.used_bytes += if lane.is_overdue { 0 } else { bytes };
-            lane.shipments.extend((bytes > 0).then_some((lane.sent, bytes)));
+            flight.add(shipment.end(), shipment.volume());
+            // A lane that is out of room waits for its own confirmation instead.
+            if region.next_volume_for(lane.target, shipment.end()).is_some() {
+                self.queue(lane, class, flight.progress());
+            }
         }
-        self.lanes.insert(target, lane);
-        Some((target, shipment?))
+        self.put_flight(lane, flight);
+        shipment
     }
 
-    /// Its part of the [`Window`].
-    pub fn unconfirmed_bytes(&self) -> usize {
-        self.lanes.values().filter(|it| !it.is_overdue).map(Lane::unconfirmed_bytes).sum()
+    fn take_flight(&mut self, Lane { source, target }: Lane) -> Option<Flight> {
+        let target = &mut self.targets[target.index()];
+        let (owner, flight) = (target.owner?, target.flights.remove(&source)?);
+        self.windows.remove(owner, &flight);
+        self.stirred.insert(owner);
+        Some(flight)
     }
 
-    /// Whether `target` has confirmed nothing for so long that it may have stopped.
-    pub fn is_overdue(&self, target: RegionId) -> bool {
-        self.lanes.get(&target).is_some_and(|it| it.is_overdue)
-    }
-
-    /// Handoffs for these targets may have been lost, or their confirmations.
-    pub fn handle_loss(&mut self, is_meant: impl Fn(RegionId) -> bool) {
-        for (_, lane) in self.lanes.iter_mut().filter(|(target, _)| is_meant(**target)) {
-            lane.patience = timing::REPEAT_AFTER_LOSS;
+    fn put_flight(&mut self, Lane { source, target }: Lane, flight: Flight) {
+        let target = &mut self.targets[target.index()];
+        if let Some(owner) = target.owner.filter(|_| !flight.is_empty()) {
+            self.windows.add(owner, &flight);
+            self.next_due = earliest(self.next_due, flight.due());
+            target.flights.insert(source, flight);
         }
     }
 
-    /// `target` has a new owner, who has been sent nothing.
-    pub fn start_over(&mut self, target: RegionId) {
-        self.lanes.remove(&target);
+    fn queue(&mut self, lane: Lane, class: Class, progress: Progress) {
+        let Target { owner, waiting, .. } = &mut self.targets[lane.target.index()];
+        waiting[class as usize].insert(
+            lane,
+            progress,
+            owner.map(|it| self.windows.line(it, class)),
+        );
+        self.stirred.extend(*owner);
+        self.visits += 1;
+    }
+
+    fn withdraw(&mut self, Lane { source, target }: Lane) -> Option<(Class, Progress)> {
+        let Target { owner, waiting, .. } = &mut self.targets[target.index()];
+        let class = Class::ALL.into_iter().find(|&it| waiting[it as usize].contains(source))?;
+        let line = owner.map(|it| self.windows.line(it, class));
+        Some((class, waiting[class as usize].remove(source, line)?))
+    }
+
+    /// Whether `target` has stopped, or has confirmed nothing from `source` for so long that it may have.
+    pub fn is_overdue(&self, source: RegionId, target: RegionId) -> bool {
+        let Target { has_stopped, flights, waiting, .. } = &self.targets[target.index()];
+        *has_stopped
+            || flights.get(&source).is_some_and(|it| it.progress().is_overdue())
+            || waiting[Class::Repeat as usize].contains(source)
+    }
+
+    /// The server to which handoffs for `target` go.
+    pub fn owner_of(&self, target: RegionId) -> Option<ServerId> {
+        self.targets[target.index()].owner
+    }
+
+    /// Whether a new handoff to `owner` would wait for over a round trip, behind so many more lanes that are `booked`.
+    pub fn is_crowded(&self, owner: ServerId, booked: usize) -> bool {
+        self.windows.is_crowded(owner, booked)
+    }
+
+    /// How many times it has looked at a lane.
+    pub fn visits(&self) -> u64 {
+        self.visits
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeSet;
-
-    use meridian_region::{
-        Batch, Command, Entry, Operation, Request, Submission, Unheard, WriterId,
-    };
-    use meridian_world::{Change, Data, Edit, Land, ObjectId, Place, Pose, ServerId, Stamp};
-
-    use super::*;
-
-    #[test]
-    fn a_census_goes_to_a_few_regions_at_a_time_and_round_again_until_it_is_confirmed() {
-        let land = Land { columns: 9, rows: 9, region_side_mm: 1000 };
-        let mut region = Region::new(RegionId(40), land);
-        let recover = Command::Recover { lineage: 1 << 32 }.encode();
-        region.apply(&Entry::encode(Stamp(0), &recover), &mut Unheard);
-
-        let (mut courier, mut now) = (Courier::default(), Moment(0));
-        for _ in 0..2 {
-            let mut reached = BTreeSet::new();
-            for _ in 0..10 {
-                let shipments = courier.dispatch(now, &region, &mut Window::default());
-                assert_eq!(shipments.len(), CENSUS_TARGETS_A_TURN);
-                assert!(courier.dispatch(now, &region, &mut Window::default()).is_empty());
-                reached.extend(shipments.into_iter().map(|(target, _)| target));
-                now = now + Duration::from_millis(20);
-            }
-            assert_eq!(reached.len(), 80);
-            now = now + timing::HANDOFF_PATIENCE;
-        }
-    }
-
-    /// A region in which a thousand large objects were created, all of them for its neighbour.
-    fn crowded_exit(land: Land, id: RegionId) -> Region {
-        let pose = Pose { place: Place::new(0, 0, 0), size_mm: 1, ..Pose::default() };
-        let create = |id| {
-            let edit = Edit::Create(pose, Data::from(&[0; 1000][..]));
-            let submission = Submission::new(Change { id, edit, expected: None }, 1);
-            Request::new(WriterId(id.0), Operation::Change(submission))
-        };
-        let ids = (1..).map(ObjectId).filter(|&it| land.home_of(it) == id);
-        let requests = ids.take(1000).map(create).collect();
-        let batch = Batch { gateway: ServerId(0), number: 0, sent: Stamp(0), requests };
-        let mut region = Region::new(id, land);
-        region.apply(&Entry::encode(Stamp(0), &Command::Serve(batch).encode()), &mut Unheard);
-        region
-    }
-
-    #[test]
-    fn all_of_a_servers_regions_share_one_window_and_each_gets_a_little() {
-        let land = Land { columns: 3, rows: 3, region_side_mm: 1000 };
-        let mut regions =
-            Vec::from_iter((1..9).map(|id| (crowded_exit(land, RegionId(id)), Courier::default())));
-        let (mut handed_off, mut neighbour) = (0, Region::new(RegionId(0), land));
-        while handed_off < 8000 {
-            let mut window = Window::default();
-            for (region, courier) in &mut regions {
-                let is_done = region.targets().next().is_none();
-                let shipments = courier.dispatch(Moment(0), region, &mut window);
-                assert_eq!(shipments.is_empty(), is_done);
-                for (_, shipment) in shipments {
-                    handed_off += shipment.carried_bytes() / 1000;
-                    let admit = Command::Admit(shipment).encode();
-                    neighbour.apply(&Entry::encode(Stamp(0), &admit), &mut Unheard);
-                    let confirm = Command::Confirm(neighbour.tally_for(region.id()));
-                    region.apply(&Entry::encode(Stamp(0), &confirm.encode()), &mut Unheard);
-                }
-            }
-            assert!((1..limits::CHANGE_WINDOW_BYTES + 50_000).contains(&window.used_bytes));
-        }
-    }
-
-    #[test]
-    fn a_target_that_confirms_nothing_gives_its_part_of_the_window_back() {
-        let land = Land { columns: 3, rows: 3, region_side_mm: 1000 };
-        let (mut region, mut courier) = (crowded_exit(land, RegionId(1)), Courier::default());
-        let mut dispatch_at = |seconds, region: &Region| {
-            let mut window = Window { used_bytes: courier.unconfirmed_bytes() };
-            let now = Moment(0) + Duration::from_secs(seconds);
-            let [(_, shipment)] = courier.dispatch(now, region, &mut window).try_into().unwrap();
-            (shipment, courier.unconfirmed_bytes())
-        };
-        assert_eq!(dispatch_at(0, &region).1, 1_000_000);
-        let mut neighbour = Region::new(RegionId(0), land);
-        for seconds in [3, 6] {
-            let (shipment, held_bytes) = dispatch_at(seconds, &region);
-            assert_eq!((shipment.carried_bytes(), held_bytes), (5000, 0));
-            let admit = Command::Admit(shipment).encode();
-            neighbour.apply(&Entry::encode(Stamp(0), &admit), &mut Unheard);
-        }
-        let confirm = Command::Confirm(neighbour.tally_for(region.id()));
-        region.apply(&Entry::encode(Stamp(0), &confirm.encode()), &mut Unheard);
-        assert_eq!(dispatch_at(6, &region).1, 995_000);
-    }
+fn earliest(so_far: Option<Moment>, due: Moment) -> Option<Moment> {
+    Some(so_far.map_or(due, |it| it.min(due)))
 }

@@ -9,7 +9,11 @@ use std::collections::{BTreeMap, VecDeque};
 use meridian_region::{Answer, Appraisal, NewlyReaches, Region};
 use meridian_world::{Moment, RegionId, ServerId, limits};
 
-use crate::{courier::Courier, lanes::Lanes};
+use crate::{
+    courier::Courier,
+    lanes::Lanes,
+    senders::{CROWDED_FREIGHT, Senders},
+};
 
 /// A batch that is sent back: its gateway, its number, and a quote for each of its requests.
 pub(crate) type Quotes = (ServerId, u64, Vec<Answer>);
@@ -28,8 +32,12 @@ pub(crate) struct Outlook<'a> {
 pub(crate) struct Drafts {
     entries: VecDeque<Draft>,
     size_bytes: usize,
-    /// The work of each entry that has been proposed, and not yet applied.
-    proposed: VecDeque<usize>,
+    /// The size of the command that this owner begins with, until that is proposed.
+    opening_bytes: usize,
+    /// The work of each entry that has been proposed, and not yet applied, and how many commands it has.
+    proposed: VecDeque<(usize, usize)>,
+    /// How many commands those and the drafts have together.
+    commands: usize,
     /// All the work that has ever been taken on, and how much of that is done.
     taken: usize,
     done: usize,
@@ -41,12 +49,15 @@ pub(crate) struct Drafts {
 /// One with no commands asks for an entry that only has a stamp.
 struct Draft {
     commands: Vec<u8>,
+    count: usize,
     work: usize,
+    /// Whether a client is waiting for it.
+    is_awaited: bool,
 }
 
 impl Drafts {
     pub fn starting_with(chore: &[u8]) -> Self {
-        let mut drafts = Self::default();
+        let mut drafts = Self { opening_bytes: chore.len(), ..Self::default() };
         drafts.add(chore);
         drafts
     }
@@ -57,7 +68,12 @@ impl Drafts {
     }
 
     /// Adds `commands`, unless too much is waiting, and returns the batches that are to be sent back.
-    pub fn offer(&mut self, mut commands: &[u8], outlook: &Outlook) -> Option<Vec<Quotes>> {
+    pub fn offer(
+        &mut self,
+        mut commands: &[u8],
+        outlook: &Outlook,
+        senders: &mut Senders,
+    ) -> Option<Vec<Quotes>> {
         let (mut returned, taken_before) = (self.has_room().then(Vec::new)?, self.taken);
         // What a new owner inherits comes in one piece.
         loop {
@@ -67,8 +83,13 @@ impl Drafts {
             match appraisal.batch {
                 None => self.push(command, appraisal.work),
                 Some((gateway, number)) => {
-                    if !self.take_batch((gateway, command), &appraisal, outlook, backlog) {
-                        let quotes = appraisal.quotes().map(|it| Answer::Quote(it as u32));
+                    let has_room = senders.have_room(&appraisal, outlook.courier);
+                    if has_room && self.take_batch((gateway, command), &appraisal, outlook, backlog)
+                    {
+                        senders.book(&appraisal, outlook.courier);
+                    } else {
+                        let quotes = appraisal.quotes(if has_room { 0 } else { CROWDED_FREIGHT });
+                        let quotes = quotes.map(|it| Answer::Quote(it as u32));
                         returned.push((gateway, number, quotes.collect()));
                     }
                 }
@@ -90,7 +111,7 @@ impl Drafts {
         let is_dear = batch.work > limits::LIGHT_WORK;
         // A change must not wait for a region that has stopped, only to put its object on the way there.
         let is_heavy = |&(target, freight): &(RegionId, usize)| {
-            freight > limits::LIGHT_WORK && !courier.is_overdue(target)
+            freight > limits::LIGHT_WORK && !courier.is_overdue(region.id(), target)
         };
         let heavy =
             Vec::from_iter(batch.freight.iter().map(|(&to, &it)| (to, it)).filter(is_heavy));
@@ -101,6 +122,9 @@ impl Drafts {
         }
         // A lane tells by the work that is done whether a batch has been applied.
         self.push(command, batch.work.max(heavy.len()));
+        if let Some(last) = self.entries.back_mut() {
+            last.is_awaited |= batch.has_more_than_reads();
+        }
         if is_dear {
             self.served_at.insert(gateway, self.taken);
         }
@@ -132,11 +156,18 @@ impl Drafts {
         };
         if let Some(last) = self.entries.back_mut().filter(has_room) {
             last.commands.extend_from_slice(command);
+            last.count += 1;
             last.work += work;
         } else {
-            self.entries.push_back(Draft { commands: command.to_vec(), work });
+            self.entries.push_back(Draft {
+                commands: command.to_vec(),
+                count: 1,
+                work,
+                is_awaited: false,
+            });
         }
         self.size_bytes += command.len();
+        self.commands += 1;
         self.taken += work;
     }
 
@@ -146,20 +177,42 @@ impl Drafts {
 
     /// Its work still counts until it is [applied](Self::note_applied).
     pub fn pop_first(&mut self) -> Option<Vec<u8>> {
-        let Draft { commands, work } = self.entries.pop_front()?;
+        let Draft { commands, count, work, .. } = self.entries.pop_front()?;
         self.size_bytes -= commands.len();
-        self.proposed.push_back(work);
+        self.proposed.push_back((work, count));
+        self.opening_bytes = 0;
         Some(commands)
+    }
+
+    /// What is left for the next owner, which begins with a command of its own.
+    pub fn into_unproposed(mut self) -> impl Iterator<Item = Vec<u8>> {
+        if let Some(first) = self.entries.front_mut() {
+            first.commands.drain(..self.opening_bytes);
+        }
+        self.entries.into_iter().map(|it| it.commands)
     }
 
     /// An entry that was no draft has been proposed.
     pub fn note_other_proposal(&mut self) {
-        self.proposed.push_back(0);
+        self.proposed.push_back((0, 0));
     }
 
     /// The oldest entry that was proposed has been applied. Returns its work.
     pub fn note_applied(&mut self) -> usize {
-        self.proposed.pop_front().inspect(|work| self.done += work).unwrap_or(0)
+        let (work, count) = self.proposed.pop_front().unwrap_or_default();
+        self.done += work;
+        self.commands -= count;
+        work
+    }
+
+    /// How many commands have been taken, and not yet applied.
+    pub fn commands(&self) -> usize {
+        self.commands
+    }
+
+    /// Whether a client is waiting for any of the drafts.
+    pub fn is_awaited(&self) -> bool {
+        self.entries.iter().any(|it| it.is_awaited)
     }
 
     /// The work that has been taken on, and is not done.

@@ -5,8 +5,6 @@ use std::{collections::BTreeMap, time::Duration};
 use meridian_region::{Answer, FindAnswer, FindStep, Finding, Region};
 use meridian_world::{Filter, Moment};
 
-/// A region's walk waits while other regions' results go to the client.
-const KEPT_FOR: Duration = Duration::from_secs(120);
 /// A find that is finished is needed only if its last page was lost.
 const FINISHED_KEPT_FOR: Duration = Duration::from_secs(2);
 /// One more displaces the one that would be dropped first, whose session then begins again.
@@ -55,7 +53,7 @@ impl Findings {
             self.0.remove(&first);
         }
         let (finding, records) = Finding::open(region, filter.clone());
-        self.0.insert(find, Kept { finding, until: now + KEPT_FOR });
+        self.0.insert(find, Kept { finding, until: now + FindStep::KEPT_FOR });
         FindAnswer::Opened { region: region.id(), find, records }
     }
 
@@ -63,7 +61,7 @@ impl Findings {
         let Some(kept) = self.0.get_mut(&find) else { return FindAnswer::Lost };
         let page = kept.finding.page(region, step);
         let is_last = matches!(page, FindAnswer::Page { below: 0, .. });
-        kept.until = now + if is_last { FINISHED_KEPT_FOR } else { KEPT_FOR };
+        kept.until = now + if is_last { FINISHED_KEPT_FOR } else { FindStep::KEPT_FOR };
         page
     }
 }

@@ -1,9 +1,13 @@
 //! The half of a server that keeps regions.
 
+#[cfg(test)]
+mod burst_tests;
+pub(crate) mod census_turns;
 mod copies;
 mod cuts;
 #[cfg(test)]
 mod fault_tests;
+mod handoffs;
 mod log;
 mod membership;
 mod routes;
@@ -32,7 +36,7 @@ use meridian_world::{
 
 use crate::{
     CpuTime, ForFront, ForHost, Instruction, Message, News, Peers, StampClock, ToFront, ToHost,
-    courier::Window,
+    courier::Courier,
     cuts::{Coordinator, Participant},
     disk_watch::DiskWatch,
     expiry::Reach,
@@ -42,6 +46,7 @@ use crate::{
     ownership::Ownership,
     renewals::{Renewals, Wanted},
     scans::Scans,
+    senders::Senders,
     slots::{Slots, Urgency},
     stand_ins::StandIns,
     stopwatch::BACKED_UP,
@@ -101,7 +106,10 @@ pub struct Host {
     last_recovery: u32,
     /// What that was when two regions were last found at odds, by any server.
     out_of_step_since: Option<u32>,
-    handoff_window: Window,
+    /// Each lineage of a forced recovery that the routing table has shown, with its region.
+    recoveries: Vec<(RegionId, u64)>,
+    courier: Courier,
+    senders: Senders,
     successions: Successions,
     router: Router,
     publisher: Publisher,
@@ -152,6 +160,8 @@ pub struct HostCounters {
     pub requests: u64,
     /// Records handed off.
     pub handoffs: u64,
+    /// Times that a lane of an outbox was looked at.
+    pub lane_visits: u64,
     /// Shipments that had all come before.
     pub repeated_shipments: u64,
     /// Shipments that came ahead of a lost one.
@@ -205,7 +215,9 @@ impl Host {
             owned: BTreeMap::new(),
             last_recovery: 0,
             out_of_step_since: None,
-            handoff_window: Window::default(),
+            recoveries: Vec::new(),
+            courier: Courier::new(&map.world.land),
+            senders: Senders::default(),
             successions: Successions::default(),
             router: Router::new(settings.me, settings.incarnation, &map.world.land, now),
             publisher: Publisher::new(&map.world, settings.feed, settings.incarnation),
@@ -479,6 +491,7 @@ impl Host {
     /// What has been done so far.
     pub fn counters(&self) -> HostCounters {
         HostCounters {
+            lane_visits: self.courier.visits(),
             relayed_packets: self.mesh.relayed,
             sent_packets: self.mesh.sent(),
             reachable_servers: self.reachable.len(),
@@ -534,7 +547,7 @@ impl Host {
         self.scans.tidy(self.now);
         let is_open = |id: &RegionId| self.owned.get(id).is_some_and(|owned| owned.is_open);
         self.publisher.handle_tick(|id| self.regions.get(&id).filter(|_| is_open(&id)));
-        let (mut with_handoffs, mut roll_calls) = (Vec::new(), Vec::new());
+        let mut roll_calls = Vec::new();
         for (id, ownership) in self.owned.iter_mut().filter(|(_, it)| it.is_open) {
             let region = &self.regions[id];
             ownership.do_chores((self.now, real_now), self.wall_clocks.agreed(), region);
@@ -542,11 +555,11 @@ impl Host {
             if ownership.drafts.first().is_some() {
                 self.slots.note_command(real_now, Urgency::Chore);
             }
-            with_handoffs.extend(region.targets().next().map(|_| *id));
         }
-        self.handoff_window.used_bytes =
-            self.owned.values().map(|it| it.courier.unconfirmed_bytes()).sum();
-        with_handoffs.into_iter().for_each(|region| self.dispatch_handoffs(region));
+        self.senders.handle_tick(self.now);
+        self.courier.handle_tick(self.now);
+        self.send_handoffs();
+        self.tell_of_recoveries();
         self.send_tallies();
         self.tell_of_takeovers();
         for (servers, call) in roll_calls {

@@ -14,6 +14,8 @@
 //!   `journal/one-instant.md`)
 //! - **An owner says what a change costs**, in work and in room on the way to the next region. It sends a
 //!   batch that is too dear back with quotes, by which the gateway fills the next. (`drafts.rs`, `lanes.rs`)
+//! - **Nothing walks all lanes.** Handoffs go through a window for each pair of servers, and the writers that
+//!   fill one are pushed back. (`courier.rs`, `senders.rs`; `journal/handoff-windows.md`)
 //! - **Large data waits at its source, and never in front of a heartbeat.** Batches and handoffs go a window
 //!   of bytes at a time. If a link is congested all the same, heartbeats and votes take a connection of their
 //!   own. (`journal/bugs/h1-large-entry-sets-off-elections.md`)
@@ -42,6 +44,7 @@ mod message;
 mod ownership;
 mod renewals;
 mod scans;
+mod senders;
 mod slots;
 mod stamp_clock;
 mod stand_ins;

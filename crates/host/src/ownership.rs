@@ -8,6 +8,7 @@ use std::{
 use meridian_feed::Edition;
 use meridian_region::{
     Admission, Affected, Answer, Command, Effects, Emitted, Emitter, Region, Transition,
+    WaitingTakeover,
 };
 use meridian_world::{
     Bounds, Moment, Object, ObjectId, RegionId, ServerId, Stamp, TimeoutClock, World,
@@ -16,10 +17,10 @@ use meridian_world::{
 use crate::{
     HostCounters,
     commit_watch::CommitWatch,
-    courier::Courier,
     drafts::Drafts,
     expiry::{Chore, Expiry, Reach, RollCall},
     findings::Findings,
+    host::census_turns::CensusTurn,
     stopwatch::{BACKED_UP, Stopwatch},
 };
 
@@ -37,9 +38,13 @@ pub(crate) struct Ownership {
     /// The forced recovery that the region had yet to hear of when this owner took over, or 0.
     pub lineage: u64,
     pub drafts: Drafts,
+    pub census_turn: CensusTurn,
     /// By the steady clock, for each entry that is not yet committed. Replication bounds those.
     pub proposed_at: VecDeque<Moment>,
-    pub courier: Courier,
+    /// Those in the outbox, and some that have lately left it.
+    pub takeovers: Vec<WaitingTakeover>,
+    /// How many of the forced recoveries that its host knows of it has been told.
+    pub recoveries_told: usize,
     /// The regions that are to be sent this one's tally.
     pub tallies_due: BTreeSet<RegionId>,
     pub expiry: Expiry,
@@ -68,8 +73,10 @@ impl Ownership {
             commit_watch: CommitWatch::default(),
             lineage: 0,
             drafts: Drafts::starting_with(&Command::TakeOver.encode()),
+            census_turn: CensusTurn::NotNeeded,
             proposed_at: VecDeque::new(),
-            courier: Courier::default(),
+            takeovers: Vec::new(),
+            recoveries_told: 0,
             tallies_due: world.land.regions().collect(),
             findings: Findings::default(),
             work: 0,
@@ -101,7 +108,8 @@ impl Ownership {
 
     /// Call it at every tick. Returns whether it has just closed the region, for want of commits.
     pub fn close_if_stuck(&mut self) -> bool {
-        let has_work = !self.proposed_at.is_empty() || self.drafts.first().is_some();
+        let has_draft = self.drafts.first().is_some() && !self.census_turn.is_awaited();
+        let has_work = !self.proposed_at.is_empty() || has_draft;
         self.commit_watch.note_tick(has_work);
         self.commit_watch.is_stuck() && std::mem::take(&mut self.is_open)
     }
@@ -114,7 +122,9 @@ impl Ownership {
         region: &Region,
     ) {
         if now >= self.report_at {
-            self.report_at = now + REPORT_INTERVAL;
+            // A report may begin a census, which looks at every record. So one server's regions take turns.
+            let turn = REPORT_INTERVAL * region.id().0 / region.land().region_count() as u32;
+            self.report_at = (now + REPORT_INTERVAL / 2).next_beat(REPORT_INTERVAL, turn);
             self.drafts.tidy(now);
             if region.wants_report() {
                 self.drafts.add(&Command::Report.encode());

@@ -12,7 +12,7 @@ use meridian_world::{
 use smallvec::SmallVec;
 
 use crate::{
-    Asker, Command, Entry, Operation, Region, Request, Submission,
+    Asker, Command, Entry, Operation, Region, Request, Submission, WriterId,
     batch_reader::{BatchReader, FEW},
     forest::Forest,
     freight::freight_of,
@@ -41,7 +41,10 @@ pub struct Appraisal {
     pub work: usize,
     /// The [freight](crate::freight) that they will add to the lane to each region. Only an owner reckons this.
     pub freight: BTreeMap<RegionId, usize>,
+    /// The writer of each request that adds any of that freight.
+    pub senders: SmallVec<[WriterId; 2]>,
     requests: usize,
+    plain_reads: usize,
     dear: Vec<Dear>,
 }
 
@@ -56,11 +59,20 @@ struct Dear {
 impl Appraisal {
     /// The price of each request, in order. That is its work, or its freight if that is dearer: what fills a
     /// lane fills a gateway's window too.
-    pub fn quotes(&self) -> impl Iterator<Item = usize> {
-        let price =
-            |it: &Dear| it.work.max(it.freight * (limits::WINDOW_WORK / limits::FULL_LANE_FREIGHT));
+    ///
+    /// A handoff counts as `least_freight` at least.
+    pub fn quotes(&self, least_freight: usize) -> impl Iterator<Item = usize> {
+        let price = move |it: &Dear| {
+            let freight = if it.freight > 0 { it.freight.max(least_freight) } else { 0 };
+            it.work.max(freight * (limits::WINDOW_WORK / limits::FULL_LANE_FREIGHT))
+        };
         let mut dear = self.dear.iter().peekable();
         (0..self.requests).map(move |at| dear.next_if(|it| it.position == at).map_or(0, price))
+    }
+
+    /// Whether it has any request but plain reads, which mirrors send in their thousands after a recovery.
+    pub fn has_more_than_reads(&self) -> bool {
+        self.requests > self.plain_reads
     }
 
     /// The work of the dearest request.
@@ -176,7 +188,7 @@ impl Appraiser<'_> {
             due.clone().for_each(|id| self.forest.prefetch_record(id));
             due.for_each(|id| self.forest.prefetch_parts(id));
         }
-        for (Request { operation, .. }, count) in requests.iter().zip(counts) {
+        for (Request { operation, writer, .. }, count) in requests.iter().zip(counts) {
             let (mut work, mut freight) = (operation.cost().work, 0);
             if matches!(operation, Operation::Change(it) if self.is_made_elsewhere(&it.change)) {
                 work = 0;
@@ -189,6 +201,7 @@ impl Appraiser<'_> {
                 if let Some(target) = destination.filter(|_| is_owner) {
                     freight = self.freight_of(it);
                     *self.appraisal.freight.entry(target).or_default() += freight;
+                    self.appraisal.senders.extend((freight > 0).then_some(*writer));
                 }
             }
             if work + freight > 0 {
@@ -197,6 +210,7 @@ impl Appraiser<'_> {
                 self.appraisal.work += work;
             }
             self.appraisal.requests += 1;
+            self.appraisal.plain_reads += usize::from(matches!(operation, Operation::Read(_)));
         }
     }
 

@@ -106,6 +106,7 @@ impl<E: Effects> Arrivals<'_, '_, E> {
             self.commit.journal.note_gap(self.commit.stamp);
         }
         for mut group in parents_first(restored) {
+            self.commit.forest.table().effort().add_visits(group.0.len());
             for (_, record) in &mut group.0 {
                 record.retention.spare(self.commit.stamp);
                 if let Some(login) = record.login_mut() {

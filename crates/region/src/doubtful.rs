@@ -96,7 +96,7 @@ impl Doubtful {
         }
     }
 
-    pub fn groups(&self) -> impl Iterator<Item = &Group> {
+    pub fn groups(&self) -> impl ExactSizeIterator<Item = &Group> {
         self.groups.iter().map(|(group, _)| group)
     }
 

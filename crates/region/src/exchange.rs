@@ -49,6 +49,11 @@ impl Exchange {
         &self.outbox
     }
 
+    /// Another entry begins.
+    pub fn forget_changes(&mut self) {
+        self.outbox.forget_changes();
+    }
+
     pub fn inbox(&self) -> &Inbox {
         &self.inbox
     }
@@ -268,6 +273,19 @@ impl Exchange {
     pub fn awaited_regions(&self) -> impl Iterator<Item = RegionId> {
         let awaited = self.census.awaited().iter().chain(self.doubtful.awaited());
         awaited.copied().filter(|&it| it != self.here)
+    }
+
+    /// Whether so many more `commands` may begin or end a census, or restore its records. None comes from a region that `is_silent`.
+    pub fn is_near_a_step_of_census(
+        &self,
+        commands: usize,
+        is_silent: impl Fn(RegionId) -> bool,
+    ) -> bool {
+        let awaited = [self.census.awaited(), self.doubtful.awaited()];
+        self.census.news() == News::Settled
+            || awaited
+                .iter()
+                .any(|it| (1..=commands).contains(&it.len()) && !it.iter().any(|&it| is_silent(it)))
     }
 
     /// Whether this region was recovered, and can't say yet which objects and ids it has.

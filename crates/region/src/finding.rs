@@ -6,12 +6,12 @@
 //!
 //! The walk goes down the table, whose records only ever move down. A record may be met twice, but is never passed over.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
-use meridian_world::{Filter, Object, ObjectId, RegionId, Stamp};
+use meridian_world::{Filter, Object, ObjectId, RegionId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Region, pages::object_bytes};
+use crate::{Region, Transition, pages::object_bytes};
 
 /// A page may have so much for each record that it may look at, within the bounds below.
 /// That also bounds what reaches the asker's server at once, however many objects pass.
@@ -35,7 +35,7 @@ pub enum FindStep {
         find: u64,
         /// The last page's, or `u32::MAX` at first.
         below: u32,
-        /// About how many records to look at.
+        /// About how many records to look at. With none, it only keeps the find open.
         looks: u32,
     },
 }
@@ -71,6 +71,14 @@ impl FindStep {
     /// A page looks at no more records than this, which takes a millisecond or two.
     pub const MAX_LOOKS: u32 = 1 << 15;
 
+    /// A find that is asked for no page for so long is dropped.
+    pub const KEPT_FOR: Duration = Duration::from_secs(60);
+
+    /// Ends a find that is no longer wanted, by skipping to its last page.
+    pub fn close(find: u64) -> Self {
+        Self::Page { find, below: 0, looks: 0 }
+    }
+
     /// About how many records it looks at.
     pub fn looks(&self) -> u32 {
         if let Self::Page { looks, .. } = self { (*looks).min(Self::MAX_LOOKS) } else { 0 }
@@ -91,24 +99,25 @@ pub struct Finding {
     filter: Filter,
     /// A census puts the records in another order.
     epoch: u64,
-    /// The stamp of the first entry whose handoffs it has yet to look at.
-    unseen: Stamp,
     travellers: BTreeSet<ObjectId>,
 }
 
 impl Finding {
     /// Opens one, and says how many records there are.
     pub fn open(region: &Region, filter: Filter) -> (Self, u32) {
-        let (epoch, unseen, travellers) = (region.epoch(), Stamp(0), BTreeSet::new());
-        let mut finding = Self { filter, epoch, unseen, travellers };
-        finding.follow(region);
+        let mut finding = Self { filter, epoch: region.epoch(), travellers: BTreeSet::new() };
+        region.forest().table().effort().add_visits(region.departed_count() / LOOKS_A_VISIT);
+        finding.note(region.departed());
         (finding, region.forest().records().len() as u32)
     }
 
     /// This must be called after each entry, since the next may take a handoff out of the outbox.
     pub fn follow(&mut self, region: &Region) {
-        let unseen = std::mem::replace(&mut self.unseen, region.stamp().next());
-        for it in region.outbox().objects_since(unseen, region.land()) {
+        self.note(region.outbox().new_objects(region.land()));
+    }
+
+    fn note<'a>(&mut self, departed: impl Iterator<Item = Transition<'a>>) {
+        for it in departed {
             let Some(((_, data), pose)) = it.after.zip(it.placed()) else { continue };
             if self.filter.passes(it.id, data.extras().rules.owner.as_ref(), it.layer(), pose.place)
                 && self.travellers.len() <= MAX_TRAVELLERS
@@ -126,7 +135,7 @@ impl Finding {
         }
         let (forest, land, filter) = (region.forest(), region.land(), &self.filter);
         let mut below = forest.records().len().min(below as usize);
-        let (mut looks, mut room_bytes) = (step.looks().max(1), step.answer_bytes());
+        let (mut looks, mut room_bytes) = (step.looks(), step.answer_bytes());
         let mut objects = Vec::new();
         while below > 0 && looks > 0 && room_bytes > 0 {
             (below, looks) = (below - 1, looks - 1);

@@ -101,6 +101,7 @@ mod id_order;
 mod id_table;
 mod inheritance;
 mod journal;
+mod lanes;
 mod line;
 mod locks;
 mod merged;
@@ -140,6 +141,7 @@ mod toll;
 mod touched;
 mod trespass;
 mod upgrade;
+mod volume;
 mod whereabouts;
 
 pub use absence::AbsentChildren;
@@ -176,5 +178,6 @@ pub use request::{Asker, Lead, Operation, Player, Request, Submission, WriterId}
 pub use rulebook::{BanPage, Decision, RulingCopy, RulingStep, RulingSubject};
 pub use salvage::Gaps;
 pub use survey::{Findings, Survey, Trace};
-pub use takeover::Takeover;
+pub use takeover::{Takeover, WaitingTakeover};
 pub use tally::Tally;
+pub use volume::Volume;

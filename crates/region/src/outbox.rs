@@ -7,13 +7,16 @@
 //! A forced recovery begins a new [epoch](crate::census), in which every channel starts afresh.
 //! Its numbers start from the epoch's own, so they never go back and are never used twice.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::OnceLock,
+};
 
 use meridian_world::{Land, ObjectId, RegionId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Departure, Shipment, Transition,
+    Departure, Shipment, Transition, Volume,
     handoff::{Handoff, Note},
 };
 
@@ -45,7 +48,26 @@ pub(crate) struct Outbox {
     census_notes: usize,
     /// For each target, of all the handoffs that it has confirmed.
     checksums: Checksums,
+    #[serde(skip)]
+    digest: Digest,
 }
+
+/// What spares an owner a walk through the whole outbox. It is no part of the region's state.
+#[derive(Clone, Debug, Default)]
+struct Digest {
+    /// The targets whose lanes the last entry has changed, each with the number that its next handoff had before.
+    changed: BTreeMap<RegionId, u64>,
+    /// How many records are waiting. They are counted when that is first asked.
+    records: OnceLock<usize>,
+}
+
+impl PartialEq for Digest {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Eq for Digest {}
 
 /// One for each channel. Those that are 0 are left out.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,6 +116,10 @@ impl Outbox {
     }
 
     pub fn post(&mut self, target: RegionId, handoff: Handoff) {
+        self.note_change(target);
+        if let Some(records) = self.digest.records.get_mut() {
+            *records += handoff.records().count();
+        }
         self.census_notes += usize::from(is_of_census(&handoff));
         self.waiting.entry(target).or_default().push_back(handoff);
     }
@@ -104,11 +130,15 @@ impl Outbox {
         if admitted <= self.confirmed(target) || admitted > self.next_sequence(target) {
             return Vec::new();
         }
+        self.note_change(target);
         let count = (admitted - self.confirmed(target)) as usize;
         self.confirmed.insert(target, admitted);
         let Some(queue) = self.waiting.get_mut(&target) else { return Vec::new() };
         let done: Vec<_> = queue.drain(..count).collect();
         self.checksums.add(target, &done);
+        if let Some(records) = self.digest.records.get_mut() {
+            *records -= done.iter().flat_map(Handoff::records).count();
+        }
         self.census_notes -= done.iter().filter(|handoff| is_of_census(handoff)).count();
         if queue.is_empty() {
             self.waiting.remove(&target);
@@ -116,8 +146,28 @@ impl Outbox {
         done
     }
 
-    pub fn targets_from(&self, first: RegionId) -> impl Iterator<Item = RegionId> {
-        self.waiting.range(first..).map(|(target, _)| *target)
+    fn note_change(&mut self, target: RegionId) {
+        let next = self.next_sequence(target);
+        self.digest.changed.entry(target).or_insert(next);
+    }
+
+    /// Another entry begins.
+    pub fn forget_changes(&mut self) {
+        self.digest.changed.clear();
+    }
+
+    /// The targets for which the last entry has posted or confirmed anything.
+    pub fn changed_targets(&self) -> impl Iterator<Item = RegionId> {
+        self.digest.changed.keys().copied()
+    }
+
+    pub fn targets(&self) -> impl Iterator<Item = RegionId> {
+        self.waiting.keys().copied()
+    }
+
+    pub fn record_count(&self) -> usize {
+        let count = || self.waiting.values().flatten().flat_map(Handoff::records).count();
+        *self.digest.records.get_or_init(count)
     }
 
     pub fn census_notes(&self) -> usize {
@@ -141,25 +191,36 @@ impl Outbox {
         self.waiting_for(target).any(|handoff| matches!(handoff, Handoff::Note(Note::Hints(_))))
     }
 
-    /// The waiting handoffs for `target` from number `from` on, after the number of the first.
-    /// They end with the one that uses up `room_bytes`.
+    /// The waiting handoffs for `target` from number `from` on, each after its number.
+    pub fn numbered_from(
+        &self,
+        target: RegionId,
+        from: u64,
+    ) -> impl DoubleEndedIterator<Item = (u64, &Handoff)> {
+        let queue = self.waiting.get(&target).unwrap_or(const { &VecDeque::new() });
+        let confirmed = self.confirmed(target);
+        let skipped = queue.len().min(from.saturating_sub(confirmed) as usize);
+        (skipped..queue.len()).map(move |at| (confirmed + at as u64, &queue[at]))
+    }
+
+    /// The first of those, after the number of the very first. They end with the one that uses up the `room`.
     pub fn waiting_from(
         &self,
         target: RegionId,
         from: u64,
-        room_bytes: usize,
+        room: Volume,
     ) -> Option<(u64, Vec<Handoff>)> {
-        let confirmed = self.confirmed(target);
-        let first = from.max(confirmed);
-        let waiting = self.waiting.get(&target)?.iter().skip((first - confirmed) as usize);
-        let (mut records, mut bytes) = (0, 0);
+        let mut taken = Volume::default();
         let has_room = |handoff: &&Handoff| {
-            let fits = bytes < room_bytes || handoff.carried_bytes() == 0;
-            (records, bytes) = (records + handoff.weight(), bytes + handoff.carried_bytes());
-            fits && records <= MAX_SHIPMENT_RECORDS
+            let volume = handoff.volume();
+            let fits =
+                taken.records < room.records && (taken.bytes < room.bytes || volume.bytes == 0);
+            taken += volume;
+            fits && taken.records <= MAX_SHIPMENT_RECORDS
         };
+        let waiting = self.numbered_from(target, from).map(|(_, handoff)| handoff);
         let handoffs: Vec<_> = waiting.take_while(has_room).cloned().collect();
-        (!handoffs.is_empty()).then_some((first, handoffs))
+        (!handoffs.is_empty()).then_some((from.max(self.confirmed(target)), handoffs))
     }
 
     /// Every waiting handoff, after its target and its number.
@@ -169,15 +230,28 @@ impl Outbox {
         })
     }
 
-    /// Every object in it, as it was when it departed.
-    pub fn objects(&self, land: Land) -> impl Iterator<Item = Transition<'_>> {
-        self.objects_since(Stamp(0), land)
+    /// Those that the last entry has posted.
+    pub fn newly_posted(&self) -> impl Iterator<Item = (RegionId, u64, &Handoff)> {
+        self.digest.changed.iter().flat_map(|(&target, &first)| {
+            self.numbered_from(target, first).map(move |(number, it)| (target, number, it))
+        })
     }
 
-    /// Those that were sent by an entry with this `stamp`, or by a later one.
-    pub fn objects_since(&self, stamp: Stamp, land: Land) -> impl Iterator<Item = Transition<'_>> {
-        let recent = self.numbered().filter(move |(_, _, handoff)| handoff.departed() >= stamp);
-        recent.flat_map(move |(target, sequence, handoff)| {
+    /// Every object in it, as it was when it departed.
+    pub fn objects(&self, land: Land) -> impl Iterator<Item = Transition<'_>> {
+        Self::objects_in(self.numbered(), land)
+    }
+
+    /// Those that the last entry has sent.
+    pub fn new_objects(&self, land: Land) -> impl Iterator<Item = Transition<'_>> {
+        Self::objects_in(self.newly_posted(), land)
+    }
+
+    fn objects_in<'a>(
+        handoffs: impl Iterator<Item = (RegionId, u64, &'a Handoff)>,
+        land: Land,
+    ) -> impl Iterator<Item = Transition<'a>> {
+        handoffs.flat_map(move |(target, sequence, handoff)| {
             let departure = |stamp: &Stamp| Departure { target, sequence, stamp: *stamp };
             let (one, many) = match handoff {
                 Handoff::Record { id, record, departed, .. } => {

@@ -6,7 +6,7 @@
 use meridian_world::{RegionId, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{WriterId, handoff::Handoff, outbox::Outbox};
+use crate::{Region, WriterId, handoff::Handoff};
 
 /// A session has lost its avatar to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,11 +17,35 @@ pub struct Takeover {
     pub version: Version,
 }
 
-impl Takeover {
-    /// Those that the records on their way to `target` remember.
-    pub(crate) fn all_bound_for(target: RegionId, outbox: &Outbox) -> impl Iterator<Item = Self> {
-        outbox.waiting_for(target).flat_map(Handoff::records).flat_map(|(_, record)| {
-            record.superseded().iter().map(|&from| Self { from, version: record.version })
-        })
+/// One that a record in an outbox remembers.
+#[derive(Clone, Copy, Debug)]
+pub struct WaitingTakeover {
+    /// Where the record is going.
+    pub target: RegionId,
+    /// That of its handoff.
+    pub number: u64,
+    /// Who has lost the avatar.
+    pub takeover: Takeover,
+}
+
+impl Region {
+    /// Those in the whole outbox.
+    pub fn waiting_takeovers(&self) -> impl Iterator<Item = WaitingTakeover> {
+        self.outbox().numbered().flat_map(takeovers_in)
     }
+
+    /// Those that the last entry has put there.
+    pub fn new_takeovers(&self) -> impl Iterator<Item = WaitingTakeover> {
+        self.outbox().newly_posted().flat_map(takeovers_in)
+    }
+}
+
+fn takeovers_in(
+    (target, number, handoff): (RegionId, u64, &Handoff),
+) -> impl Iterator<Item = WaitingTakeover> {
+    handoff.records().flat_map(move |(_, record)| {
+        let takeovers =
+            record.superseded().iter().map(|&from| Takeover { from, version: record.version });
+        takeovers.map(move |takeover| WaitingTakeover { target, number, takeover })
+    })
 }

@@ -61,6 +61,11 @@ impl RoutingTable {
         self.routes[region.index()].claim.map(|(server, _)| server)
     }
 
+    /// The forced recovery that `region`'s last owner had committed, or 0.
+    pub fn lineage(&self, region: RegionId) -> u64 {
+        self.routes[region.index()].claim.map_or(0, |(_, tenure)| tenure.lineage)
+    }
+
     /// Whether every region has an owner.
     pub fn are_all_owned(&self) -> bool {
         self.ownerless == 0

@@ -68,6 +68,8 @@ const CONGESTED_FOR: Duration = Duration::from_secs(3);
 /// step would leave a late front ever further behind its frames (journal/full-size.md).
 const TIME_A_READ: Duration = Duration::from_millis(2);
 const MOST_READS: u32 = 128;
+/// A host stops far sooner, so that a snapshot delays no heartbeat.
+const MOST_HOST_READS: u32 = 16;
 
 pub struct Peers {
     registry: Registry,
@@ -257,7 +259,8 @@ impl Peers {
         !self.unread.is_empty()
     }
 
-    /// Reads from each link that has something. A host reads each once, so that a snapshot delays no heartbeat.
+    /// Reads from each link that has something. A thread that has been away for long has more to catch up on. Otherwise a
+    /// busy host's work would queue in its sockets, and pass for a slow network.
     pub fn receive(&mut self, now: Moment, mut deliver: impl FnMut(ServerId, Bytes)) {
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_PERIOD;
@@ -269,7 +272,7 @@ impl Peers {
             }
         }
         let owed = (now - mem::replace(&mut self.read_at, now)).div_duration_f32(TIME_A_READ);
-        let most = if self.gate.own().lane == Lane::Fronts { MOST_READS } else { 1 };
+        let most = if self.gate.own().lane == Lane::Fronts { MOST_READS } else { MOST_HOST_READS };
         for _ in 0..(owed as u32).clamp(1, most) {
             self.read_each(now, &mut deliver);
         }

@@ -122,7 +122,8 @@ impl Queries {
     }
 
     pub fn send_finds_on(&mut self, from: ConnectionId, cx: &mut Context) {
-        let questions = self.finds.as_mut().map(|it| it.take_questions(&cx.map.world.land));
+        let (land, has_owner) = (&cx.map.world.land, |region| cx.gateway.has_owner(region));
+        let questions = self.finds.as_mut().map(|it| it.take_questions(cx.now, land, has_owner));
         for (subject, number, query) in questions.into_iter().flatten() {
             cx.ask((from, subject), (number, query), None);
         }
@@ -176,7 +177,7 @@ impl Queries {
             (asked @ (Operation::Find(_) | Operation::Read(_)), answer)
                 if let Some(finds) = &mut self.finds =>
             {
-                finds.handle_answer(number, &asked, answer)
+                finds.handle_answer(now, number, &asked, answer)
             }
             (Operation::Read(id), answer) => {
                 self.finish_read(now, (number, id), answer, client, counters)

@@ -38,6 +38,13 @@ pub const WINDOW_WORK: usize = 16 * FULL_ENTRY_WORK;
 pub const MAX_WAITING_WORK: usize = 2 * WINDOW_WORK;
 /// A region takes no more heavy batches for a lane to another that holds so much: 2 MiB, or 16,384 small objects.
 pub const FULL_LANE_FREIGHT: usize = WINDOW_WORK / 3;
+/// One server has new handoffs on their way in about so many lanes, shared equally between the targets' owners.
+/// A backlog may have twice as many, since it goes in fewer entries.
+pub const LANES_IN_FLIGHT: usize = 4096;
+/// Each owner's share is at least this.
+pub const FEWEST_LANES_IN_FLIGHT: usize = 256;
+/// About so many records are on their way from one server to another.
+pub const RECORDS_IN_FLIGHT: usize = 16_384;
 /// So little work for one region never waits for room, at its gateway or at its owner.
 pub const LIGHT_WORK: usize = FULL_ENTRY_WORK / 16;
 /// One gateway asks one owner for so much at a time, in reads and in pages of scans and cuts.

@@ -162,6 +162,8 @@ pub const LAST_BATCH_PATIENCE: Duration = ms(3000);
 pub const REPEAT_AFTER_LOSS: Duration = ms(90);
 /// A handoff that isn't confirmed is sent again after this long, in case a loss has gone unnoticed.
 pub const HANDOFF_PATIENCE: Duration = ms(1500);
+/// That doubles with each repeat, up to this.
+pub const LAST_HANDOFF_PATIENCE: Duration = ms(4000);
 /// Longer than a planned change of owner takes. After that, commands are left to their senders.
 pub const WAIT_FOR_SUCCESSOR: Duration = ms(250);
 /// A subscription or a rewind that has had no effect is repeated this often.
@@ -252,6 +254,7 @@ const _: () = {
     // Running regions are searched before a request is refused.
     rising(&[SEARCH_AGAIN_AFTER, SEARCH_AFTER, LONGEST_SURVEY, REGION_STOPPED_AFTER]);
     rising(&[REPEAT_AFTER_LOSS, HANDOFF_PATIENCE, EXCURSION_TIME, RECOVERY]);
+    rising(&[HANDOFF_PATIENCE, LAST_HANDOFF_PATIENCE, RECOVERY]);
     // No excursion is judged by ancestors that have moved on, and no wait for one outlasts its fault.
     rising(&[EXCURSION_TIME, EXCURSION_HOLD, RECOVERY]);
     // A server that is back has heard from all the others before it stands in for any, and is back

@@ -147,3 +147,20 @@ fn an_owner_is_asked_for_a_few_scans_at_a_time_and_each_region_has_its_turn() {
     }
     assert!(is_served);
 }
+
+#[test]
+fn a_read_for_the_views_that_regions_send_round_in_a_circle_asks_ever_more_seldom() {
+    let (mut stage, mut asked) = (Stage::idle(), 0);
+    let read = Pending::new(Operation::Read(PARENT), 0, false);
+    stage.gateway.open(ConnectionId::SERVER, WriterId(0));
+    stage
+        .gateway
+        .submit(stage.now, (ConnectionId::SERVER, Subject::Object(PARENT)), read, |_| None);
+    for _ in 0..500 {
+        stage.now = stage.now + meridian_world::timing::STEP;
+        let batches = stage.flush_all();
+        asked += batches.len();
+        stage.answer_all(&batches, &Answer::Elsewhere(RegionId(asked as u32 % 2)));
+    }
+    assert!((12..20).contains(&asked), "{asked}");
+}

@@ -1,6 +1,8 @@
 use std::{cell::Cell, iter};
 
-use meridian_region::{Batch, Command, Entry, Operation, Request, Submission, Unheard, WriterId};
+use meridian_region::{
+    Batch, Command, Entry, Operation, Request, Submission, Unheard, Volume, WriterId,
+};
 use meridian_world::*;
 
 use super::*;
@@ -51,9 +53,9 @@ fn town() -> Region {
 fn offer(drafts: &mut Drafts, region: &Region, commands: &[u8]) -> Option<Vec<Quotes>> {
     let newly_reaches =
         |bounds: [Bounds; 2]| bounds.map(|it| it.place.x >= 50_000) == [false, true];
-    let (now, courier, backlog) = (Moment(0), &Courier::default(), drafts.backlog());
-    drafts
-        .offer(commands, &Outlook { now, region, newly_reaches: &newly_reaches, courier, backlog })
+    let (now, courier, backlog) = (Moment(0), &Courier::new(&LAND), drafts.backlog());
+    let outlook = Outlook { now, region, newly_reaches: &newly_reaches, courier, backlog };
+    drafts.offer(commands, &outlook, &mut Senders::default())
 }
 
 fn entries_of(region: &Region, commands: &[Vec<u8>]) -> Vec<Vec<u8>> {
@@ -207,7 +209,7 @@ struct Border {
 
 impl Border {
     fn new() -> Self {
-        let (drafts, courier) = Default::default();
+        let (drafts, courier) = (Drafts::default(), Courier::for_test(&LAND));
         let neighbour = Region::new(RegionId(1), LAND);
         Self { now: Moment(0), region: town(), neighbour, drafts, courier }
     }
@@ -221,7 +223,10 @@ impl Border {
             courier,
             backlog: drafts.backlog(),
         };
-        drafts.offer(&Command::Serve(batch).encode(), &outlook).unwrap().is_empty()
+        drafts
+            .offer(&Command::Serve(batch).encode(), &outlook, &mut Senders::default())
+            .unwrap()
+            .is_empty()
     }
 
     fn commit(&mut self) {
@@ -233,7 +238,8 @@ impl Border {
 
     /// The neighbour admits so many bytes.
     fn deliver(&mut self, bytes: usize) {
-        let Some(shipment) = self.region.ship_within(RegionId(1), 0, bytes) else { return };
+        let room = Volume { bytes, ..Volume::UNLIMITED };
+        let Some(shipment) = self.region.ship_within(RegionId(1), 0, room) else { return };
         self.neighbour
             .apply(&Entry::encode(Stamp(2), &Command::Admit(shipment).encode()), &mut Unheard);
         let confirm = Command::Confirm(self.neighbour.tally_for(RegionId(0)));
@@ -293,8 +299,10 @@ fn no_change_waits_for_room_in_the_lane_to_a_region_that_has_stopped() {
     let (mut border, mut import) = (Border::new(), imports(1000));
     (0..20).for_each(|_| _ = border.takes(import(0)));
     border.commit();
+    border.courier.note_lane((border.now, Stamp(0)), &border.region, RegionId(1));
     for is_overdue in [false, true] {
-        border.courier.dispatch(border.now, &border.region, &mut Default::default());
+        border.courier.handle_tick(border.now);
+        while border.courier.poll_shipment(border.now, |_| Some(&border.region)).is_some() {}
         assert_eq!(border.takes(import(0)), is_overdue);
         border.now = border.now + timing::HANDOFF_PATIENCE;
     }

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use meridian_feed::{Interest, ToPublisher};
 use meridian_mesh::{Health, LinkEvent, Load, Presence};
 use meridian_placement::{Map, Member, Standing};
-use meridian_region::{Batch, Command, Entry, Operation, Request, Submission, WriterId};
-use meridian_replication::MemoryDisk;
+use meridian_region::{Answer, Batch, Command, Entry, Operation, Request, Submission, WriterId};
+use meridian_replication::{Event, MemoryDisk};
 use meridian_world::{
     Cause, Change, Edit, Moment, ObjectId, Patch, RegionId, ServerId, Stamp, TimeOfDay, World,
     limits, timing,
@@ -21,7 +21,7 @@ use super::Host;
 use crate::{Config, ForFront, Instruction, News, ToHost};
 
 const REGION: RegionId = RegionId(0);
-const SERVERS: u32 = 5;
+pub(super) const SERVERS: u32 = 5;
 /// A narrow link takes so long over each packet.
 const PACKET_US: u64 = 500_000;
 
@@ -44,10 +44,11 @@ impl Config {
     }
 }
 
-/// The region is on the first three servers.
-struct Cluster {
-    hosts: Vec<(Host, MemoryDisk)>,
-    now: Moment,
+pub(super) struct Cluster {
+    pub hosts: Vec<(Host, MemoryDisk)>,
+    pub now: Moment,
+    /// The batches that have been sent back, by their numbers.
+    pub returned: Vec<u64>,
     /// The narrow links, each with what waits on it.
     narrow: BTreeMap<Link, VecDeque<Bytes>>,
     /// How many deliveries have had an echo.
@@ -55,8 +56,18 @@ struct Cluster {
 }
 
 impl Cluster {
+    /// The region is on the first three servers.
     fn running() -> Self {
-        let world = "name = 'town'\nregions = [1, 1]\nregion_side_m = 100\nthreshold = 0.02";
+        let mut cluster = Self::new(1);
+        cluster.run(6000);
+        cluster
+    }
+
+    /// Each of so many regions by so many is on the server that its number names, and on the next two.
+    pub fn new(side: u32) -> Self {
+        let world = &format!(
+            "name = 'town'\nregions = [{side}, {side}]\nregion_side_m = 100\nthreshold = 0.02"
+        );
         let member = |id: u32| {
             let (peer_address, client_url) = Default::default();
             Member { peer_address, client_url, domain: id.to_string(), standing: Standing::Serving }
@@ -64,15 +75,14 @@ impl Cluster {
         let members = (0..SERVERS).map(|id| (ServerId(id), member(id))).collect();
         let founders = (0..SERVERS).map(|id| (ServerId(id), id.into())).collect();
         let map = Map::found(7, World::from_toml(world).unwrap(), members, founders);
-        let map = Arc::new(Map { placement: vec![(0..3).map(ServerId).collect()], ..map });
+        let servers = |first: u32| (first..first + 3).map(|it| ServerId(it % SERVERS)).collect();
+        let map = Arc::new(Map { placement: (0..side * side).map(servers).collect(), ..map });
         let start = |id: u32| {
             let (config, disk) = (Config::for_test(ServerId(id), id.into()), MemoryDisk::default());
             (Host::new(&config, map.clone(), disk.stored(), Moment(0)), disk)
         };
         let hosts = (0..SERVERS).map(start).collect();
-        let mut cluster = Self { hosts, now: Moment(0), narrow: BTreeMap::new(), echoes: 0 };
-        cluster.run(6000);
-        cluster
+        Self { hosts, now: Moment(0), returned: Vec::new(), narrow: BTreeMap::new(), echoes: 0 }
     }
 
     fn narrowed(is_narrow: fn(&Link) -> bool) -> Self {
@@ -94,7 +104,7 @@ impl Cluster {
         entries(self) - before
     }
 
-    fn turn(&mut self, id: u32) {
+    pub fn turn(&mut self, id: u32) {
         let (now, (host, disk)) = (self.now, &mut self.hosts[id as usize]);
         let incoming = self.narrow.iter_mut().filter(|(link, it)| link.1 == id && !it.is_empty());
         for (&(from, _), waiting) in incoming {
@@ -113,8 +123,16 @@ impl Cluster {
             host.handle_saved(now, disk.write(&[write]));
         }
         while let Some(letter) = host.poll_front() {
-            if let News::Message(_, _, ForFront::Feed(delivery)) = letter.news {
-                self.echoes += usize::from(delivery.has_echo());
+            match letter.news {
+                News::Message(_, _, ForFront::Feed(it)) => {
+                    self.echoes += usize::from(it.has_echo())
+                }
+                News::Message(_, _, ForFront::Answers { batch, answers, .. })
+                    if matches!(answers[..], [Answer::Quote(_), ..]) =>
+                {
+                    self.returned.push(batch)
+                }
+                _ => {}
             }
         }
         let packets = Vec::from_iter(iter::from_fn(|| host.poll_packet()));
@@ -231,4 +249,17 @@ fn a_copy_that_is_far_behind_when_it_is_handed_the_lead_catches_up_in_short_turn
         assert!(cluster.hosts[1].0.effort < 3 * limits::EFFORT_PER_TURN);
     }
     assert_eq!(cluster.hosts[1].0.owned_regions().count(), 1);
+}
+
+#[test]
+fn an_owner_that_is_deposed_before_its_first_entry_passes_on_only_what_its_successor_will_take() {
+    let mut cluster = Cluster::running();
+    let host = &mut cluster.hosts[1].0;
+    let leading = Event::Leading { region: REGION, was_handed_over: false, lineage: 0 };
+    let batch = Batch { gateway: ServerId(0), number: 1, sent: Stamp(1), requests: Vec::new() };
+    let batch = Command::Serve(batch).encode();
+    host.handle_replication(leading);
+    host.enqueue(REGION, &batch, false);
+    host.handle_replication(Event::Deposed { region: REGION });
+    assert_eq!(host.successions.take(REGION), Some(batch));
 }

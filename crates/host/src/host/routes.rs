@@ -20,8 +20,7 @@ impl Host {
     pub(super) fn mend_loss(&mut self, server: ServerId) {
         self.router.handle_loss(server);
         self.publisher.handle_loss(server);
-        let is_there = |region| self.router.table().last_owner(region) == Some(server);
-        self.owned.values_mut().for_each(|owned| owned.courier.handle_loss(is_there));
+        self.courier.handle_loss(server);
         self.to_front.push_back(ToFront { clock: self.clock, news: News::Loss(server) });
     }
 
@@ -49,9 +48,12 @@ impl Host {
         }
         let Some(older) = self.router.poll_change() else { return };
         let table = self.router.table().clone();
+        self.courier.follow_routes(&table, &older);
         for (region, _) in table.new_owners(&older) {
+            if table.lineage(region) > older.lineage(region) {
+                self.recoveries.push((region, table.lineage(region)));
+            }
             for owned in self.owned.values_mut() {
-                owned.courier.start_over(region);
                 owned.tallies_due.insert(region);
             }
             self.next_tick = self.timeouts.real_now();

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use meridian_region::WaitingTakeover;
+
 use super::Host;
 use crate::{ForFront, Message};
 
@@ -14,10 +16,13 @@ impl Host {
             return;
         }
         self.next_word_of_takeovers = self.now + INTERVAL;
-        let takeovers = Vec::from_iter(self.owned_regions().flat_map(|region| {
-            let stopped = region.targets().filter(|&(target, _)| self.is_ownerless(target));
-            stopped.flat_map(|(target, _)| region.takeovers_bound_for(target))
-        }));
+        let mut takeovers = Vec::new();
+        for (id, ownership) in self.owned.iter_mut().filter(|(_, it)| it.is_open) {
+            ownership.takeovers.retain(|it| it.number >= self.regions[id].confirmed_by(it.target));
+            let is_stranded =
+                |it: &&WaitingTakeover| self.router.table().owner(it.target).is_none();
+            takeovers.extend(ownership.takeovers.iter().filter(is_stranded).map(|it| it.takeover));
+        }
         if !takeovers.is_empty() {
             for server in self.reachable.clone().into_iter().chain([self.settings.me]) {
                 self.send(server, Message::Front(ForFront::Takeovers(takeovers.clone())));

@@ -81,7 +81,7 @@ fn check_conversion(snapshot: &[u8]) {
     };
     assert_eq!(without_added(text_of(&records, &["cargo"])), text_of(&old_records, &DROPPED));
 
-    let rest = without_added(text_of(&new, &["forest", "old", "bug", "cargo"]));
+    let rest = without_added(text_of(&new, &["forest", "old", "bug", "cargo", "digest"]));
     assert_eq!(rest, text_of(&old, &[&["forest", "old"], &DROPPED[..]].concat()));
     assert!(Region::restore(&new.snapshot()) == new);
 }

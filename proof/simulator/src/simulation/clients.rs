@@ -522,7 +522,7 @@ impl Simulation<'_> {
                 if let Some(asked) = self.clients.finds.remove(&(index, request)) =>
             {
                 self.judge_find(
-                    &asked,
+                    (index, &asked),
                     result.as_ref().map(|it| &it.owned[..]).map_err(|why| *why),
                 );
             }

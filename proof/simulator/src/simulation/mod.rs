@@ -131,6 +131,7 @@ impl<'a> Simulation<'a> {
         }
         self.play_until(self.scenario.quiet);
         self.settle();
+        self.judge_unanswered_finds();
         self.audit_journals();
         self.read_back();
         self.audit_market();

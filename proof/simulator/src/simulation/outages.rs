@@ -2,7 +2,7 @@
 //!
 //! The checker can't tell, since a history doesn't say which regions each server could reach.
 
-use std::{collections::BTreeSet, iter::successors, time::Duration};
+use std::{collections::BTreeSet, iter::successors, ops::RangeInclusive, time::Duration};
 
 use meridian_checker::Vacancy;
 use meridian_world::{
@@ -185,6 +185,16 @@ impl Simulation<'_> {
         let own = self.clients.outages.submitted.get(&client).map_or(&[][..], Vec::as_slice);
         let what = format!("a read of {id} by client {client}");
         self.complaints.extend(self.find_fault_with(client, &read, own, &what));
+    }
+
+    /// Whether any region has been stopped for `client`'s server `since` then, or may have waited for a census.
+    pub(super) fn has_lacked_a_region(&mut self, client: usize, since: Moment) -> bool {
+        self.note_outages();
+        let is_counted = |forced: &RangeInclusive<Moment>| {
+            self.commits.stock.censuses.have_settled_in(*forced.end()..since)
+        };
+        !self.operator.forced.as_ref().is_none_or(is_counted)
+            || self.clients.outages.has_lately_met_one(client, since)
     }
 
     /// Says what is wrong with a refusal, unless the request needed a region that had stopped.
