@@ -51,7 +51,7 @@ struct Draft {
     commands: Vec<u8>,
     count: usize,
     work: usize,
-    /// Whether a client is waiting for it.
+    /// Whether a client is waiting for it, or a mirror for its stamp.
     is_awaited: bool,
 }
 
@@ -122,8 +122,8 @@ impl Drafts {
         }
         // A lane tells by the work that is done whether a batch has been applied.
         self.push(command, batch.work.max(heavy.len()));
-        if let Some(last) = self.entries.back_mut() {
-            last.is_awaited |= batch.has_more_than_reads();
+        if batch.has_more_than_reads() {
+            self.note_awaited();
         }
         if is_dear {
             self.served_at.insert(gateway, self.taken);
@@ -166,9 +166,18 @@ impl Drafts {
                 is_awaited: false,
             });
         }
+        if command.is_empty() {
+            self.note_awaited();
+        }
         self.size_bytes += command.len();
         self.commands += 1;
         self.taken += work;
+    }
+
+    fn note_awaited(&mut self) {
+        if let Some(last) = self.entries.back_mut() {
+            last.is_awaited = true;
+        }
     }
 
     pub fn first(&self) -> Option<&[u8]> {

@@ -128,6 +128,8 @@ pub struct Host {
     stand_ins: StandIns,
     renewals: Renewals,
     scans: Scans,
+    /// How many each gateway's surveys have taken since the last tick.
+    survey_lookups: BTreeMap<ServerId, usize>,
     cut_coordinator: Coordinator,
     cut_participant: Participant,
     to_front: VecDeque<ToFront>,
@@ -234,6 +236,7 @@ impl Host {
             renewals: Renewals::default(),
             next_word_of_takeovers: now,
             scans: Scans::new(settings.incarnation),
+            survey_lookups: BTreeMap::new(),
             cut_coordinator: Coordinator::new(settings.incarnation, map.world.land.region_count()),
             cut_participant: Participant::new(settings.incarnation),
             to_front: VecDeque::new(),
@@ -545,6 +548,7 @@ impl Host {
         self.review_unconsulted();
         self.tend_copies();
         self.scans.tidy(self.now);
+        self.survey_lookups.clear();
         let is_open = |id: &RegionId| self.owned.get(id).is_some_and(|owned| owned.is_open);
         self.publisher.handle_tick(|id| self.regions.get(&id).filter(|_| is_open(&id)));
         let mut roll_calls = Vec::new();

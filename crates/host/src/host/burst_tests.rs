@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use meridian_region::{Batch, Command, Operation, Region, Request, Submission, WriterId};
+use meridian_region::{Batch, Command, Operation, Region, Request, Submission, Survey, WriterId};
 use meridian_world::{
     Change, Data, Edit, Land, ObjectId, Place, Pose, RegionId, ServerId, Stamp, timing,
 };
@@ -120,10 +120,15 @@ fn a_writer_that_scatters_creations_is_pushed_back_and_a_light_one_passes_it() {
     let (mut town, all) = (Town::new(), Vec::from_iter(LAND.regions()));
     let usual_steps = town.time_a_handoff(all[0], all[1]);
     town.create(BUILDER, &all, &all[..250]);
-    town.run(10);
+    let check_outboxes =
+        |town: &Town| assert!(town.departed() < 30_000, "{} are in outboxes", town.departed());
+    for _ in 0..10 {
+        town.run(1);
+        check_outboxes(&town);
+    }
     assert!(town.time_a_handoff(all[0], all[1]) <= 4 * usual_steps);
     town.run_until(|town| {
-        assert!(town.departed() < 60_000, "{} are in outboxes", town.departed());
+        check_outboxes(town);
         town.regions().map(|it| it.owned().count()).sum::<usize>() == 2 + 400 * 250
     });
     assert_eq!(town.count(|it| it.repeated_shipments), 0);
@@ -167,4 +172,18 @@ fn regions_that_are_recovered_together_set_off_one_census_which_repeats_nothing(
     });
     assert!(epochs.len() <= 2 * LAND.region_count() + stopped.len(), "{}", epochs.len());
     assert_eq!(town.count(|it| it.repeated_shipments), 0);
+}
+
+#[test]
+fn a_late_turn_answers_only_a_few_of_the_surveys_that_have_piled_up() {
+    let mut town = Town::new();
+    for _ in 0..2 {
+        let host = &mut town.cluster.hosts[0].0;
+        for number in 0..1000 {
+            let survey = Survey { number, ids: (1..=80).map(ObjectId).collect() };
+            host.answer_survey(ServerId(0), &survey);
+        }
+        assert!((1..10).contains(&host.to_front.len()), "{}", host.to_front.len());
+        town.run(1);
+    }
 }

@@ -8,7 +8,7 @@ use meridian_world::{Moment, limits};
 use super::Host;
 
 /// The steps that are proposed and not yet applied look at about so many ids together.
-const IDS_AT_ONCE: usize = limits::FULL_ENTRY_WORK;
+const IDS_AT_ONCE: usize = 4 * limits::FULL_ENTRY_WORK;
 
 /// Where one region is with those steps.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -53,7 +53,9 @@ impl Host {
         }
         line.sort_by_key(|(since, ..)| *since);
         for (since, ids, ownership) in line {
-            let has_turn = taken < IDS_AT_ONCE || ownership.drafts.is_awaited();
+            // Until a new owner's first entry, a region that was running has stopped.
+            let is_taking_over = !ownership.is_open && ownership.lineage == 0;
+            let has_turn = taken < IDS_AT_ONCE || is_taking_over || ownership.drafts.is_awaited();
             ownership.census_turn =
                 if has_turn { CensusTurn::Taken(ids) } else { CensusTurn::Awaited(since) };
             taken += if has_turn { ids } else { 0 };

@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 use super::Host;
 use crate::{ForFront, ForHost, Message};
 
+/// Surveys look up about so many ids between two ticks, counting each region. Every gateway has an equal share.
+const LOOKUPS_A_TICK: usize = 1 << 16;
+
 /// A batch that has one [`Operation::Locate`], and how far it has got.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Search {
@@ -47,7 +50,14 @@ impl Search {
 
 impl Host {
     /// Leaves out any region that likely has a newer owner. The gateway then asks again.
+    ///
+    /// It does so too if its survey is dropped. A late turn that answered all which came during the last would be later still.
     pub(super) fn answer_survey(&mut self, gateway: ServerId, survey: &Survey) {
+        let lookups = self.survey_lookups.entry(gateway).or_default();
+        if *lookups > LOOKUPS_A_TICK / (1 + self.reachable.len()) {
+            return;
+        }
+        *lookups += survey.ids.len() * self.owned.len();
         let regions = self.owned_regions().filter(|it| self.replicas.is_in_touch(it.id()));
         let findings = survey.answer(&Vec::from_iter(regions));
         self.send(gateway, Message::Front(ForFront::Findings(findings)));
