@@ -11,10 +11,11 @@ mod tests;
 use std::collections::BTreeMap;
 
 use meridian_format13 as old;
-use meridian_world::ObjectId;
+use meridian_world::{Layer, ObjectId, Proviso};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
+    Asker, Player, Stretch, Submission,
     absence::Absence,
     append,
     arrival::Duplicates,
@@ -23,9 +24,11 @@ use crate::{
     exchange::Exchange,
     forest::Forest,
     group::Group,
-    handoff::{Handoff, Note},
+    handoff::{Handoff, Note, Visit},
+    journal::Journal,
     outbox::Outbox,
     record::{Body, Links, Login, Record},
+    saved::Saved,
 };
 
 /// Today's value that is stored just as the `old` one is.
@@ -59,6 +62,13 @@ pub(crate) fn duplicates(old::arrival::Duplicates(old): old::arrival::Duplicates
     unchanged(&Vec::from_iter(records(old)))
 }
 
+/// It has no receipts for its size, since a session's number for that request was not kept.
+pub(crate) fn journal(old: old::journal::Journal) -> Journal {
+    let old::journal::Journal { max_bytes, asked_at: _, bursts, pages, author: _ } = old;
+    let old::journal::pages::Pages { last, bytes, all } = pages;
+    unchanged(&(max_bytes, BTreeMap::<(), ()>::new(), bursts, (last, bytes, all)))
+}
+
 fn outbox(old: old::outbox::Outbox) -> Outbox {
     let old::outbox::Outbox { epoch, confirmed, waiting, census_notes, checksums } = old;
     let waiting = waiting
@@ -83,7 +93,7 @@ fn handoff(old: old::handoff::Handoff) -> Handoff {
             Handoff::Group {
                 group: group(old),
                 departed,
-                visit: unchanged(&visit),
+                visit: visit.map(|it| Box::new(self::visit(*it))),
                 came_from,
                 is_summed,
             }
@@ -97,6 +107,49 @@ fn handoff(old: old::handoff::Handoff) -> Handoff {
         }
         old::handoff::Handoff::Note(note) => Handoff::Note(unchanged(&note)),
     }
+}
+
+fn visit(old: old::handoff::Visit) -> Visit {
+    let old::handoff::Visit { writer, submission, born, hops_left, replaced } = old;
+    unchanged(&(writer, self::submission(submission), born, hops_left, replaced))
+}
+
+/// A pinned player's creation had a proviso, and named the pin's layer as if the player had.
+fn submission(old: old::request::Submission) -> Submission {
+    let old::request::Submission {
+        change,
+        sequence,
+        retry_depth,
+        age_ms,
+        as_avatar,
+        veto,
+        lead,
+        asker,
+        mut proviso,
+    } = old;
+    let is_pinned = proviso.take_if(|it| **it == Proviso::Hidden).is_some();
+    let pin = change.edit.layer().filter(|_| is_pinned);
+    let asker = match asker {
+        old::request::Asker::Player(it) => Asker::Player(Box::new(Player { pin, ..player(*it) })),
+        other => unchanged(&other),
+    };
+    let (lead, stretch) = (unchanged(&lead), Stretch::NONE);
+    Submission {
+        change,
+        sequence,
+        retry_depth,
+        age_ms,
+        as_avatar,
+        veto,
+        lead,
+        asker,
+        proviso,
+        stretch,
+    }
+}
+
+fn player(old: old::request::Player) -> Player {
+    unchanged(&(old, None::<Layer>))
 }
 
 fn group(old::group::Group(old): old::group::Group) -> Group {
@@ -136,7 +189,7 @@ fn record(old: old::record::Record) -> Record {
         receipts: unchanged(&receipts),
         gait: unchanged(&gait),
         links: links.map(|it| Box::new(self::links(*it))),
-        saved: unchanged(&saved),
+        saved: self::saved(saved),
         events: unchanged(&events),
         progress_on_arrival,
         retention: unchanged(&retention),
@@ -144,6 +197,16 @@ fn record(old: old::record::Record) -> Record {
         life_mark,
         superseded: unchanged(&superseded),
     }
+}
+
+/// Verdicts stay where they are. [`crate::keeper`] moves them next.
+fn saved(mut old: old::saved::Saved) -> Saved {
+    let dealings = old.0.as_mut().map(|it| std::mem::take(&mut it.dealings));
+    let mut saved: Saved = unchanged(&old);
+    if let Some(dealings) = dealings {
+        saved.edit_dealings(|it| *it = unchanged(&(dealings, Stretch::NONE, false)));
+    }
+    saved
 }
 
 fn login(old::record::Login { writer, is_player, silence }: old::record::Login) -> Login {
@@ -177,7 +240,7 @@ fn links(old: old::record::Links) -> Links {
         radius_mm,
         handoffs,
         is_hung_by_player,
-        anchor: unchanged(&anchor),
+        anchor: anchor.map(|it| unchanged(&(it, Stretch::NONE))),
         absences: absences
             .into_iter()
             .map(|(ticket, it)| (unchanged(&ticket), absence(it)))
@@ -187,15 +250,22 @@ fn links(old: old::record::Links) -> Links {
         stay: unchanged(&stay),
         obstacle: unchanged(&obstacle),
         other_obstacles: unchanged(&other_obstacles),
-        passage: unchanged(&passage),
-        hung_by_holder: unchanged(&hung_by_holder),
+        passage: passage.map(|it| unchanged(&(it, None::<Layer>))),
+        hung_by_holder: hung_by_holder.map(|it| Box::new(player(*it))),
         fell_from,
         sold_at: unchanged(&sold_at),
+        last_use: None,
         cargo: Cargo::Unknown,
     }
 }
 
 fn absence(old: old::absence::Absence) -> Absence {
     let old::absence::Absence { began, began_at, hanging, parted } = old;
-    unchanged(&(began, began_at, hanging.map(group), Vec::from_iter(parted.into_iter().map(group))))
+    unchanged(&(
+        began,
+        began_at,
+        hanging.map(group),
+        Vec::from_iter(parted.into_iter().map(group)),
+        Stretch::NONE,
+    ))
 }

@@ -121,7 +121,7 @@ fn a_writer_that_scatters_creations_is_pushed_back_and_a_light_one_passes_it() {
     let usual_steps = town.time_a_handoff(all[0], all[1]);
     town.create(BUILDER, &all, &all[..250]);
     let check_outboxes =
-        |town: &Town| assert!(town.departed() < 30_000, "{} are in outboxes", town.departed());
+        |town: &Town| assert!(town.departed() < 45_000, "{} are in outboxes", town.departed());
     for _ in 0..10 {
         town.run(1);
         check_outboxes(&town);

@@ -1,6 +1,6 @@
 //! Holds each find to what the regions committed while it was under way.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, time::Duration};
 
 use meridian_world::{
     Area, Filter, Layer, MAX_GROUP_DEPTH, Moment, Object, ObjectId, Offset, Refusal, Version,
@@ -18,13 +18,18 @@ pub(super) struct Asked {
     at: Moment,
     /// Each id's newest version at the time.
     versions: BTreeMap<ObjectId, Version>,
+    /// Those that have been worked out, by id and depth. Ids that swap parents would otherwise take exponential time.
+    standings: RefCell<BTreeMap<(ObjectId, usize), Option<Standing>>>,
 }
 
 impl Simulation<'_> {
     pub(super) fn find(&mut self, client: usize, filter: Filter) {
         if let Some(request) = self.clients.find(client, &filter) {
             let (at, versions) = (self.agenda.now, self.commits.stock.newest_versions().collect());
-            self.clients.finds.insert((client, request), Asked { filter, at, versions });
+            self.clients.finds.insert(
+                (client, request),
+                Asked { filter, at, versions, standings: RefCell::default() },
+            );
         }
     }
 
@@ -72,33 +77,47 @@ impl Simulation<'_> {
     }
 }
 
-/// The layer and the surroundings that an object has with one choice of its ancestors' states.
+/// Where an object has been, whichever states its ancestors had during a find.
+#[derive(Clone, Copy)]
 struct Standing {
-    layer: Layer,
-    /// It is somewhere in here, however they are turned.
+    /// `None` if there were several.
+    layer: Option<Layer>,
+    /// It was somewhere in here, however they were turned.
     around: Area,
 }
 
+impl Standing {
+    fn or(self, other: Self) -> Self {
+        let min = [0, 1].map(|axis| self.around.min[axis].min(other.around.min[axis]));
+        let max = [0, 1].map(|axis| self.around.max[axis].max(other.around.max[axis]));
+        Self { layer: self.layer.filter(|_| self.layer == other.layer), around: Area { min, max } }
+    }
+}
+
 impl Asked {
-    /// All that an object in this state may have had during the find. `None` stands for a missing ancestor.
-    fn standings(&self, object: &Object, depth: usize, stock: &Stock) -> Vec<Option<Standing>> {
+    /// That of an object in this state, with at most `depth` ancestors. `None` if one of those may be missing.
+    fn standing(&self, object: &Object, depth: usize, stock: &Stock) -> Option<Standing> {
         let Some(parent) = object.data.parent() else {
-            let (layer, around) = (object.data.extras().layer, Area::under(object.pose.place));
-            return vec![Some(Standing { layer, around })];
+            let layer = Some(object.data.extras().layer);
+            return Some(Standing { layer, around: Area::under(object.pose.place) });
         };
-        if depth == 0 || stock.region_of(parent).is_none() {
-            return vec![None];
-        }
-        let then = self.versions.get(&parent).copied().unwrap_or_default();
-        let above = stock.states_since(parent, then).flat_map(|state| match state {
-            Some(state) => self.standings(state, depth - 1, stock),
-            None => vec![None],
-        });
+        let above = self.standing_of(parent, depth.checked_sub(1)?, stock)?;
         // A millimetre is for rounding.
         let reach_mm = Offset::from(object.pose.place).length_mm() + 1;
-        above
-            .map(|it| it.map(|it| Standing { around: it.around.widened(reach_mm), ..it }))
-            .collect()
+        Some(Standing { around: above.around.widened(reach_mm), ..above })
+    }
+
+    /// The same for all the states that an id has had.
+    fn standing_of(&self, id: ObjectId, depth: usize, stock: &Stock) -> Option<Standing> {
+        stock.region_of(id)?;
+        if let Some(&known) = self.standings.borrow().get(&(id, depth)) {
+            return known;
+        }
+        let states = stock.states_since(id, self.versions.get(&id).copied().unwrap_or_default());
+        let each = states.map(|state| self.standing(state?, depth, stock));
+        let all = each.reduce(|one, other| Some(one?.or(other?))).flatten();
+        self.standings.borrow_mut().insert((id, depth), all);
+        all
     }
 
     /// `None` if that depends on the moment, or on how its ancestors are turned.
@@ -112,21 +131,19 @@ impl Asked {
         if !is_theirs || layer.is_none() && area.is_none() {
             return Some(is_theirs);
         }
-        let judge = |standing: Option<Standing>| {
-            let Standing { layer: its_layer, around } = standing?;
-            if layer.is_some_and(|it| it != its_layer)
-                || area.is_some_and(|it| it.gap_squared(around) > 0)
-            {
-                return Some(false);
-            }
-            let covers = |it: Area, axis: usize| {
-                it.min[axis] <= around.min[axis] && around.max[axis] <= it.max[axis]
-            };
-            area.is_none_or(|it| covers(it, 0) && covers(it, 1)).then_some(true)
+        let Standing { layer: its_layer, around } =
+            self.standing(object, MAX_GROUP_DEPTH, stock)?;
+        let covers = |it: Area, axis: usize| {
+            it.min[axis] <= around.min[axis] && around.max[axis] <= it.max[axis]
         };
-        let mut verdicts = self.standings(object, MAX_GROUP_DEPTH, stock).into_iter().map(judge);
-        let first = verdicts.next()?;
-        first.filter(|_| verdicts.all(|it| it == first))
+        if layer.zip(its_layer).is_some_and(|(wanted, its)| wanted != its)
+            || area.is_some_and(|it| it.gap_squared(around) > 0)
+        {
+            return Some(false);
+        }
+        let is_sure = (layer.is_none() || its_layer.is_some())
+            && area.is_none_or(|it| covers(it, 0) && covers(it, 1));
+        is_sure.then_some(true)
     }
 
     fn objection(&self, found: &[Object], stock: &Stock) -> Option<String> {
