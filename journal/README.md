@@ -220,6 +220,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The independent check of 0.2.0](check-of-0.2.md) | Every run from outside, and a verdict for each new or changed promise. |
 | [A check of 157 promises](check-after-0.2.md) | A verdict for each, after the first fixes since 0.2.0. |
 | [The check of 0.3.0](the-check-of-0-3.md) | A verdict for each promise, and the result of each script that once showed a bug. |
+| [One plan for a rollback](one-plan-for-a-rollback.md) | What `--replace` spares, where its plan is kept, and how a repeat finishes it. |
 | [Full windows](full-windows.md) | Each kind of request at its largest, against a region of 70,000 objects. |
 | [Narrower excuses](narrower-excuses.md) | What the checker no longer lets through, and where it accepts more. |
 | [Breaking the fixes](breaking-the-fixes.md) | New cases that were aimed at each fix. |

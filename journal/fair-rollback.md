@@ -25,4 +25,4 @@ A part may be in scope while its parent is not. The parent as it is now then cou
 
 ## What is left
 
-**The gem can still be duplicated.** Nothing tells a deletion by a griefer from one by the game. The dry run lists each object that would be created, and `--spare` keeps it deleted. A chest that is put back also gets the file's private properties again.
+[One plan](one-plan-for-a-rollback.md) has since changed what is spared. **The gem can still be duplicated.** Nothing tells a deletion by a griefer from one by the game. The dry run lists each object that would be created, and `--spare` keeps it deleted. A chest that is put back also gets the file's private properties again.

@@ -1455,3 +1455,14 @@ A model tester read these, and had written neither.
 | --- | --- |
 | A logged-out player may use the layer of its pin (1d708abf) | The old checker was wrong. It needs both that the avatar is logged out and that it is pinned to that very layer |
 | A pinned rider may come off before its vehicle is made public ([S202](bugs/s202-a-service-reveals-a-pinned-player.md)) | It follows a rule that was changed on purpose, and only for a pinned avatar. The checker also gained the rule's other side, so it is stricter |
+
+## A rollback's one plan
+
+| change | verdict |
+| --- | --- |
+| A ridden group of the file's, and what a ridden vehicle is parked on, stay as they are (`area_groups.rs`) | The old tests asserted the opposite of the guide. They now assert that nothing changes, and the house's test that all comes back once its guest has left |
+| Junk that hangs from what was brought in is spared with it (`rollback.rs`) | The same. The test also asserts that it is named, and still attached |
+| `--owner ada` puts no part of her house down (`rollback.rs`) | Stricter: the house must be back, and whole |
+| Tests of rollbacks compare every spared id with its reason, and not one list | Stricter |
+| An import that has skipped spent gold or lifted rules must fail, and name them (`private_properties.rs`, `slow_imports.rs`) | Stricter. What they assert of the world is unchanged |
+| A salvaged file is compared with an export without its `newest_created`, and one from a damaged log without its `lacks_regions` (`stored_rules.rs`) | An export of the whole world has neither field, and the damaged region must now be listed. All else is compared as before |

@@ -4,24 +4,22 @@ use std::iter::successors;
 
 use meridian_world::{
     Area, HashMap, HashSet, Land, MAX_GROUP_DEPTH, MAX_GROUP_RADIUS_MM, ObjectId, Place, Ruling,
-    SavedRule,
+    SavedRule, Version,
 };
 
-use crate::{Export, ImportError, Item, TempFileError, sorter::Sorter};
+use crate::{Coverage, Export, ImportError, Item, TempFileError, sorter::Sorter};
 
 /// How the objects in and around an area hang together.
 #[derive(Default)]
-pub(crate) struct Groups {
+struct Groups {
     /// Those that stand in it, but for avatars.
-    pub roots: HashSet<ObjectId>,
+    roots: HashSet<ObjectId>,
     /// Of all but avatars.
-    pub parents: HashMap<ObjectId, ObjectId>,
-    /// Those children that would stand in it if they were put down.
-    pub hanging_over: Vec<ObjectId>,
-    /// The parents of avatars.
-    pub seats: Vec<ObjectId>,
-    /// Whether anything is in it by its stand-in.
-    pub has_stand_ins: bool,
+    parents: HashMap<ObjectId, ObjectId>,
+    /// Whether anything is in it only once it has been put back.
+    has_stand_ins: bool,
+    /// Of all objects, wherever they are.
+    newest_life: Version,
 }
 
 impl Export {
@@ -31,8 +29,7 @@ impl Export {
         if let Some(covered) = self.area.filter(|&it| !encloses(it, area)) {
             return Err(ImportError::BeyondFile(covered));
         }
-        let Groups { roots, parents, has_stand_ins, .. } =
-            self.groups_in(area, Item::as_imported).await?;
+        let Groups { roots, parents, has_stand_ins, newest_life } = self.groups_in(area).await?;
         let mut ids = with_descendants(roots, &parents);
         if has_stand_ins {
             self.add_distant_parts(&mut ids).await?;
@@ -43,7 +40,16 @@ impl Export {
                 part.rules.insert(rule.clone());
             }
         }
-        Ok(Self { area: Some(area), lacks_regions: self.lacks_regions.clone(), ..part })
+        let newest_life = match self.coverage() {
+            Coverage::Whole => Some(newest_life),
+            Coverage::Part(known) => known,
+        };
+        Ok(Self {
+            area: Some(area),
+            lacks_regions: self.lacks_regions.clone(),
+            newest_life,
+            ..part
+        })
     }
 
     /// Fails if its area reaches into a region that it knows nothing of.
@@ -74,26 +80,18 @@ impl Export {
         }
     }
 
-    /// `stand_in` gives another state to judge an item by, if it has one.
-    pub(crate) async fn groups_in(
-        &self,
-        area: Area,
-        stand_in: fn(&Item) -> Option<Item>,
-    ) -> Result<Groups, TempFileError> {
+    async fn groups_in(&self, area: Area) -> Result<Groups, TempFileError> {
         let near = area.widened(2 * MAX_GROUP_RADIUS_MM);
         let mut groups = Groups::default();
-        let Groups { roots, parents, hanging_over, seats, has_stand_ins } = &mut groups;
+        let Groups { roots, parents, has_stand_ins, newest_life } = &mut groups;
         self.visit(|item| {
-            let stand_in = stand_in(item);
+            *newest_life = item.created_at().unwrap_or_default().max(*newest_life);
+            let stand_in = item.as_imported();
             let Item { object, is_avatar, world, .. } = stand_in.as_ref().unwrap_or(item);
             *has_stand_ins |= stand_in.is_some() && area.contains(world.place);
             match object.data.parent() {
-                _ if !near.contains(world.place) => {}
-                seat if *is_avatar => seats.extend(seat),
-                Some(parent) => {
-                    parents.insert(object.id, parent);
-                    hanging_over.extend(area.contains(world.place).then_some(object.id));
-                }
+                _ if *is_avatar || !near.contains(world.place) => {}
+                Some(parent) => _ = parents.insert(object.id, parent),
                 None => roots.extend(area.contains(world.place).then_some(object.id)),
             }
             Ok(())
@@ -102,27 +100,14 @@ impl Export {
         Ok(groups)
     }
 
-    pub(crate) async fn select(
-        &self,
-        is_wanted: impl Fn(&Item) -> bool,
-    ) -> Result<Self, TempFileError> {
-        self.select_with(is_wanted, []).await
-    }
-
-    /// The same, with some `others` whose ids are not among those.
-    pub(crate) async fn select_with(
-        &self,
-        is_wanted: impl Fn(&Item) -> bool,
-        others: impl IntoIterator<Item = &Item>,
-    ) -> Result<Self, TempFileError> {
+    async fn select(&self, is_wanted: impl Fn(&Item) -> bool) -> Result<Self, TempFileError> {
         let mut items = Sorter::new();
-        others.into_iter().try_for_each(|it| items.push(it.object.id.0, it))?;
         self.visit(|it| if is_wanted(it) { items.push(it.object.id.0, it) } else { Ok(()) })
             .await?;
         Ok(Self::of(items))
     }
 
-    async fn visit(
+    pub(crate) async fn visit(
         &self,
         mut each: impl FnMut(&Item) -> Result<(), TempFileError>,
     ) -> Result<(), TempFileError> {
@@ -144,7 +129,7 @@ pub(crate) fn ancestors(
     successors(parents.get(&id), |it| parents.get(it)).take(MAX_GROUP_DEPTH).copied()
 }
 
-pub(crate) fn with_descendants(
+fn with_descendants(
     mut tops: HashSet<ObjectId>,
     parents: &HashMap<ObjectId, ObjectId>,
 ) -> HashSet<ObjectId> {

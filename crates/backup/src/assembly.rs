@@ -30,6 +30,8 @@ pub(crate) struct Assembly {
 /// The objects that are known to belong to the cut.
 struct Groups {
     land: Land,
+    /// How many have come.
+    objects: usize,
     items: Sorter<Item>,
     revoked: Revoked,
     rules: Rules,
@@ -47,6 +49,7 @@ impl Assembly {
         let (revoked, rules, deals, travellers, awaited, ancestors) = Default::default();
         let groups = Groups {
             land,
+            objects: 0,
             items: Sorter::new(),
             revoked,
             rules,
@@ -97,7 +100,11 @@ impl Assembly {
                 self.groups.add(handoff.holdings)?;
             }
         }
+        let objects = self.groups.objects;
         let Some(export) = self.groups.finish()? else { return Ok(None) };
+        if export.objects() < objects {
+            return Err(ExportError::Unplaced(objects - export.objects()));
+        }
         match export.items.repeated_key()? {
             Some(id) => Err(ExportError::Repeated(ObjectId(id))),
             None => Ok(Some(Export {
@@ -125,6 +132,7 @@ impl Groups {
                 self.ancestors.insert(object.id, object.clone());
             }
         }
+        self.objects += objects.len();
         self.awaited.extend(absent_children.drain(..));
         self.revoked.extend(revoked.drain(..));
         self.deals.add_pledges(pledges.drain(..));
@@ -216,6 +224,14 @@ mod tests {
         assert!(matches!(outcome(&[8, 9]), Ok(3)));
         assert!(matches!(outcome(&[9]), Err(ExportError::Miscounted { owned: 3, sent: 2, .. })));
         assert!(matches!(outcome(&[7, 9]), Err(ExportError::Repeated(ObjectId(7)))));
+    }
+
+    #[test]
+    fn nor_does_a_page_with_a_child_whose_parent_it_lacks() {
+        let owned = holdings(&[object(7, None, 0, 0), object(8, Some(6), 0, 0)], &[]);
+        let mut assembly = Assembly::new(LAND);
+        assembly.add_page(RegionId(0), CutPage { owned, ..CutPage::default() }).unwrap();
+        assert!(matches!(assembly.finish(), Err(ExportError::Unplaced(1))));
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::{
     io::{self, Read, Write},
 };
 
-use meridian_world::{HashMap, Holdings, Land, Object, ObjectId, RegionId, World};
+use meridian_world::{HashMap, Holdings, Land, Object, ObjectId, RegionId, Version, World};
 
 use crate::{Export, FileError, Item, Revoked, Rules, file};
 
@@ -18,8 +18,10 @@ pub struct Backup {
     pub revoked: Revoked,
     /// The rules that belong to no object that an import creates.
     pub rules: Rules,
-    /// If it was salvaged: the regions of which there was no copy.
+    /// If it was salvaged: the regions of which there was no whole copy.
     pub lacks_regions: BTreeSet<RegionId>,
+    /// If it may lack some of its world: no object in all of that world had been created later than this.
+    pub newest_life: Option<Version>,
 }
 
 impl Backup {
@@ -32,7 +34,7 @@ impl Backup {
     pub fn write(&self, world: &World, mut out: impl Write) -> io::Result<()> {
         file::write_head(
             (world, None),
-            &self.lacks_regions,
+            (&self.lacks_regions, self.newest_life),
             self.items.len(),
             &self.revoked,
             &self.rules,
@@ -68,22 +70,25 @@ impl Backup {
 
     /// Detaches each object that was seen only on a private layer, if its parent is from a moment when
     /// that was on another. The two were never together there, and an import would show the child.
-    pub(crate) fn detach_secrets(&mut self) {
+    pub(crate) fn detach_secrets(&mut self) -> Vec<ObjectId> {
         let is_secret = |item: &&Item| {
             let parent = item.object.data.parent().and_then(|it| self.items.get(&it));
             item.layer.is_private()
                 && parent.is_some_and(|it| !it.is_avatar && it.layer != item.layer)
         };
         let secrets = self.items.values().filter(|it| !it.is_avatar).filter(is_secret);
-        for item in Vec::from_iter(secrets.map(|it| Item { object: it.detached(), ..it.clone() })) {
-            self.items.insert(item.object.id, item);
-        }
+        let secrets =
+            secrets.map(|it| (it.object.id, Item { object: it.detached(), ..it.clone() }));
+        let secrets = BTreeMap::from_iter(secrets);
+        let ids = secrets.keys().copied().collect();
+        self.items.extend(secrets);
+        ids
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use meridian_world::{Data, Extras, Layer, Pose, Version};
+    use meridian_world::{Data, Extras, Layer, Pose};
 
     use super::*;
 

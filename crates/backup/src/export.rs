@@ -41,6 +41,10 @@ pub enum ExportError {
     Miscounted { region: RegionId, owned: u64, sent: u64 },
     #[error("the servers sent object {0} twice; try again, and report this as a bug")]
     Repeated(ObjectId),
+    #[error(
+        "the servers sent {0} objects without their parents; try again, and report this as a bug"
+    )]
+    Unplaced(usize),
     #[error("the servers are of an earlier release; use that release's `meridian`")]
     OldServers,
 }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use encoding_rs_io::DecodeReaderBytes;
-use meridian_world::{Area, Land, ObjectId, RegionId, World};
+use meridian_world::{Area, Land, ObjectId, RegionId, Version, World};
 use serde::Serialize;
 
 use crate::{
@@ -46,7 +46,7 @@ impl Export {
         let mut out = BufWriter::with_capacity(BUFFER_BYTES, out);
         write_head(
             (world, self.area),
-            &self.lacks_regions,
+            (&self.lacks_regions, self.newest_life),
             self.objects(),
             &self.revoked,
             &self.rules,
@@ -91,14 +91,14 @@ impl Export {
 /// Writes the lines that come before the objects'.
 pub(crate) fn write_head(
     (world, area): (&World, Option<Area>),
-    lacks_regions: &BTreeSet<RegionId>,
+    lacks: (&BTreeSet<RegionId>, Option<Version>),
     objects: usize,
     revoked: &Revoked,
     rules: &Rules,
     out: &mut impl Write,
 ) -> io::Result<()> {
     write_line(
-        &HeaderLine::new(world, area, lacks_regions, objects, revoked.len(), rules.iter().len()),
+        &HeaderLine::new(world, area, lacks, objects, revoked.len(), rules.iter().len()),
         out,
     )?;
     revoked
@@ -151,14 +151,22 @@ struct Header {
     rules: Option<usize>,
     area: Option<Area>,
     lacks_regions: BTreeSet<RegionId>,
+    newest_life: Option<Version>,
 }
 
 impl Contents {
     fn add(&mut self, number: usize, line: Line) -> Result<(), FileError> {
         match line {
-            Line::Header { objects, revocations, rules, area, lacks_regions } => {
-                let header =
-                    Header { line: number, objects, revocations, rules, area, lacks_regions };
+            Line::Header { objects, revocations, rules, area, lacks_regions, newest_life } => {
+                let header = Header {
+                    line: number,
+                    objects,
+                    revocations,
+                    rules,
+                    area,
+                    lacks_regions,
+                    newest_life,
+                };
                 if let Some(Header { line, .. }) = self.header.replace(header) {
                     let problem = format!("line {line} is a header too; import one file at a time");
                     return mistake(number, problem);
@@ -225,7 +233,11 @@ impl Contents {
                 return mistake(number, format!("line {earlier} has the id {id} too"));
             }
         }
-        Ok(Export { lacks_regions: header.lacks_regions, ..export })
+        Ok(Export {
+            lacks_regions: header.lacks_regions,
+            newest_life: header.newest_life,
+            ..export
+        })
     }
 }
 

@@ -9,7 +9,7 @@ use meridian_world::{
 };
 
 use crate::{
-    Baseline, Export, ExportError, Item, Revoked, TempFileError,
+    Baseline, Export, ExportError, Item, Revoked, Skipped, TempFileError,
     depths::Depths,
     item::in_regions,
     missing_rules::{Exceptions, MissingRules},
@@ -25,7 +25,7 @@ pub struct Imported {
     /// Objects that it created.
     pub created: usize,
     /// Those of them that had a parent, and were put where they had been in the world instead.
-    pub detached: usize,
+    pub detached: BTreeSet<ObjectId>,
     /// Objects that the world held already, in the very same state.
     pub present: usize,
     /// Avatars, which it left out.
@@ -34,6 +34,8 @@ pub struct Imported {
     pub undelivered: Vec<ObjectId>,
     /// Those that were logged in, and lost some of their own properties or garments to make room.
     pub trimmed: Vec<ObjectId>,
+    /// All else that it didn't load. The world is not as the backup has it unless this is empty.
+    pub skipped: BTreeSet<Skipped>,
 }
 
 /// Why an import didn't finish.
@@ -60,10 +62,14 @@ pub enum ImportError {
          out any rule that must stay lifted, and import it again"
     )]
     Outdated(String),
+    #[error(
+        "stopped before any object was created, as the world can't be read ({0}); the same command goes on from here"
+    )]
+    Unchecked(ExportError),
     #[error("the file has only the area from {:?} to {:?}; nothing was changed", .0.min, .0.max)]
     BeyondFile(Area),
     #[error(
-        "the file was salvaged, and lacks region {0}, so all that stands there would be deleted; \
+        "the file was salvaged, and lacks region {0} or some of its changes, so what stands there would be deleted; \
          nothing was changed. Leave the land from {min:?} to {max:?} out of the area", min = .1.min, max = .1.max
     )]
     NotSalvaged(RegionId, Area),
@@ -134,7 +140,7 @@ fn left_out(taken: &[ObjectId], crowded: &[ObjectId]) -> String {
                    services have saved for them, and run the same command again";
     let lists = [("other objects took these ids meanwhile", taken), (no_room, crowded)];
     let lists = lists.iter().filter(|(_, ids)| !ids.is_empty());
-    Vec::from_iter(lists.map(|(what, ids)| format!("{what}: {}; ", list_ids(ids)))).concat()
+    Vec::from_iter(lists.map(|(what, ids)| format!("{what}: {}; ", list_ids(*ids)))).concat()
 }
 
 impl Export {
@@ -164,9 +170,11 @@ pub(crate) async fn load(
     let Plan { creations, per_depth, parents, mut imported } =
         Plan::new(export, &world, &client.world().land).await?;
     // These come first, so that no old token shows anything of a hidden object.
-    revoke(client, &export.revoked, &world).await?;
-    let Exceptions { undelivered, trimmed, crowded, taken } = rules.set(client, &world).await?;
+    imported.skipped = revoke(client, &export.revoked, &world).await?;
+    let Exceptions { undelivered, trimmed, crowded, taken, skipped } =
+        rules.set(client, &world).await?;
     (imported.undelivered, imported.trimmed) = (undelivered, trimmed);
+    imported.skipped.extend(skipped);
     drop(world);
 
     let (mut creations, mut taken) = (creations.reader()?, BTreeSet::from_iter(taken));
@@ -184,14 +192,14 @@ pub(crate) async fn load(
                 let proviso = Proviso::MissingChild(life, item.provenance, in_regions(parent_life));
                 pipeline.push(creation(item.object, proviso), Some(put_down)).await?;
             } else {
-                imported.detached += usize::from(item.object.data.parent().is_some());
+                imported.detached.extend(item.object.data.parent().map(|_| item.object.id));
                 pipeline.push(put_down, None).await?;
             }
             imported.created += 1;
             on_progress((imported.created + imported.present + imported.avatars) as u64);
         }
         let Outcome { fallbacks, present, overtaken, lost_parents, .. } = pipeline.finish().await?;
-        imported.detached += fallbacks;
+        imported.detached.extend(fallbacks);
         imported.present += present;
         imported.created -= present + overtaken.len();
         taken.extend(overtaken.into_iter().chain(lost_parents));
@@ -200,8 +208,8 @@ pub(crate) async fn load(
 }
 
 /// Ids as a report names them.
-pub fn list_ids(ids: &[ObjectId]) -> String {
-    Vec::from_iter(ids.iter().map(ToString::to_string)).join(", ")
+pub fn list_ids<'a>(ids: impl IntoIterator<Item = &'a ObjectId>) -> String {
+    Vec::from_iter(ids.into_iter().map(ToString::to_string)).join(", ")
 }
 
 /// What an import will do, worked out before it changes anything.
@@ -278,7 +286,11 @@ fn creation(Object { id, pose, data, .. }: Object, proviso: Proviso) -> Write {
     Write { id, edit: Edit::Create(pose, data), proviso: Some(proviso) }
 }
 
-async fn revoke(client: &Client, wanted: &Revoked, world: &Export) -> Result<(), ImportError> {
+async fn revoke(
+    client: &Client,
+    wanted: &Revoked,
+    world: &Export,
+) -> Result<BTreeSet<Skipped>, ImportError> {
     let (held, read_at) = (&world.revoked, world.read_at());
     let mut pipeline = Pipeline::new(client);
     for (&id, layers) in wanted {
@@ -297,5 +309,6 @@ async fn revoke(client: &Client, wanted: &Revoked, world: &Export) -> Result<(),
                 .await?;
         }
     }
-    pipeline.finish().await.map(drop)
+    let skipped = |it: &Write| Some(Skipped::Revocation(it.id, it.edit.lone_access()?.layer()));
+    Ok(pipeline.finish().await?.outranked.iter().filter_map(skipped).collect())
 }

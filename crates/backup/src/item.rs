@@ -4,7 +4,7 @@ use std::iter::successors;
 
 use meridian_world::{
     Account, Control, Data, Extras, HashMap, HashSet, Holdings, Land, Layer, Likeness, Object,
-    ObjectId, Pose, Provenance, PutBack, Version, ViewSettings, world_pose,
+    ObjectId, Pose, Properties, Provenance, PutBack, Stake, Version, ViewSettings, world_pose,
 };
 use serde::{Deserialize, Serialize};
 
@@ -130,6 +130,28 @@ impl Item {
             [rotation.yaw, rotation.pitch, rotation.roll].map(u16::to_le_bytes).as_flattened(),
         );
         Version(MADE_UP_LIVES | u64::from(digest.finalize()))
+    }
+
+    /// When it was created, unless an import or an upgrade has made its life up.
+    pub(crate) fn created_at(&self) -> Option<Version> {
+        Some(self.life).filter(|it| it.0 < MADE_UP_LIVES)
+    }
+
+    pub(crate) fn owner(&self) -> Option<&Account> {
+        self.object.data.extras().rules.owner.as_ref()
+    }
+
+    pub(crate) fn private(&self) -> &Properties {
+        &self.object.data.extras().rules.private
+    }
+
+    pub(crate) fn stake(&self) -> Stake {
+        Stake::of(&self.object, in_regions(self.life))
+    }
+
+    /// Whether the game has left the two alike, even if they are different objects.
+    pub(crate) fn has_games_values_of(&self, other: &Self) -> bool {
+        Stake::of(&self.object, Version(0)) == Stake::of(&other.object, Version(0))
     }
 
     /// Whether the world's item `now` is proved to be still this one of a backup's, wherever it has been taken.

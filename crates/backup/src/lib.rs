@@ -6,7 +6,6 @@ mod backup;
 mod baseline;
 mod cut;
 mod deals;
-mod demolition;
 mod depths;
 mod export;
 mod file;
@@ -17,10 +16,10 @@ mod item;
 mod line;
 mod missing_rules;
 mod pipeline;
-mod replacement;
+mod rollback;
 mod rules;
 mod salvage;
-mod scope;
+mod skipped;
 mod sorter;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,11 +31,11 @@ pub use file::FileError;
 pub use import::{Import, ImportError, Imported, import, list_ids};
 pub use item::Item;
 pub use line::FORMAT;
-use meridian_world::{Area, HashMap, Layers, ObjectId, RegionId, Stamp};
-pub use replacement::{Preview, Replaced, Replacement};
+use meridian_world::{Area, HashMap, Layers, ObjectId, RegionId, Stamp, Version};
+pub use rollback::{Doubt, Plan, Rollback, RolledBack, Scope, Step, Target, Verb};
 pub use rules::Rules;
-pub use salvage::Salvage;
-pub use scope::Scope;
+pub use salvage::{Salvage, Salvaged};
+pub use skipped::Skipped;
 pub use sorter::TempFileError;
 
 /// The layers that are revoked for each avatar, whether or not it is logged in.
@@ -51,21 +50,61 @@ pub struct Export {
     area: Option<Area>,
     /// As in [`Backup`].
     lacks_regions: BTreeSet<RegionId>,
+    /// As in [`Backup`].
+    newest_life: Option<Version>,
     /// If it was taken from a live world: what tells each region's rulings in it from later ones.
     ruled_until: HashMap<RegionId, Stamp>,
     /// It was taken from servers that count a region's objects, as earlier releases don't.
     is_counted: bool,
 }
 
+/// How much of its world a backup has.
+#[derive(Clone, Copy)]
+enum Coverage {
+    Whole,
+    /// With the newest life in all of that world, if it is known.
+    Part(Option<Version>),
+}
+
 impl Export {
     fn of(items: sorter::Sorter<Item>) -> Self {
-        let (revoked, rules, area, lacks_regions, ruled_until, is_counted) = Default::default();
-        Self { items: items.finish(), revoked, rules, area, lacks_regions, ruled_until, is_counted }
+        let (revoked, rules, area, lacks_regions, newest_life, ruled_until, is_counted) =
+            Default::default();
+        Self {
+            items: items.finish(),
+            revoked,
+            rules,
+            area,
+            lacks_regions,
+            newest_life,
+            ruled_until,
+            is_counted,
+        }
+    }
+
+    fn of_items<'a>(items: impl Iterator<Item = &'a Item>) -> Result<Self, TempFileError> {
+        let mut sorter = sorter::Sorter::new();
+        for item in items {
+            sorter.push(item.object.id.0, item)?;
+        }
+        Ok(Self::of(sorter))
+    }
+
+    fn coverage(&self) -> Coverage {
+        match self.area.is_none() && self.lacks_regions.is_empty() && self.newest_life.is_none() {
+            true => Coverage::Whole,
+            false => Coverage::Part(self.newest_life),
+        }
     }
 
     /// How many objects it has.
     pub fn objects(&self) -> usize {
         self.items.len()
+    }
+
+    /// If it was salvaged: the regions of which there was no whole copy.
+    pub fn lacks_regions(&self) -> &BTreeSet<RegionId> {
+        &self.lacks_regions
     }
 
     /// Brings all of it into memory.
@@ -79,6 +118,7 @@ impl Export {
             revoked: self.revoked,
             rules: self.rules,
             lacks_regions: self.lacks_regions,
+            newest_life: self.newest_life,
         })
     }
 }

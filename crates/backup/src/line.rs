@@ -36,6 +36,7 @@ pub(crate) enum Line {
         rules: Option<usize>,
         area: Option<Area>,
         lacks_regions: BTreeSet<RegionId>,
+        newest_life: Option<Version>,
     },
     Revocations(ObjectId, Layers),
     Rule(SavedRule),
@@ -50,13 +51,21 @@ impl Line {
         };
         match parse::<Kind>(text) {
             Ok(Kind { format: Some(Whole(1..=FORMAT)), .. }) => {
-                let HeaderLine { objects, revocations, rules, area, lacks_regions, .. } =
-                    parse(text)?;
+                let HeaderLine {
+                    objects,
+                    revocations,
+                    rules,
+                    area,
+                    lacks_regions,
+                    newest_created,
+                    ..
+                } = parse(text)?;
                 let area = area.map(|[a, b, c, d]| Area { min: [a.0, b.0], max: [c.0, d.0] });
                 let [objects, revocations, rules] =
                     [objects, revocations, rules].map(|it| Some(it?.0));
                 let lacks_regions = lacks_regions.iter().map(|it| RegionId(it.0)).collect();
-                Ok(Self::Header { objects, revocations, rules, area, lacks_regions })
+                let newest_life = newest_created.map(|it| Version(it.0));
+                Ok(Self::Header { objects, revocations, rules, area, lacks_regions, newest_life })
             }
             Ok(Kind { format: Some(Whole(other)), .. }) => {
                 Err(format!("format {other} is unknown; this release reads 1 to {FORMAT}"))
@@ -102,6 +111,8 @@ pub(crate) struct HeaderLine {
     area: Option<[Whole<u32>; 4]>,
     #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
     lacks_regions: Vec<Whole<u32>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    newest_created: Option<Whole<u64>>,
     /// The config of the world that it came from, for whoever must create that again.
     config: Option<String>,
 }
@@ -110,7 +121,7 @@ impl HeaderLine {
     pub fn new(
         world: &World,
         area: Option<Area>,
-        lacks_regions: &BTreeSet<RegionId>,
+        (lacks_regions, newest_life): (&BTreeSet<RegionId>, Option<Version>),
         objects: usize,
         revocations: usize,
         rules: usize,
@@ -122,6 +133,7 @@ impl HeaderLine {
             rules: (rules > 0).then_some(Whole(rules)),
             area: area.map(|Area { min, max }| [min[0], min[1], max[0], max[1]].map(Whole)),
             lacks_regions: lacks_regions.iter().map(|it| Whole(it.0)).collect(),
+            newest_created: newest_life.map(|it| Whole(it.0)),
             config: Some(world.to_toml()),
         }
     }

@@ -29,8 +29,8 @@ pub(crate) struct Pipeline<'a> {
 /// The changes that were not made as they were pushed.
 #[derive(Default)]
 pub(crate) struct Outcome {
-    /// How many were made by their fallbacks.
-    pub fallbacks: usize,
+    /// The objects whose changes were made by their fallbacks.
+    pub fallbacks: Vec<ObjectId>,
     /// How many objects another run of the import had created.
     pub present: usize,
     /// The objects that somebody else changed or created first.
@@ -39,6 +39,8 @@ pub(crate) struct Outcome {
     pub ridden: Vec<ObjectId>,
     /// The parents whose ids somebody else has used again. Their children were made by their fallbacks.
     pub lost_parents: Vec<ObjectId>,
+    /// The changes to avatars that would have undone somebody else's, or had no room beside those.
+    pub outranked: Vec<Write>,
     /// The avatars whose own properties or garments left no room.
     pub crowded: Vec<ObjectId>,
 }
@@ -120,9 +122,20 @@ impl<'a> Pipeline<'a> {
             {
                 self.outcome.present += 1
             }
-            // The avatar's rules have been set or lifted meanwhile, and that stays.
+            // That has been set or lifted for the avatar, and it stays so.
             (Err(Error::Refused(Refusal::WrongVersion)), _)
-                if matches!(proviso, Some(Proviso::Unruled(..) | Proviso::NeverPrivate)) => {}
+                if matches!(
+                    proviso,
+                    Some(Proviso::Unruled(..) | Proviso::NeverPrivate | Proviso::Ungranted(_))
+                ) =>
+            {
+                self.outcome.outranked.push(change)
+            }
+            (Err(Error::Refused(Refusal::PropertiesTooLong)), _)
+                if matches!(proviso, Some(Proviso::NeverPrivate)) =>
+            {
+                self.outcome.outranked.push(change)
+            }
             (
                 Err(Error::Refused(
                     why @ (Refusal::WrongVersion | Refusal::DuplicateId | Refusal::WrongKind),
@@ -141,7 +154,7 @@ impl<'a> Pipeline<'a> {
             ) => {
                 let parent = change.edit.parent().filter(|_| why == Refusal::WrongParent);
                 self.outcome.lost_parents.extend(parent);
-                self.outcome.fallbacks += 1;
+                self.outcome.fallbacks.push(change.id);
                 self.send(Step { change: *fallback, fallback: None }, None);
             }
             (Err(Error::Refused(Refusal::Unavailable | Refusal::InDeal)), fallback)

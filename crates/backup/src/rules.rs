@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use meridian_world::{Account, DealId, ObjectId, Plot, Ruling, SavedAvatar, SavedRule};
+use meridian_world::{Account, DealId, ObjectId, Parcel, Plot, Ruling, SavedAvatar, SavedRule};
 
 use crate::Item;
 
@@ -48,6 +48,19 @@ impl Rules {
     /// The parcels, then the bans, the avatars, their private properties and pins, and the verdicts of deals.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &SavedRule> {
         self.0.values()
+    }
+
+    pub(crate) fn parcels(&self) -> impl Iterator<Item = &Parcel> {
+        self.iter().map_while(|rule| match rule {
+            SavedRule::Ruling(Ruling::Parcel(it)) => Some(it),
+            _ => None,
+        })
+    }
+
+    /// Whether it has just this one, for the same accounts.
+    pub(crate) fn has_parcel(&self, parcel: &Parcel) -> bool {
+        let held = self.0.get(&Subject::Parcel(parcel.plot()));
+        matches!(held, Some(SavedRule::Ruling(Ruling::Parcel(it))) if it == parcel)
     }
 
     /// Adds those of an item, if it is an avatar that has any. If a service is logged in as it, its region may

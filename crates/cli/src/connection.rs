@@ -7,6 +7,8 @@ use meridian_client::{Client, Config, Error};
 
 use crate::{directory::Location, security};
 
+const PATIENCE: Duration = Duration::from_secs(10);
+
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
 pub struct Connection {
@@ -30,13 +32,17 @@ pub struct Connection {
 }
 
 impl Connection {
+    /// The addresses that it would dial.
+    pub fn servers(&self) -> anyhow::Result<Vec<String>> {
+        match self.server.is_empty() {
+            true => Ok(self.directory.open()?.client_urls(PATIENCE)?),
+            false => Ok(self.server.clone()),
+        }
+    }
+
     /// Connects, and does `work`.
     pub fn run<T>(&self, work: impl AsyncFnOnce(Client) -> anyhow::Result<T>) -> anyhow::Result<T> {
-        let mut config = Config::new(&self.server);
-        config.patience = Duration::from_secs(10);
-        if self.server.is_empty() {
-            config.servers = self.directory.open()?.client_urls(config.patience)?;
-        }
+        let mut config = Config { patience: PATIENCE, ..Config::new(self.servers()?) };
         let read = |path: &PathBuf| {
             security::read_pem(path, meridian_pem::certificates)
                 .map(|pem| String::from_utf8_lossy(&pem).into_owned())

@@ -7,9 +7,7 @@ use std::{
 };
 
 use anyhow::Context;
-use meridian_backup::{
-    Baseline, Export, Import, ImportError, Imported, Replaced, Replacement, list_ids,
-};
+use meridian_backup::{Baseline, Export, Import, ImportError, Imported, list_ids};
 use meridian_world::Area;
 
 use crate::{
@@ -25,7 +23,7 @@ pub struct Args {
     /// Take only what stands in this area, in millimetres.
     #[arg(long, value_name = AREA, value_parser = parse_area)]
     area: Option<Area>,
-    /// Delete whatever in that area is not as the file has it, unless it has changed owner.
+    /// Delete whatever in that area is not as the file has it, unless it has been sold or traded with.
     #[arg(long, requires = "area")]
     replace: bool,
     #[command(flatten)]
@@ -36,7 +34,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     crate::signals::survive_file_size_limit()?;
-    let path = Some(&args.file).filter(|it| **it != *STANDARD_STREAM);
+    let path = Some(args.file.as_path()).filter(|it| *it != STANDARD_STREAM);
     let name = path.map_or("the standard input".to_owned(), |it| it.display().to_string());
     let unreadable = || format!("can't read {name}");
     path.map(fs::metadata).transpose().with_context(unreadable)?;
@@ -53,20 +51,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let export =
         Export::read(file, &land).with_context(|| format!("nothing was loaded from {name}"))?;
 
-    let (area, scope) = (args.area.filter(|_| args.replace), args.rollback.scope());
-    let outcome = args.connection.run(async |client| {
-        if let Some(area) = area {
-            let replacement = Replacement::new(&export, area, &scope, baseline).await?;
-            if args.rollback.dry_run {
-                let preview = replacement.preview(&land)?;
-                rollback::print(&preview);
-                return Ok(preview.left_alone);
-            }
-            let bar = progress(replacement.objects(), "objects");
-            let outcome = replacement.carry_out(&client, |done| bar.set_position(done)).await;
-            bar.finish_and_clear();
-            return Ok(outcome?);
-        }
+    if let Some(area) = args.area.filter(|_| args.replace) {
+        return rollback::run(&args.rollback, &args.connection, (&export, path), area, baseline);
+    }
+    args.connection.run(async |client| {
         let export = match args.area {
             Some(area) => export.within(area).await?,
             None => export,
@@ -75,49 +63,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let outcome =
             Import::new(&export, baseline).carry_out(&client, |done| bar.set_position(done)).await;
         bar.finish_and_clear();
+        crate::salvage::warn_of_lacking(export.lacks_regions());
         if let Err(ImportError::Incomplete { imported, .. }) = &outcome {
-            report(imported);
+            _ = report(imported);
         }
-        Ok(Replaced { imported: outcome?, ..Replaced::default() })
-    })?;
-    report_all(outcome, args.replace, args.rollback.dry_run);
-    Ok(())
+        report(&outcome?)
+    })
 }
 
-fn report_all(outcome: Replaced, replace: bool, dry_run: bool) {
-    let Replaced { imported, deleted, taken, doubtful, ridden, sold, brought, put_down } = outcome;
-    if replace && !dry_run {
-        println!("Deleted {deleted} objects.");
-    }
-    for (ids, what) in [
-        (taken, "These of the file's objects have been changed or replaced"),
-        (ridden, "These are vehicles that have riders, or their parts"),
-        (sold, "These have changed owner, or are parts of what has"),
-        (brought, "These were outside the area or in a hand when the file was made"),
-    ] {
-        if !ids.is_empty() {
-            println!("{what}, and are left alone: {}", list_ids(&ids));
-        }
-    }
-    if !put_down.is_empty() {
-        let verb = if dry_run { "would be" } else { "were" };
-        let ids = list_ids(&put_down);
-        println!(
-            "These parts {verb} put down, as what they hung from is deleted or put back: {ids}"
-        );
-    }
-    if !doubtful.is_empty() {
-        let ids = list_ids(&doubtful);
-        println!(
-            "The file has no `created`, so these may be its own or others that look the same: {ids}"
-        );
-    }
-    if !dry_run {
-        report(&imported);
-    }
-}
-
-fn report(Imported { created, detached, present, avatars, undelivered, trimmed }: &Imported) {
+/// Fails if anything was skipped.
+pub fn report(
+    Imported { created, detached, present, avatars, undelivered, trimmed, skipped }: &Imported,
+) -> anyhow::Result<()> {
     println!(
         "Created {created} objects. {present} were there already; {avatars} avatars are left out."
     );
@@ -129,7 +86,18 @@ fn report(Imported { created, detached, present, avatars, undelivered, trimmed }
             println!("These avatars {what}: {}", list_ids(ids));
         }
     }
-    if *detached > 0 {
-        println!("{detached} could not have their parents, and are where they were in the world.");
+    if !detached.is_empty() {
+        let (count, ids) = (detached.len(), list_ids(detached));
+        println!(
+            "{count} could not have their parents, and are where they were in the world: {ids}"
+        );
     }
+    skipped.iter().for_each(|it| println!("Skipped {it}."));
+    anyhow::ensure!(
+        skipped.is_empty(),
+        "{} of the file's values or rules were skipped, and are named above; all else was loaded. \
+         Have a service set any that should be as in the file",
+        skipped.len()
+    );
+    Ok(())
 }

@@ -1,18 +1,29 @@
-//! The flags of `meridian import` that narrow `--replace`, and what a dry run prints.
+//! `meridian import --replace`: rolls one area back.
 
-use std::ops::RangeInclusive;
+mod report;
+mod shelf;
+
+use std::{
+    io::{self, Write},
+    ops::RangeInclusive,
+    path::Path,
+    thread,
+};
 
 use anyhow::Context;
-use meridian_backup::{Item, Preview, Scope};
-use meridian_world::{Account, Area, Filter, Layer, ObjectId, Ruling, SavedRule};
+use meridian_backup::{Baseline, Export, RolledBack, Scope, Target, Verb};
+use meridian_world::{Account, Area, Filter, Layer, ObjectId};
+
+use self::shelf::{Label, Shelf};
+use crate::connection::{Connection, progress};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "With --replace")]
 #[group(requires = "replace")]
 pub struct RollbackFlags {
-    /// List what would be deleted, put back and created, and change nothing.
+    /// Print the plan, and change nothing.
     #[arg(long)]
-    pub dry_run: bool,
+    dry_run: bool,
     /// Only what is on this layer, in the file or in the world.
     #[arg(long, value_parser = clap::value_parser!(u32).range(..i64::from(Layer::CAMERA.0)))]
     layer: Option<u32>,
@@ -28,13 +39,13 @@ pub struct RollbackFlags {
     /// The same for all that this account owns. It may be given several times.
     #[arg(long, value_name = "ACCOUNT", value_parser = parse_account)]
     spare_owner: Vec<Account>,
-    /// Also put back what stands in the area and has changed owner.
+    /// Also put back what stands in the area and has changed owner, or private or reserved values.
     #[arg(long)]
     undo_sales: bool,
 }
 
 impl RollbackFlags {
-    pub fn scope(&self) -> Scope {
+    fn scope(&self) -> Scope {
         let ids = self.ids.clone().map(RangeInclusive::into_inner);
         Scope {
             only: Filter {
@@ -65,27 +76,52 @@ fn parse_ids(text: &str) -> anyhow::Result<RangeInclusive<ObjectId>> {
     Ok(first..=last)
 }
 
-pub fn print(Preview { deleted, put_back, created, parcels, .. }: &Preview) {
-    for (verb, items) in [("delete", deleted), ("put back", put_back), ("create", created)] {
-        for Item { object, layer, world, .. } in items {
-            let owner = object.data.extras().rules.owner.as_ref();
-            let owner =
-                owner.map_or("no owner".to_owned(), |it| format!("owner {:?}", it.as_str()));
-            println!(
-                "{verb} {}: at {},{} on layer {layer}, {owner}",
-                object.id, world.place.x, world.place.y
+pub fn run(
+    flags: &RollbackFlags,
+    connection: &Connection,
+    (backup, path): (&Export, Option<&Path>),
+    area: Area,
+    baseline: Baseline,
+) -> anyhow::Result<()> {
+    let servers = connection.servers()?;
+    connection.run(async |client| {
+        let world = client.world();
+        let target = Target::new(backup, area, flags.scope(), &world.land).await?;
+        let shelf = Shelf::new(path, Label::new(&world, servers, target.checksum().await?));
+        let unfinished = shelf.find()?;
+        let earlier = unfinished.as_ref().map(|(_, plan)| plan);
+        let rollback = target.plan_since(&client, baseline, earlier).await?;
+        let mut text = String::new();
+        if let Some((saved, _)) = &unfinished {
+            text = format!(
+                "This is what is left of the interrupted plan in {}. To roll back what has changed \
+                 since that was made, run the command again afterwards.\n",
+                saved.path().display()
             );
         }
-    }
-    for rule in parcels {
-        if let SavedRule::Ruling(Ruling::Parcel(parcel)) = rule {
-            let Area { min: [min_x, min_y], max: [max_x, max_y] } = parcel.area;
-            let layer = parcel.only_layer.map(|it| format!(" on layer {it}")).unwrap_or_default();
-            println!("set the parcel {min_x},{min_y},{max_x},{max_y}{layer}");
+        text += &report::plan(rollback.plan());
+        if flags.dry_run {
+            println!("{text}{}", report::totals(rollback.plan()));
+            return Ok(());
         }
-    }
-    let [deleted, put_back, created] = [deleted, put_back, created].map(Vec::len);
-    println!(
-        "Nothing was changed. It would delete {deleted} objects, put {put_back} back, and create {created}."
-    );
+        let saved = match unfinished {
+            Some((saved, _)) => saved,
+            None => shelf.save(rollback.plan())?,
+        };
+        // A slow reader, such as a pager, must not let the plan grow stale.
+        let printer = thread::spawn(move || io::stdout().write_all(text.as_bytes()));
+        let creations = rollback.plan().steps.values().filter(|it| it.verb != Verb::Delete);
+        let bar = progress(creations.count(), "objects");
+        let outcome = rollback.carry_out(&client, |done| bar.set_position(done)).await;
+        bar.finish_and_clear();
+        if outcome.is_ok() {
+            saved.remove()?;
+        }
+        let printed = printer.join().expect("it only writes");
+        let RolledBack { deleted, imported, spared } = outcome?;
+        printed.context("the area was rolled back, but its plan couldn't be printed")?;
+        println!("Deleted {deleted} objects.");
+        print!("{}", report::spared(&spared));
+        crate::import::report(&imported)
+    })
 }

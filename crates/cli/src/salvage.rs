@@ -1,12 +1,16 @@
 //! `meridian salvage`: reads the copies that a forced recovery didn't choose, or a damaged log.
 
-use std::path::{Path, PathBuf};
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{bail, ensure};
-use meridian_backup::{Backup, Salvage};
+use meridian_backup::{Backup, Salvage, Salvaged, list_ids};
 use meridian_directory::{ledger_format_of_folder, lock_folder, world_of_folder};
 use meridian_region::{Gaps, Region, Unheard};
 use meridian_replication::{Damage, Disk, Remnant};
+use meridian_world::RegionId;
 
 use crate::console;
 
@@ -44,13 +48,19 @@ pub fn run(Args { data, file, all, console }: Args) -> anyhow::Result<()> {
         Some(world) => world,
         None => console.open()?.status()?.world,
     };
-    let (mut salvage, mut regions) = (Salvage::default(), Vec::new());
+    let (mut salvage, mut copies, mut whole) = (Salvage::default(), 0, BTreeSet::new());
+    let mut add = |region: Region, is_whole: bool| {
+        let stamp = region.stamp();
+        copies += 1;
+        // A copy that has yet to get its snapshot has nothing.
+        whole.extend((is_whole && stamp.0 > 0).then_some(region.id()));
+        salvage.add(region.into_remains(), stamp, &world.land);
+    };
     let in_use = if all { 0 } else { stored.copies().count() - stored.kept_copies().count() };
     for (snapshot, entries) in stored.copies().skip(in_use) {
         let mut region = Region::restore(&marks.correct_snapshot(snapshot));
         entries.for_each(|entry| region.apply(&marks.correct_entry(entry), &mut Unheard));
-        regions.push(region.id());
-        salvage.add(region.into_remains(), &world.land);
+        add(region, true);
     }
     for Remnant { region, snapshot, entries, has_gap, .. } in
         damage.into_iter().flat_map(|it| it.remnants)
@@ -58,25 +68,46 @@ pub fn run(Args { data, file, all, console }: Args) -> anyhow::Result<()> {
         let empty = || Region::new(region, world.land);
         let mut region = snapshot
             .map_or_else(empty, |snapshot| Region::restore(&marks.correct_snapshot(&snapshot)));
-        let mut gaps = has_gap.then(Gaps::default);
+        let (mut gaps, mut is_whole) = (has_gap.then(Gaps::default), !has_gap);
         for entry in &entries {
             if region.can_apply(entry) {
                 region.apply_across(gaps.as_mut(), &marks.correct_entry(entry), &mut Unheard);
+            } else {
+                is_whole = false;
             }
         }
-        regions.push(region.id());
-        salvage.add(region.into_remains(), &world.land);
+        add(region, is_whole);
     }
-    let copies = regions.len();
     ensure!(copies > 0 || !all, "{folder} holds no copy of any region");
     ensure!(copies > 0, "{folder} holds no copy that was set aside; --all reads those in use");
-    let lacks_regions = world.land.regions().filter(|it| !regions.contains(it)).collect();
-    let backup = Backup { lacks_regions, ..salvage.finish() };
+    let lacks_regions = world.land.regions().filter(|it| !whole.contains(it)).collect();
+    let Salvaged { backup, doubtful_deals, detached } = salvage.finish();
+    let backup = Backup { lacks_regions, ..backup };
 
     crate::export::save(&file, |file| backup.write(&world, file))?;
     let objects = backup.items.len();
     crate::export::announce(&file, &format!("Salvaged {objects} objects from {copies} copies"));
+    warn_of_lacking(&backup.lacks_regions);
+    for (deal, ids) in &doubtful_deals {
+        let (deal, ids) = (deal.as_str(), list_ids(ids));
+        eprintln!(
+            "warning: the deal {deal:?} may be half made in the file. Check these objects: {ids}"
+        );
+    }
+    if !detached.is_empty() {
+        let ids = list_ids(&detached);
+        eprintln!(
+            "warning: these hidden parts are detached, or their parents would show them: {ids}"
+        );
+    }
     Ok(())
+}
+
+pub fn warn_of_lacking(regions: &BTreeSet<RegionId>) {
+    if !regions.is_empty() {
+        let regions = Vec::from_iter(regions.iter().map(|it| it.0));
+        eprintln!("warning: the file was salvaged, and lacks all or some of regions {regions:?}.");
+    }
 }
 
 fn is_log(folder: &Path) -> bool {

@@ -68,15 +68,30 @@ fn print(status: &Status) {
 
 /// Says whose data folders no region needs.
 pub fn print_spare_folders(status: &Status) {
-    let is_spare = |it: &&ServerStatus| {
-        it.phase == Phase::Draining
-            && it.health.as_ref().is_none_or(|health| health.kept.is_empty())
-            && status.remainder(&[&it.profile.name]).regions == 0
+    let is_drained = |it: &&ServerStatus| {
+        it.phase == Phase::Draining && status.remainder(&[&it.profile.name]).regions == 0
     };
-    let spare = Vec::from_iter(status.servers.iter().filter(is_spare).map(|it| &*it.profile.name));
-    match spare.is_empty() {
-        true => println!("Keep every data folder. To be rid of one, run `meridian drain NAME`."),
-        false => println!("Drained, so their data folders may be deleted: {}.", spare.join(", ")),
+    let drained = Vec::from_iter(status.servers.iter().filter(is_drained));
+    if drained.is_empty() {
+        println!("Keep every data folder. To be rid of one, run `meridian drain NAME`.");
+    }
+    // Only a server that runs can say what it has set aside.
+    for (has_old_copies, what) in [
+        (Some(false), "Drained, so their data folders may be deleted"),
+        (Some(true), "Drained, but keep their data folders, which have copies that were set aside"),
+        (
+            None,
+            "Drained, but silent, so their data folders may have copies that were set aside. Look \
+             with `meridian salvage` before you delete those of",
+        ),
+    ] {
+        let is_so = |it: &&&ServerStatus| {
+            it.health.as_ref().map(|it| !it.kept.is_empty()) == has_old_copies
+        };
+        let names = Vec::from_iter(drained.iter().filter(is_so).map(|it| &*it.profile.name));
+        if !names.is_empty() {
+            println!("{what}: {}.", names.join(", "));
+        }
     }
 }
 

@@ -11,12 +11,13 @@ use meridian_placement::{Map, Member, Standing};
 use meridian_protocol::{
     frame::{Event as Sight, Set},
     split_message,
-    wire::Notice,
+    wire::{Notice, Request, request::Kind},
 };
 use meridian_replication::{MemoryDisk, Stored};
 use meridian_world::{
     Change, Edit, Moment, ObjectId, Patch, Place, Pose, RegionId, ServerId, Stamp, TimeOfDay, World,
 };
+use prost::Message;
 
 use crate::{ConnectionId, Front, Host, Inline, Outlet, Settings, StepTimes, Views};
 
@@ -86,6 +87,8 @@ pub struct Guest {
     pub is_deaf: bool,
     /// It can reach no other server than this.
     pub stays_on: Option<usize>,
+    /// The bits of the features that are taken out of its Hello, as if it were of an earlier release.
+    pub lacks: u64,
     pub lines: BTreeMap<u32, Line>,
     pub heard: Vec<(Moment, client::ConnectionId, Vec<u8>)>,
     /// The payloads of the events in its frames.
@@ -228,6 +231,7 @@ impl Town {
             is_asleep: false,
             is_deaf: false,
             stays_on: None,
+            lacks: 0,
             lines: BTreeMap::new(),
             heard: Vec::new(),
             events: Vec::new(),
@@ -351,7 +355,13 @@ impl Guest {
                     let end = front.handle_connect(now, Pipe::default());
                     self.lines.insert(id.0, Line { server, end, requests: Vec::new() });
                 }
-                Action::Send(id, request) => {
+                Action::Send(id, mut request) => {
+                    if let Ok(Request { kind: Some(Kind::Hello(mut hello)) }) =
+                        Request::decode(&request[..])
+                    {
+                        hello.features &= !self.lacks;
+                        request = Request { kind: Some(Kind::Hello(hello)) }.encode_to_vec();
+                    }
                     let line = self.lines.get_mut(&id.0).unwrap();
                     fronts[line.server].handle_message(now, line.end, &request);
                     line.requests.push(request);

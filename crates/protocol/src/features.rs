@@ -23,6 +23,8 @@ impl Features {
     pub const RULES: Self = Self(4096);
     /// The client knows calls and messages.
     pub const TALK: Self = Self(1 << 16);
+    /// The client keeps all that a cut has. Whatever is added to cuts needs another such feature.
+    pub const WHOLE_CUTS: Self = Self(1 << 20);
     /// All that this release knows.
     pub const ALL: Self = Self(
         Self::EXTRAS.0
@@ -32,6 +34,7 @@ impl Features {
             | Self::REPORTS.0
             | Self::RULES.0
             | Self::TALK.0
+            | Self::WHOLE_CUTS.0
             | Self::MERGES.0,
     );
 

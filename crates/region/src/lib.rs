@@ -139,6 +139,7 @@ mod tally;
 mod toll;
 mod touched;
 mod trespass;
+mod untraded;
 mod upgrade;
 mod whereabouts;
 

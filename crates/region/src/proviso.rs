@@ -15,6 +15,7 @@ use crate::{
     record::Record,
     repeals::Restriction,
     request::Attempt,
+    untraded,
 };
 
 /// Leaves `forest` as it was. A change that is refused in any case may pass.
@@ -40,7 +41,9 @@ pub(crate) fn check(
                 && record.saved.after(Access::Pin(layer)).is_ok()
                 && !record.saved.has_repeal_since(Restriction::Pin, read_at)?
         }
-        (Proviso::NeverPrivate, _) => record.saved.private_if_any().is_none(),
+        (Proviso::NeverPrivate, edit) => {
+            !edit.private().is_some_and(|it| record.saved.has_had_any_of(it))
+        }
         (&Proviso::MissingChild(.., life), edit) if record.body.is_none() => {
             let parent = edit.parent().and_then(|it| forest.get(it)).filter(|it| it.body.is_some());
             if parent.is_some_and(|it| it.is_avatar() || it.life() != life) {
@@ -88,6 +91,14 @@ pub(crate) fn check(
                 return Err(Refusal::WrongKind);
             }
             absence::with_stand_ins(forest, &[id], |forest| is_unsold(id, proviso, forest))
+        }
+        (Proviso::Untraded { stakes, likeness }, edit) if record.body.is_some() => {
+            let is_alike = likeness.as_ref().is_none_or(|it| is_like(id, record, it));
+            let has_left = matches!(edit, &Edit::DeleteInArea(area) if !forest.stands_in(id, area));
+            if is_alike && !has_left {
+                untraded::check(id, stakes, forest)?;
+            }
+            is_alike
         }
         _ => true,
     };
@@ -158,6 +169,9 @@ pub(crate) fn carry_out(
     match (proviso, attempt.edit()) {
         (Some(Proviso::Unridden { parts, .. } | Proviso::UnriddenUnsold { parts, .. }), _) => {
             let_off_all_but(parts, id, forest, site)
+        }
+        (Some(Proviso::Untraded { stakes, likeness: None }), _) => {
+            let_off_all_but(&Vec::from_iter(stakes.iter().map(|it| it.0)), id, forest, site)
         }
         (Some(Proviso::Unruled(lasting, _)), Edit::Update(patch)) => {
             let earlier = Inheritance::of(&forest[id], None);

@@ -3,9 +3,9 @@
 use meridian_world::{HashSet, Holdings, ObjectId, Private, RegionId, Remains};
 
 use crate::{
-    Effects, Shipment, arrival::Arrivals, commit::Commit, cut::holdings_of, exchange::Exchange,
-    forest::Forest, handoff::Handoff, outbox::Inbox, permit::Site, record::Record,
-    rulebook::Rulebook, trespass::Ground, upgrade,
+    Effects, Shipment, arrival::Arrivals, commit::Commit, cut::holdings_of, dealings::Dealings,
+    exchange::Exchange, forest::Forest, handoff::Handoff, outbox::Inbox, permit::Site,
+    record::Record, rulebook::Rulebook, trespass::Ground, upgrade,
 };
 
 /// Stands in for the inbox while a log that lacks some entries is replayed. The inbox would wait for ever for
@@ -78,7 +78,7 @@ pub(crate) fn remains(
         }
         match group.first() {
             Some((_, top)) if top.body.is_some() => remains.groups.push(put_down(&group, site)),
-            Some(&(id, top)) if !top.is_blank() => {
+            Some(&(id, top)) if !top.is_blank() || *top.saved.dealings() != Dealings::NONE => {
                 remains.absent.push((id, top.version, holdings_of(&group, site)));
             }
             _ => {}

@@ -30,6 +30,10 @@ struct Parts {
     /// Absent unless it has ever had any.
     #[serde(skip)]
     private: Option<Arc<Private>>,
+    /// If it has `private` properties: bit `n` is set if the number `n` has never been set or cleared.
+    /// Format 13 didn't note that, so its records have no such bits.
+    #[serde(skip)]
+    unset: u64,
     #[serde(skip)]
     dealings: Dealings,
     /// A private layer that is not revoked.
@@ -54,6 +58,8 @@ enum Stored {
     WithPrivate(Parts, Arc<Private>),
     WithDealings(Parts, Option<Arc<Private>>, Dealings),
     WithPin(Layer, Box<Stored>),
+    /// With the bits of the private numbers that have been set, which are few.
+    WithNumbers(u64, Box<Stored>),
 }
 
 impl Saved {
@@ -103,12 +109,23 @@ impl Saved {
     /// The same, once these private properties have been set or cleared.
     pub fn with_private(&self, changes: &Properties) -> Result<Self, Refusal> {
         let before = self.private_if_any().map_or(const { &Private::NONE }, |it| it);
-        Ok(Self::new(Parts { private: Some(before.after(changes)?.into()), ..self.parts() }))
+        let (private, unset) =
+            (Some(before.after(changes)?.into()), self.unset() & !numbers(changes));
+        Ok(Self::new(Parts { private, unset, ..self.parts() }))
+    }
+
+    /// Whether it has ever had a private property set or cleared that these name.
+    pub fn has_had_any_of(&self, private: &Properties) -> bool {
+        numbers(private) & !self.unset() != 0
+    }
+
+    fn unset(&self) -> u64 {
+        self.0.as_ref().filter(|it| it.private.is_some()).map_or(u64::MAX, |it| it.unset)
     }
 
     /// The same for an object that has been deleted, and was no avatar.
     pub fn without_private(&self) -> Self {
-        Self::new(Parts { private: None, ..self.parts() })
+        Self::new(Parts { private: None, unset: 0, ..self.parts() })
     }
 
     #[inline]
@@ -215,6 +232,10 @@ impl Saved {
     }
 }
 
+fn numbers(properties: &Properties) -> u64 {
+    properties.iter().filter_map(|(number, _)| 1_u64.checked_shl(number.into())).sum()
+}
+
 impl From<Stored> for Saved {
     fn from(stored: Stored) -> Self {
         let (revoked, presence) = match stored {
@@ -222,6 +243,9 @@ impl From<Stored> for Saved {
             Stored::WithAPast(parts) => return Self::new(parts),
             Stored::WithPin(layer, rest) => {
                 return Self::new(Parts { pin: Some(layer), ..Self::from(*rest).parts() });
+            }
+            Stored::WithNumbers(set, rest) => {
+                return Self::new(Parts { unset: !set, ..Self::from(*rest).parts() });
             }
             Stored::WithPrivate(parts, it) => {
                 return Self::new(Parts { private: Some(it), ..parts });
@@ -241,7 +265,10 @@ impl From<Saved> for Stored {
     #[inline]
     fn from(saved: Saved) -> Self {
         let Some(mut parts) = saved.0 else { return Self::Nothing };
-        if let Some(layer) = parts.pin.take() {
+        if parts.unset != 0 {
+            let set = !std::mem::take(&mut parts.unset);
+            return Self::WithNumbers(set, Box::new(Self::from(Saved(Some(parts)))));
+        } else if let Some(layer) = parts.pin.take() {
             return Self::WithPin(layer, Box::new(Saved::new(*parts).into()));
         } else if parts.dealings != Dealings::NONE {
             let (private, dealings) = (parts.private.take(), std::mem::take(&mut parts.dealings));

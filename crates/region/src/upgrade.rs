@@ -136,6 +136,7 @@ fn record(old: old::record::Record) -> Record {
         receipts: unchanged(&receipts),
         gait: unchanged(&gait),
         links: links.map(|it| Box::new(self::links(*it))),
+        // If it has had any private property, every number counts as one that has been set.
         saved: unchanged(&saved),
         events: unchanged(&events),
         progress_on_arrival,

@@ -252,8 +252,9 @@ fn a_payment_that_follows_a_move_over_a_border_in_one_batch_goes_after_the_avata
 }
 
 #[test]
-fn an_import_gives_them_only_to_an_avatar_that_has_never_had_any() {
+fn an_import_gives_an_avatar_only_the_numbers_that_it_has_never_had() {
     let town = &mut Town::new();
+    town.service(ADA, Edit::Update(Patch::of_private([(GOLD + 1, b"seen today")])));
     town.service(BOB, pay(b"1"));
     town.service(BOB, pay(b""));
     for (id, gold) in [(ADA, &b"500"[..]), (BOB, b"")] {

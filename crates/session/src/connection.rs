@@ -10,8 +10,8 @@ use meridian_world::{Moment, ServerId, timing};
 use prost::Message;
 
 use crate::{
-    Context, Outlet, context::Shared, farewell::Farewell, greeter, line::Line, session::Session,
-    view_link::Address,
+    Context, Outlet, context::Shared, cut_reader::CutReader, farewell::Farewell, greeter,
+    line::Line, session::Session, view_link::Address,
 };
 
 /// Before its Hello a client has no account to charge. A proxy may ping it, but no more than this.
@@ -148,6 +148,7 @@ impl<O: Outlet> Connection<O> {
                 "the server was paused or cut off; connect again",
             ));
         }
+        self.line.cut_reader.check()?;
         let greeted_at = match &mut self.stage {
             Stage::Session(session) => return session.serve(bytes, &mut self.line, cx, shared),
             Stage::Ungreeted { since: at } | Stage::Greeted { at } | Stage::Asking { at, .. } => {
@@ -173,6 +174,7 @@ impl<O: Outlet> Connection<O> {
         self.prepare_warning(cx.real_now, cx.policy);
         self.line.speak(cx.now);
         self.line.takes_parts = Features::known(hello.features).has(Features::PARTS);
+        self.line.cut_reader = CutReader::new(Features::known(hello.features));
         Ok(())
     }
 

@@ -23,6 +23,7 @@ mod client;
 mod connection;
 mod context;
 mod counters;
+mod cut_reader;
 mod farewell;
 mod finds;
 mod gate;

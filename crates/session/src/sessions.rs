@@ -132,7 +132,7 @@ impl<O: Outlet> Sessions<O> {
         &mut self,
         at: (Moment, &World),
         to: ConnectionId,
-        reply: (Pending, Option<Answer>),
+        mut reply: (Pending, Option<Answer>),
     ) -> u64 {
         if let Operation::ReadBans(_) = reply.0.operation {
             self.shared.bans.handle_answer(reply.0.number, reply.1);
@@ -146,6 +146,7 @@ impl<O: Outlet> Sessions<O> {
         let Some((session, line)) = self.table.get_mut(to).and_then(Connection::session_mut) else {
             return u64::MAX;
         };
+        line.cut_reader.screen(&mut reply.1);
         let ordinal = session.reply(at, reply, &mut line.notice, &mut self.shared);
         if session.viewing().is_some_and(|viewing| viewing.needs_attention()) {
             self.unplaced.insert(to);

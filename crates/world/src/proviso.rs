@@ -6,8 +6,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Blob, Edit, Expected, Lasting, MAX_DATA_BYTES, MAX_GROUP_OBJECTS, Object, ObjectId,
-    Provenance, Refusal, SavedAvatar, Stamp, Version,
+    Account, Blob, Edit, Expected, Lasting, MAX_DATA_BYTES, MAX_GROUP_OBJECTS, MAX_PROPERTIES,
+    Object, ObjectId, Provenance, Refusal, SavedAvatar, Stamp, Version,
 };
 
 /// What must hold for a service's change to be made.
@@ -34,7 +34,7 @@ pub enum Proviso {
     MissingChild(Version, Provenance, Version),
     /// A game's own update or deletion is made only if the object has these values. Otherwise it is refused as `WrongValue`.
     Expected(Expected),
-    /// An avatar's private properties are set only if it has never had any.
+    /// An avatar's private properties are set only if none of those numbers has ever been set or cleared.
     NeverPrivate,
     /// A creation is made only if it is seen on a private layer. A session adds this for a pinned player, and no client can.
     Hidden,
@@ -47,6 +47,46 @@ pub enum Proviso {
         /// Those of them all that had one.
         owners: Vec<(ObjectId, Account)>,
     },
+    /// A deletion is made only if nobody rides the object, and it and its parts are as the game had left them.
+    Untraded {
+        /// The object's, and some of its parts'. A deletion in an area takes just those parts along.
+        stakes: Vec<(ObjectId, Stake)>,
+        /// Any other deletion has this too, as in `Alike`.
+        likeness: Option<Likeness>,
+    },
+}
+
+/// A checksum of an object's life, and of all about it that only the game can set: its owner, its private properties,
+/// what is reserved, and the reserved values. Regions' logs have it, so it must not change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Stake(pub u32);
+
+impl Stake {
+    /// That of an object in this `life`, which comes with its private properties.
+    pub fn of(Object { pose, data, .. }: &Object, life: Version) -> Self {
+        let (extras, mut sum) = (data.extras(), crc32fast::Hasher::new());
+        let mut add = |tag: u8, bytes: &[u8]| {
+            sum.update(&[tag]);
+            sum.update(&(bytes.len() as u32).to_le_bytes());
+            sum.update(bytes);
+        };
+        let it = extras.rules.reserved;
+        add(0, &life.0.to_le_bytes());
+        add(0, extras.rules.owner.as_ref().map_or("", Account::as_str).as_bytes());
+        add(0, &[it.data, it.size, it.outfit, it.deletion, it.place, it.layer].map(u8::from));
+        add(0, &it.properties.to_le_bytes());
+        add(0, if it.data { data } else { &[] });
+        add(0, &(u32::from(it.size) * pose.size_mm).to_le_bytes());
+        for (number, value) in
+            extras.properties.iter().filter(|&(number, _)| it.has_property(number))
+        {
+            add(number, value);
+        }
+        for (number, value) in extras.rules.private.iter() {
+            add(MAX_PROPERTIES + number, value);
+        }
+        Self(sum.finalize())
+    }
 }
 
 /// What makes an object the same thing, wherever it has been taken.
@@ -65,6 +105,10 @@ impl Likeness {
     pub fn of(object: &Object, life: Version) -> Self {
         let (data, owner) = (object.data.bytes().clone(), object.data.extras().rules.owner.clone());
         Self { life, size_mm: object.pose.size_mm, data, owner }
+    }
+
+    fn size_bytes(&self) -> usize {
+        self.data.len() + self.owner.as_ref().map_or(0, |it| it.as_str().len())
     }
 }
 
@@ -87,7 +131,9 @@ impl Proviso {
                     && parts.len() < MAX_GROUP_OBJECTS
                     && owners.iter().all(|(_, it)| it.validate().is_ok())
             }
-            (Self::Alike(it), Edit::Delete) => {
+            (Self::Untraded { stakes, .. }, _) if stakes.len() > MAX_GROUP_OBJECTS => false,
+            (Self::Untraded { likeness: None, .. }, Edit::DeleteInArea(_)) => true,
+            (Self::Alike(it) | Self::Untraded { likeness: Some(it), .. }, Edit::Delete) => {
                 it.data.len() <= MAX_DATA_BYTES && it.owner.iter().all(|it| it.validate().is_ok())
             }
             (Self::Expected(_), _) => matches!(edit, Edit::Update(_)) || edit.is_deletion(),
@@ -123,7 +169,10 @@ impl Proviso {
                     owners.iter().map(|(id, it)| size_of_val(id) + it.as_str().len()).sum();
                 size_of_val(&parts[..]) + size_of_val(&vehicles[..]) + names
             }
-            Self::Alike(it) => it.data.len() + it.owner.as_ref().map_or(0, |it| it.as_str().len()),
+            Self::Alike(it) => it.size_bytes(),
+            Self::Untraded { stakes, likeness } => {
+                size_of_val(&stakes[..]) + likeness.as_ref().map_or(0, Likeness::size_bytes)
+            }
         }
     }
 }

@@ -191,9 +191,12 @@ impl RuleLine {
             }
             SavedRule::Pin(_, layer) => layer.is_private().then_some(()).ok_or(Refusal::BadLayer),
             SavedRule::Private(_, private) => private.validate(),
-            &SavedRule::Avatar(id, ref saved) => {
-                Change { id, edit: Edit::Update(saved.to_patch()), expected: None }.validate(land)
+            &SavedRule::Avatar(id, ref saved) => Change {
+                id,
+                edit: Edit::Update(crate::missing_rules::fitted(saved).0.to_patch()),
+                expected: None,
             }
+            .validate(land),
         };
         verdict.map(|()| rule).map_err(|refusal| refusal.to_string())
     }

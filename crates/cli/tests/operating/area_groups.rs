@@ -1,11 +1,11 @@
 //! What putting an area back does to groups: each ends whole, and all that stays is named.
 
-use meridian_backup::{Export, Import, Replaced, Replacement};
+use meridian_backup::{Doubt, Export, Import, RolledBack};
 use meridian_client::Client;
 use meridian_world::{Area, ObjectId, Offset, Patch, Pose, Rotation};
 
 use crate::{
-    one_area::{at, states},
+    one_area::{at, carry_out, left, plan, states},
     stage::Stage,
     stored_rules::gold,
 };
@@ -16,10 +16,10 @@ fn beside(x_m: i32) -> Pose {
     Pose { place: Offset::new(1000 * x_m, 0, 0).into(), ..at(0) }
 }
 
-async fn replace(client: &Client, export: &Export, meanwhile: impl AsyncFnOnce()) -> Replaced {
-    let replacement = Replacement::plan(client, export, PLOT).await.unwrap();
+async fn replace(client: &Client, export: &Export, meanwhile: impl AsyncFnOnce()) -> RolledBack {
+    let replacement = plan(client, export, PLOT).await;
     meanwhile().await;
-    replacement.carry_out(client, |_| ()).await.unwrap()
+    carry_out(replacement, client).await
 }
 
 async fn parents(client: &Client) -> Vec<(u64, Option<u64>)> {
@@ -44,13 +44,16 @@ fn a_tram_that_drives_on_comes_back_whole_and_one_that_is_repainted_stays_whole(
         let drive_to = async |x_m| _ = client.move_to(tram, at(x_m).place).await.unwrap();
         drive_to(50).await;
         let done = replace(client, &export, async || drive_to(51).await).await;
-        assert_eq!((states(client).await, done.taken), (before, vec![]));
+        assert_eq!((states(client).await, left(&done)), (before, vec![]));
 
         drive_to(50).await;
         let paint = Patch { data: Some(b"red"[..].into()), ..Patch::default() };
         let repaint = async || _ = client.update(tram, paint.clone()).await.unwrap();
-        for _ in 0..2 {
-            assert_eq!(replace(client, &export, repaint).await.taken, [1, 2, 3].map(ObjectId));
+        for doubt in [Doubt::Overtaken, Doubt::Taken] {
+            assert_eq!(
+                left(&replace(client, &export, repaint).await),
+                [1, 2, 3].map(|id| (id, doubt))
+            );
             assert_eq!(parents(client).await, [(1, None), (2, Some(1)), (3, Some(2))]);
         }
     });
@@ -71,7 +74,7 @@ fn what_falls_off_a_fetched_object_stays_only_outside_the_area() {
 }
 
 #[test]
-fn a_ridden_vehicle_is_spared_and_named_in_full_whatever_it_is_parked_on() {
+fn a_ridden_vehicle_is_spared_and_named_in_full_with_whatever_it_is_parked_on() {
     let (stage, [tram, bike, bell, rider]) = (Stage::new(1), [1, 7, 8, 9].map(ObjectId));
     let client = &stage.connect();
     stage.runtime.block_on(async {
@@ -85,9 +88,10 @@ fn a_ridden_vehicle_is_spared_and_named_in_full_whatever_it_is_parked_on() {
             client.move_to(tram, at(from_m).place).await.unwrap();
             client.update(bike, Patch::attach(tram)).await.unwrap();
             client.move_to(tram, at(to_m).place).await.unwrap();
-            assert_eq!(replace(client, &export, async || ()).await.ridden, [bike, bell]);
-            assert_eq!(parents(client).await[4..], [(8, Some(7)), (9, Some(7))]);
-            assert_eq!(client.read(tram).await.unwrap().pose, at(20));
+            let before = states(client).await;
+            let done = replace(client, &export, async || ()).await;
+            assert_eq!(left(&done), [1, 2, 3, 7, 8].map(|id| (id, Doubt::Ridden)));
+            assert_eq!(states(client).await, before);
         }
     });
 }
@@ -103,7 +107,8 @@ fn an_id_that_is_taken_meanwhile_is_named_and_all_else_is_put_back() {
         }
         let take_id = async || _ = client.create(tram, at(70), b"a boat").await.unwrap();
         let done = replace(client, &export, take_id).await;
-        assert_eq!((done.taken, done.imported.created, done.imported.detached), (vec![tram], 2, 1));
+        assert_eq!(left(&done), [(tram.0, Doubt::Overtaken)]);
+        assert_eq!((done.imported.created, done.imported.detached), (2, [seat].into()));
         assert_eq!(parents(client).await, [(1, None), (2, None), (3, Some(2))]);
     });
 }
@@ -118,7 +123,7 @@ fn a_part_whose_parent_is_deleted_meanwhile_is_put_down() {
         let done = replace(client, &export, async || _ = client.delete(seat).await.unwrap()).await;
         assert_eq!(
             (parents(client).await, done.imported.detached),
-            (vec![(1, None), (3, None)], 1)
+            (vec![(1, None), (3, None)], [cushion].into())
         );
     });
 }
@@ -134,7 +139,7 @@ fn a_lookalike_elsewhere_keeps_what_it_holds() {
         client.create(chest, at(70), b"chest").await.unwrap();
         client.update(chest, gold(90).into()).await.unwrap();
         let before = states(client).await;
-        assert_eq!(replace(client, &export, async || ()).await.taken, [chest]);
+        assert_eq!(left(&replace(client, &export, async || ()).await), [(chest.0, Doubt::Taken)]);
         assert_eq!(states(client).await, before);
     });
 }
@@ -150,7 +155,10 @@ fn a_car_that_is_left_alone_keeps_a_wheel_that_has_turned() {
         let rotation = Some(Rotation { yaw: 100, ..Rotation::default() });
         client.update(seat, Patch { rotation, ..Patch::default() }).await.unwrap();
         let before = states(client).await;
-        assert_eq!(replace(client, &export, async || ()).await.taken, [1, 2, 3].map(ObjectId));
+        assert_eq!(
+            left(&replace(client, &export, async || ()).await),
+            [1, 2, 3].map(|id| (id, Doubt::Taken))
+        );
         assert_eq!(states(client).await, before);
     });
 }
@@ -171,7 +179,10 @@ fn a_car_that_is_boarded_meanwhile_stays_and_so_does_what_is_hung_on_junk() {
         };
         let done = replace(client, &export, join).await;
         let whole = [(1, None), (2, Some(1)), (3, Some(2)), (7, None), (9, Some(7))];
-        assert_eq!((parents(client).await, done.ridden), (whole.into(), vec![car]));
+        assert_eq!(
+            (parents(client).await, left(&done)),
+            (whole.into(), vec![(car.0, Doubt::Ridden)])
+        );
     });
 }
 
@@ -184,7 +195,7 @@ fn a_lookalike_that_is_made_meanwhile_stays_and_what_was_restored_once_is_fetche
         let export = Export::take(client, |_| ()).await.unwrap();
         for _ in 0..2 {
             client.move_to(chest, at(170).place).await.unwrap();
-            assert_eq!(replace(client, &export, async || ()).await.taken, []);
+            assert_eq!(left(&replace(client, &export, async || ()).await), []);
             assert_eq!(client.read(chest).await.unwrap().pose, at(20));
         }
         client.move_to(chest, at(70).place).await.unwrap();
@@ -192,7 +203,7 @@ fn a_lookalike_that_is_made_meanwhile_stays_and_what_was_restored_once_is_fetche
             client.delete(chest).await.unwrap();
             client.create(chest, at(70), b"chest").await.unwrap();
         };
-        assert_eq!(replace(client, &export, reuse).await.taken, [chest]);
+        assert_eq!(left(&replace(client, &export, reuse).await), [(chest.0, Doubt::Overtaken)]);
         assert_eq!(client.read(chest).await.unwrap().pose, at(70));
     });
 }
@@ -214,7 +225,7 @@ fn two_runs_of_one_import_that_overlap_take_nothing_apart() {
 }
 
 #[test]
-fn a_house_that_somebody_sits_on_comes_back_with_a_balcony_beyond_the_edge() {
+fn a_house_comes_back_with_a_balcony_beyond_the_edge_once_nobody_sits_on_it() {
     let (stage, [house, balcony, junk, guest]) = (Stage::new(1), [1, 2, 8, 9].map(ObjectId));
     let client = &stage.connect();
     stage.runtime.block_on(async {
@@ -222,10 +233,20 @@ fn a_house_that_somebody_sits_on_comes_back_with_a_balcony_beyond_the_edge() {
         client.create_child(balcony, house, beside(5), b"").await.unwrap();
         let export = Export::take(client, |_| ()).await.unwrap();
         let _guest = Client::log_in(stage.config(), guest, at(28), b"").await.unwrap();
-        client.update(guest, Patch::attach(house)).await.unwrap();
         client.create_child(junk, house, beside(6), b"").await.unwrap();
         client.move_to(house, at(29).place).await.unwrap();
-        assert_eq!(replace(client, &export, async || ()).await.taken, []);
+        let ridden = [1, 2, 8].map(|id| (id, Doubt::Ridden));
+        let sit = async || _ = client.update(guest, Patch::attach(house)).await.unwrap();
+        // He sits down during the first run, and stays for the second.
+        for _ in 0..2 {
+            assert_eq!(left(&replace(client, &export, sit).await), ridden);
+            assert_eq!(
+                parents(client).await,
+                [(1, None), (2, Some(1)), (8, Some(1)), (9, Some(1))]
+            );
+        }
+        client.update(guest, Patch::detach()).await.unwrap();
+        assert_eq!(left(&replace(client, &export, async || ()).await), []);
         assert_eq!(parents(client).await, [(1, None), (2, Some(1)), (9, None)]);
     });
 }

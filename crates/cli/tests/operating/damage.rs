@@ -52,4 +52,7 @@ fn with_another_region_damaged_on_each_server_nothing_is_lost_and_salvage_reads_
     let said = stage.run(&format!("salvage --all {} sound.jsonl", damaged.display())).unwrap();
     assert_says(&said, "Changes of regions [0] are lost");
     assert_says(&said, "Salvaged 44 objects from 9 copies");
+    let replace = "import sound.jsonl --replace --dry-run --area";
+    assert_says(&stage.run(&format!("{replace} 0,0,9,9")).unwrap_err(), "lacks region 0");
+    stage.run(&format!("{replace} 100000,0,100009,9")).unwrap();
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_backup::{Export, Replacement};
+use meridian_backup::{Baseline, Doubt, Export, Rollback, RolledBack, Scope, Target};
 use meridian_client::Client;
 use meridian_world::{Area, Data, ObjectId, Offset, Patch, Place, Pose, Version};
 
@@ -17,6 +17,24 @@ pub fn at(x_m: u32) -> Pose {
 pub async fn states(client: &Client) -> Vec<(u64, Pose, Data)> {
     let items = meridian_backup::export(client, |_| ()).await.unwrap().items.into_values();
     items.map(|it| (it.object.id.0, it.object.pose, it.object.data)).collect()
+}
+
+/// Plans a rollback with no filter.
+pub async fn plan(client: &Client, export: &Export, area: Area) -> Rollback {
+    let target = Target::new(export, area, Scope::default(), &client.world().land).await.unwrap();
+    target.plan(Baseline::read(client).await.unwrap(), None).await.unwrap()
+}
+
+/// What it returns as spared includes what the plan spares.
+pub async fn carry_out(rollback: Rollback, client: &Client) -> RolledBack {
+    let spared = rollback.plan().spared.clone();
+    let mut done = rollback.carry_out(client, |_| ()).await.unwrap();
+    done.spared.extend(spared);
+    done
+}
+
+pub fn left(done: &RolledBack) -> Vec<(u64, Doubt)> {
+    done.spared.iter().map(|(id, &doubt)| (id.0, doubt)).collect()
 }
 
 #[test]
@@ -89,7 +107,7 @@ fn what_passes_through_or_leaves_meanwhile_is_not_deleted() {
         client.update(driver, Patch::attach(bus)).await.unwrap();
         client.move_to(vase, at(21).place).await.unwrap();
 
-        let replacement = Replacement::plan(&client, &export, area).await.unwrap();
+        let replacement = plan(&client, &export, area).await;
         client.move_to(cart, at(40).place).await.unwrap();
         client.update(cup, Patch::attach(driver)).await.unwrap();
         client.move_to(junk, at(26).place).await.unwrap();
@@ -98,9 +116,13 @@ fn what_passes_through_or_leaves_meanwhile_is_not_deleted() {
         let mut expected = states(&client).await;
         expected.retain(|(id, ..)| ![junk.0, nail.0].contains(id));
 
-        let done = replacement.carry_out(&client, |_| ()).await.unwrap();
+        let done = carry_out(replacement, &client).await;
         assert_eq!(states(&client).await, expected);
-        assert_eq!((done.deleted, done.taken, done.ridden), (2, vec![vase], vec![bus]));
+        let overtaken = [cart, wheel, cup, vase].map(|id| (id.0, Doubt::Overtaken));
+        assert_eq!(
+            (done.deleted, left(&done)),
+            (2, [&[(bus.0, Doubt::Ridden)][..], &overtaken].concat())
+        );
     });
 }
 
@@ -116,7 +138,7 @@ fn nor_is_what_never_stands_still_and_leaves_at_any_moment() {
         for created in Vec::from_iter(carts.clone().map(|id| client.create(id, at(20), b""))) {
             created.await.unwrap();
         }
-        let replacement = Replacement::plan(&client, &export, area).await.unwrap();
+        let replacement = plan(&client, &export, area).await;
 
         // One leaves at each step, and all that remain are shaken.
         let drive = async {
@@ -158,7 +180,7 @@ fn files_that_name_no_lives_fetch_only_what_was_imported_from_the_same_line() {
     let said = stage.run("import early --area 0,0,30000,30000 --replace").unwrap();
     let x_of = |id| stage.runtime.block_on(client.read(id)).unwrap().pose.place.x;
     assert_eq!([chest, chair].map(x_of), [70_000, 20_000]);
-    assert_says(&said, "may be its own or others that look the same: 7\n");
+    assert_says(&said, "may be its own or others that look the same, and are left alone: 7\n");
 }
 
 #[test]

@@ -1,12 +1,12 @@
 //! Private properties and locks in exports, imports and salvage.
 
-use meridian_backup::{Export, Import};
+use meridian_backup::{Export, Import, Skipped};
 use meridian_client::Client;
 use meridian_world::{ExtrasPatch, ObjectId, Patch, Properties, Reserved, RulesPatch, SavedRule};
 
 use crate::{
     one_area::at,
-    stage::Stage,
+    stage::{Stage, assert_says},
     stored_rules::{export, salvage},
 };
 
@@ -71,8 +71,50 @@ fn a_file_brings_them_to_a_new_world_and_a_second_import_gives_no_spent_gold_bac
     let service = new.connect();
     new.runtime.block_on(pay(&service, ADA, &[]));
     new.runtime.block_on(pay(&service, BOB, &[40]));
-    new.run(&format!("import {file}")).unwrap();
+    let said = new.run(&format!("import {file}")).unwrap_err();
+    for id in [ADA, BOB] {
+        assert_says(&said, &format!("Skipped private property 3 of avatar {id},"));
+    }
     assert_eq!(gold_in(&export(&new)), [vec![], vec![40], vec![100]]);
+}
+
+#[test]
+fn a_note_that_the_game_has_made_in_the_new_world_costs_nobody_any_gold() {
+    let (mut old, mut new) = (Stage::new(1), Stage::new(1));
+    let _ada = open_accounts(&old);
+    let note = |stage: &Stage, id, text: &[u8]| {
+        let private = [(5, text)].into_iter().collect();
+        let rules = RulesPatch { private, is_for_avatar: true, ..RulesPatch::default() };
+        stage.runtime.block_on(stage.connect().set_rules(id, rules)).unwrap();
+    };
+    note(&old, BOB, b"seen yesterday");
+    [ADA, BOB].into_iter().for_each(|id| note(&new, id, b"seen today"));
+    let file = old.folder.path().join("world.jsonl").display().to_string();
+    old.run(&format!("export {file}")).unwrap();
+    let said = new.run(&format!("import {file}")).unwrap_err();
+    assert_says(&said, &format!("Skipped private property 5 of avatar {BOB},"));
+    assert_says(&said, "1 of the file's values");
+    assert_eq!(gold_in(&export(&new)), [[100]; 3]);
+}
+
+#[test]
+fn saved_values_that_an_earlier_release_let_outgrow_their_room_cost_only_the_one_that_is_named() {
+    let (mut stage, value) = (Stage::new(1), "AAAA".repeat(1000));
+    let lines = format!(
+        r#"{{"format":4}}
+        {{"avatar_rules":{{"id":9,"reserved":{{"properties":[2]}},"properties":{{"1":"{value}","2":"{value}"}}}}}}
+        {{"id":7,"place":[0,0,0],"size_mm":9}}"#
+    );
+    std::fs::write(stage.folder.path().join("world.jsonl"), lines).unwrap();
+    assert_says(
+        &stage.run("import world.jsonl").unwrap_err(),
+        "Skipped saved property 1 of avatar 9,",
+    );
+    let loaded = export(&stage);
+    let Some(SavedRule::Avatar(_, saved)) = loaded.rules.iter().next() else {
+        panic!("{loaded:?}")
+    };
+    assert_eq!((loaded.items.len(), saved.properties.get(2).len()), (1, 3000));
 }
 
 #[test]
@@ -83,7 +125,8 @@ fn an_import_undoes_no_payment_that_is_made_while_it_runs() {
     new.runtime.block_on(async {
         let import = Import::plan(&service, &file).await.unwrap();
         pay(&service, BOB, &[5]).await;
-        import.carry_out(&service, |_| ()).await.unwrap();
+        let imported = import.carry_out(&service, |_| ()).await.unwrap();
+        assert_eq!(imported.skipped, [Skipped::Private(BOB, 3)].into());
     });
     assert_eq!(gold_in(&export(&new)), [[100], [5], [100]]);
 }

@@ -104,3 +104,13 @@ fn only_a_drained_servers_folder_is_said_to_be_free_to_delete() {
     assert_eq!(code, Some(0));
     assert_says(&stop(&mut stage, 1).1, "keep its data folder");
 }
+
+#[test]
+fn a_silent_servers_folder_is_not_said_to_be_free_to_delete_as_it_may_have_old_copies() {
+    let mut stage = Stage::new(4);
+    stage.settle();
+    stage.cluster.kill(0);
+    eventually("its silence", || stage.run("status").unwrap().contains("silent"));
+    let said = stage.run("drain server-0").unwrap();
+    assert!(!said.contains("may be deleted"), "{said}");
+}

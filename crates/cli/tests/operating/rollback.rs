@@ -1,16 +1,16 @@
 //! Undoing a griefer's work, and nobody else's.
 
-use meridian_backup::{Export, Replacement};
+use meridian_backup::{Doubt, Export};
 use meridian_client::Client;
 use meridian_world::{Area, ExtrasPatch, Layer, ObjectId, Offset, Patch, Pose, RulesPatch};
 
 use crate::{
-    one_area::{at, states},
+    one_area::{at, carry_out, left, plan, states},
     stage::{Stage, assert_says},
 };
 
-const PLOT: Area = Area { min: [10_000; 2], max: [30_000; 2] };
-const REPLACE: &str = "import world.jsonl --area 10000,10000,30000,30000 --replace";
+pub const PLOT: Area = Area { min: [10_000; 2], max: [30_000; 2] };
+pub const REPLACE: &str = "import world.jsonl --area 10000,10000,30000,30000 --replace";
 const HOUSE: u64 = 1;
 /// It hangs in the house, and has a tassel.
 const SWORD: u64 = 2;
@@ -27,12 +27,12 @@ const JUNK: u64 = 501;
 /// On layer 7.
 const LAMP: u64 = 9;
 
-async fn sell(client: &Client, id: u64, owner: &str) {
+pub async fn sell(client: &Client, id: u64, owner: &str) {
     let rules = RulesPatch { owner: Some(Some(owner.into())), ..RulesPatch::default() };
     client.set_rules(ObjectId(id), rules).await.unwrap();
 }
 
-async fn hide(client: &Client, id: u64) {
+pub async fn hide(client: &Client, id: u64) {
     let patch = ExtrasPatch { layer: Some(Layer(7)), ..ExtrasPatch::default() };
     client.update(ObjectId(id), patch.into()).await.unwrap();
 }
@@ -161,12 +161,13 @@ fn so_does_what_the_file_has_outside_the_area_or_in_a_hand() {
         client.delete(ObjectId(LAMP)).await.unwrap();
         client.create(ObjectId(LAMP), at(26), b"").await.unwrap();
     });
-    assert_eq!(planned(&mut stage, ""), [vec![WALL, LAMP, JUNK], vec![], vec![]]);
+    assert_eq!(planned(&mut stage, ""), [vec![WALL, LAMP], vec![], vec![]]);
 
     let said = stage.run(REPLACE).unwrap();
-    assert_says(&said, "in a hand when the file was made, and are left alone: 7, 10");
+    assert_says(&said, "in a hand when the file was made, and are left alone: 7, 10, 501");
     let read = |id| stage.runtime.block_on(client.read(ObjectId(id))).ok();
-    assert_eq!([WALL, LAMP, JUNK].map(read), [None, None, None]);
+    assert_eq!([WALL, LAMP].map(read), [None, None]);
+    assert_eq!(read(JUNK).unwrap().data.parent(), Some(ObjectId(SHIELD)));
     assert_eq!(read(SHIELD).unwrap().pose, at(24));
     assert_eq!(read(DAGGER.0).unwrap().data.extras().rules.owner, Some("ada".into()));
 }
@@ -179,13 +180,13 @@ fn so_does_what_is_sold_after_the_world_was_read() {
         build(&client).await;
         let export = Export::take(&client, |_| ()).await.unwrap();
         client.move_to(ObjectId(HOUSE), at(11).place).await.unwrap();
-        let replacement = Replacement::plan(&client, &export, PLOT).await.unwrap();
+        let replacement = plan(&client, &export, PLOT).await;
         sell(&client, SWORD, "bob").await;
         let expected = states(&client).await;
 
-        let done = replacement.carry_out(&client, |_| ()).await.unwrap();
+        let done = carry_out(replacement, &client).await;
         assert_eq!(states(&client).await, expected);
-        assert_eq!(done.taken, [HOUSE, SWORD, TASSEL, BELL].map(ObjectId));
+        assert_eq!(left(&done), [HOUSE, SWORD, TASSEL, BELL].map(|id| (id, Doubt::Overtaken)));
     });
 }
 
@@ -193,8 +194,8 @@ fn so_does_what_is_sold_after_the_world_was_read() {
 fn a_part_that_is_put_down_is_named_by_the_dry_run_and_the_real_one() {
     // At 200 m the house is far from the plot, and is fetched back.
     for (x_m, flags, loose) in [
-        (11, "--owner ada", &[TASSEL][..]),
-        (200, "--owner ada", &[TASSEL]),
+        (11, "--owner ada", &[][..]),
+        (200, "--owner ada", &[]),
         (11, "--spare 2,4", &[SWORD, BELL]),
         (11, "--layer 0", &[]),
     ] {
@@ -208,13 +209,15 @@ fn a_part_that_is_put_down_is_named_by_the_dry_run_and_the_real_one() {
         stage.runtime.block_on(client.move_to(ObjectId(HOUSE), at(x_m).place)).unwrap();
 
         let ids = Vec::from_iter(loose.iter().map(u64::to_string)).join(", ");
-        for (dry_run, verb) in [(" --dry-run", "would be"), ("", "were")] {
+        for dry_run in [" --dry-run", ""] {
             let said = stage.run(&format!("{REPLACE} {flags}{dry_run}")).unwrap();
-            let start = format!("These parts {verb} put down");
-            let named = said.lines().find_map(|it| it.strip_prefix(&start)?.split_once(": "));
+            let named = said
+                .lines()
+                .find_map(|it| it.strip_prefix("These parts are put down")?.split_once(": "));
             assert_eq!(named.map_or("", |it| it.1), ids, "{flags}{dry_run}: {said}");
         }
         let read = |id| stage.runtime.block_on(client.read(ObjectId(id))).unwrap();
+        assert_eq!(read(HOUSE).pose, at(20));
         let is_loose = |id: &u64| read(*id).data.parent().is_none();
         assert_eq!(Vec::from_iter([SWORD, TASSEL, BELL].into_iter().filter(is_loose)), loose);
     }

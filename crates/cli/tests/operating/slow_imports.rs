@@ -35,6 +35,7 @@ fn try_slowly(
     output_of(Command::new("mkfifo").arg(&path)).unwrap();
     let mut command = Command::new(MERIDIAN);
     command.arg("import").arg(&path).args(options).args(["--server", &stage.cluster.urls()[0]]);
+    command.env("XDG_STATE_HOME", stage.folder.path());
     let import = thread::spawn(move || output_of(&mut command));
     let mut pipe = fs::OpenOptions::new().write(true).open(&path).unwrap();
     meanwhile();
@@ -52,11 +53,23 @@ fn what_is_lifted_while_the_file_is_being_read_stays_lifted() {
     let file = export(&old);
     for stage in [&old, &new] {
         let mut lifted = Backup::default();
-        import_slowly(stage, &file, &[], || {
+        let said = try_slowly(stage, &file, &[], || {
             stage.runtime.block_on(lift_all(&stage.connect()));
             lifted = export(stage);
         });
         assert_eq!(export(stage), lifted);
+        // The old world had all of it when the import began.
+        if std::ptr::eq(stage, &new) {
+            let said = said.unwrap_err();
+            for what in [
+                "rules or saved values of avatar 71000",
+                "revocation of layer 1",
+                "parcel 0,0,16000,16000",
+                "ban of \"eve 1\"",
+            ] {
+                assert_says(&said, &format!("Skipped the {what}"));
+            }
+        }
     }
     import_slowly(&new, &file, &[], || ());
     assert_eq!(export(&new), file);

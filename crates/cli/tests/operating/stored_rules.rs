@@ -61,7 +61,9 @@ pub fn salvage(stage: &mut Stage, server: usize) -> Backup {
     stage.cluster.kill(server);
     let data = stage.cluster.data_dir(server).display().to_string();
     stage.run(&format!("salvage --all {data} sound.jsonl")).unwrap();
-    Backup::read(fs::File::open(stage.folder.path().join("sound.jsonl")).unwrap(), &land).unwrap()
+    let file = fs::File::open(stage.folder.path().join("sound.jsonl")).unwrap();
+    // An export of the whole world has no need of that.
+    Backup { newest_life: None, ..Backup::read(file, &land).unwrap() }
 }
 
 #[test]
@@ -267,7 +269,9 @@ fn salvage_prefers_an_object_that_has_come_back_to_the_one_whose_departure_is_lo
     stage.cluster.kill(0);
     let log = stage.cluster.data_dir(0).join("log/0000000000000001.raftlog");
     crate::damage::flip(&log, b"<leaves>", 0b11);
-    assert_eq!(salvage(&mut stage, 0), truth);
+    let salvaged = salvage(&mut stage, 0);
+    assert!(salvaged.lacks_regions.contains(&meridian_world::RegionId(0)));
+    assert_eq!(Backup { lacks_regions: [].into(), ..salvaged }, truth);
 }
 
 pub fn for_avatar(values: ExtrasPatch, reserved: Option<Reserved>) -> Patch {

@@ -79,7 +79,7 @@ async fn groups_survive_export_and_import_and_what_an_avatar_wore_stays_where_it
 
     let (client, backup) = (new.connect().await, Export::read(&file[..], &world.land).unwrap());
     let imported = soon(import(&client, &backup, |_| ())).await.unwrap();
-    assert_eq!((imported.created, imported.detached), (3, 1));
+    assert_eq!((imported.created, imported.detached.len()), (3, 1));
     let [cart, hat] = [CART, HAT].map(|id| client.read(id));
     let (cart, hat) = (soon(cart).await.unwrap(), soon(hat).await.unwrap());
     assert_eq!((cart.data.parent(), cart.pose), (Some(MAST), at(Offset::new(-5, 6, 7), 100)));

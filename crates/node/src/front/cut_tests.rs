@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use meridian_access::{Grant, Role};
 use meridian_client::{Config, Event, Session};
+use meridian_protocol::{Features, wire::close::Reason};
 use meridian_world::{Change, CutAnswer, CutRequest, Data, Edit, ObjectId, Patch, RegionId};
 
 use crate::town::{Town, pose, token};
@@ -96,4 +97,27 @@ fn a_cut_has_every_cause_of_what_it_has_or_fails_whenever_the_link_is_held_up() 
         assert!((*second..=second + 1).contains(first), "{cuts:?}");
     }
     assert!(cuts.contains(&None) && cuts.iter().flatten().any(|it| it[1] > 1), "{cuts:?}");
+}
+
+#[test]
+fn a_client_that_may_drop_a_part_of_a_cut_is_sent_away_and_told_why() {
+    let mut relay = Relay::new(0..0);
+    relay.town.guests[READER].lacks = Features::WHOLE_CUTS.bits();
+    relay.town.hang_up(READER);
+    assert!(relay.versions_in_a_cut().is_some());
+
+    let edit = Edit::Update(Patch::of_private([(0, b"500")]));
+    let writer = &mut relay.town.guests[FIRST_WRITER].session;
+    writer.submit(Change { id: baton(0), edit, expected: None }).unwrap();
+    (0..10).for_each(|_| relay.step());
+    let CutAnswer::Pending(cut) = relay.ask(RegionId(0), CutRequest::Take).unwrap() else {
+        panic!()
+    };
+    while relay.ask(RegionId(0), CutRequest::Poll(cut)) != Some(CutAnswer::Done) {}
+    assert_eq!(relay.ask(relay.regions[0], CutRequest::Read(cut, 0)), None);
+    relay.town.guests[READER].session.cut(RegionId(0), CutRequest::Take).unwrap();
+    relay.step();
+    let close = relay.town.farewells.last().unwrap().last_notice().unwrap().close.unwrap();
+    assert_eq!(close.reason(), Reason::WrongProtocol);
+    assert!(close.message.contains("use the `meridian` of the servers' release"), "{close:?}");
 }

@@ -1,7 +1,7 @@
 //! Between the world's types and the schema's, for the conditions of a service's changes.
 
 use meridian_world::{
-    Account, Edit, Expected, Likeness, ObjectId, Provenance, Proviso, Stamp, Version,
+    Account, Edit, Expected, Likeness, ObjectId, Provenance, Proviso, Stake, Stamp, Version,
 };
 
 use super::{gather, list};
@@ -46,12 +46,13 @@ impl From<&Proviso> for wire::Proviso {
                     ..unridden(parts, vehicles)
                 })
             }
-            Proviso::Alike(it) => Kind::Alike(proviso::Likeness {
-                life: it.life.0,
-                size_mm: it.size_mm,
-                data: it.data.to_vec(),
-                owner: it.owner.as_ref().map(Account::to_string),
-            }),
+            Proviso::Alike(it) => Kind::Alike(it.into()),
+            Proviso::Untraded { stakes, likeness } => {
+                let stake = |&(ObjectId(id), Stake(checksum))| proviso::Stake { id, checksum };
+                let (stakes, alike) =
+                    (stakes.iter().map(stake).collect(), likeness.as_ref().map(Into::into));
+                Kind::Untraded(proviso::Untraded { stakes, alike })
+            }
         };
         Self { kind: Some(kind) }
     }
@@ -84,15 +85,32 @@ impl wire::Proviso {
                     false => Proviso::Unridden { parts, vehicles },
                 }
             }
-            Kind::Alike(it) => Proviso::Alike(Likeness {
-                life: Version(it.life),
-                size_mm: it.size_mm,
-                data: it.data[..].into(),
-                owner: it.owner.map(|it| it[..].into()),
-            }),
+            Kind::Alike(it) => Proviso::Alike(it.into()),
+            Kind::Untraded(it) => Proviso::Untraded {
+                stakes: it.stakes.iter().map(|it| (ObjectId(it.id), Stake(it.checksum))).collect(),
+                likeness: it.alike.map(Into::into),
+            },
         };
         let problem = "a proviso is too long, or is for another kind of change";
         Ok(Some(proviso).filter(|it| it.suits(edit)).ok_or(problem)?)
+    }
+}
+
+impl From<&Likeness> for proviso::Likeness {
+    fn from(Likeness { life, size_mm, data, owner }: &Likeness) -> Self {
+        let owner = owner.as_ref().map(Account::to_string);
+        Self { life: life.0, size_mm: *size_mm, data: data.to_vec(), owner }
+    }
+}
+
+impl From<proviso::Likeness> for Likeness {
+    fn from(proviso::Likeness { life, size_mm, data, owner }: proviso::Likeness) -> Self {
+        Self {
+            life: Version(life),
+            size_mm,
+            data: data[..].into(),
+            owner: owner.map(|it| it[..].into()),
+        }
     }
 }
 
