@@ -1466,3 +1466,4 @@ A model tester read these, and had written neither.
 | Tests of rollbacks compare every spared id with its reason, and not one list | Stricter |
 | An import that has skipped spent gold or lifted rules must fail, and name them (`private_properties.rs`, `slow_imports.rs`) | Stricter. What they assert of the world is unchanged |
 | A salvaged file is compared with an export without its `newest_created`, and one from a damaged log without its `lacks_regions` (`stored_rules.rs`) | An export of the whole world has neither field, and the damaged region must now be listed. All else is compared as before |
+| The first of two overlapping imports loads only the roots, where it had loaded all and had the parts deleted (`area_groups.rs`) | The deletion stood for a run that hadn't got so far, and must now stay. The assertions are unchanged |

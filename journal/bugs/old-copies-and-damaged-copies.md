@@ -12,4 +12,4 @@
 
 **Test.** `a_silent_servers_folder_is_not_said_to_be_free_to_delete_as_it_may_have_old_copies`, and `with_another_region_damaged_on_each_server_nothing_is_lost_and_salvage_reads_the_rest`.
 
-**Cost.** None.
+**Cost.** An operator must run `salvage` on a dead server's folder to learn that it is free.

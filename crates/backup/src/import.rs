@@ -122,7 +122,7 @@ impl<'a> Import<'a> {
         on_progress: impl Fn(u64),
     ) -> Result<Imported, ImportError> {
         let Loaded { imported, taken, crowded } =
-            load(client, self.export, self.world, on_progress).await?;
+            load(client, self.export, self.world, Deletions::Stay, on_progress).await?;
         if taken.is_empty() && crowded.is_empty() {
             Ok(imported)
         } else {
@@ -158,11 +158,20 @@ pub(crate) struct Loaded {
     pub crowded: Vec<ObjectId>,
 }
 
+/// What becomes of the deletions that have been made since the world was read.
+#[derive(PartialEq)]
+pub(crate) enum Deletions {
+    Stay,
+    /// They are a rollback's own.
+    AreUndone,
+}
+
 /// The same, given the `world`, or as much of it as has the export's ids and rules.
 pub(crate) async fn load(
     client: &Client,
     export: &Export,
     world: Export,
+    deletions: Deletions,
     on_progress: impl Fn(u64),
 ) -> Result<Loaded, ImportError> {
     let logged_in = check_avatars(export, &world).await?;
@@ -175,7 +184,16 @@ pub(crate) async fn load(
         rules.set(client, &world).await?;
     (imported.undelivered, imported.trimmed) = (undelivered, trimmed);
     imported.skipped.extend(skipped);
+    let (land, ruled_until) = (client.world().land, world.ruled_until.clone());
     drop(world);
+    let missing =
+        |id, life, past, parent_life| match (ruled_until.get(&land.home_of(id)), parent_life) {
+            (Some(&read_at), _) if deletions == Deletions::Stay => {
+                Proviso::MissingSince(life, past, parent_life, read_at)
+            }
+            (_, Some(parent_life)) => Proviso::MissingChild(life, past, parent_life),
+            (_, None) => Proviso::Missing(life, past),
+        };
 
     let (mut creations, mut taken) = (creations.reader()?, BTreeSet::from_iter(taken));
     for (depth, count) in per_depth.into_iter().enumerate() {
@@ -185,11 +203,12 @@ pub(crate) async fn load(
             let fallen =
                 Provenance { fell_from: item.falls_from.clone(), is_hung_by_player: false };
             let life = in_regions(item.imported_life());
-            let put_down = creation(item.detached(), Proviso::Missing(life, fallen));
+            let put_down = creation(item.detached(), missing(item.object.id, life, fallen, None));
             let may_hang = |it: &_| depth > 0 && item.put_back.is_none() && !taken.contains(it);
             if let Some(parent) = item.object.data.parent().filter(may_hang) {
                 let (_, parent_life) = parents[parents.partition_point(|it| it.0 < parent)];
-                let proviso = Proviso::MissingChild(life, item.provenance, in_regions(parent_life));
+                let proviso =
+                    missing(item.object.id, life, item.provenance, Some(in_regions(parent_life)));
                 pipeline.push(creation(item.object, proviso), Some(put_down)).await?;
             } else {
                 imported.detached.extend(item.object.data.parent().map(|_| item.object.id));
@@ -198,10 +217,15 @@ pub(crate) async fn load(
             imported.created += 1;
             on_progress((imported.created + imported.present + imported.avatars) as u64);
         }
-        let Outcome { fallbacks, present, overtaken, lost_parents, .. } = pipeline.finish().await?;
+        let Outcome { fallbacks, present, overtaken, lost_parents, outranked, .. } =
+            pipeline.finish().await?;
         imported.detached.extend(fallbacks);
         imported.present += present;
-        imported.created -= present + overtaken.len();
+        imported.created -= present + overtaken.len() + outranked.len();
+        for Write { id, .. } in outranked {
+            imported.detached.remove(&id);
+            imported.skipped.insert(Skipped::Deleted(id));
+        }
         taken.extend(overtaken.into_iter().chain(lost_parents));
     }
     Ok(Loaded { imported, taken, crowded })

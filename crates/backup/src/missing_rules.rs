@@ -8,9 +8,9 @@ use std::{
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meridian_client::Client;
 use meridian_world::{
-    Access, Edit, ExtrasPatch, Garment, Lasting, Layer, MAX_GARMENTS, MAX_PROPERTIES, Object,
-    ObjectId, Patch, Properties, Proviso, Refusal, RulesPatch, Ruling, SavedAvatar, SavedField,
-    SavedRule, Stamp, Verdict,
+    Access, Edit, ExtrasPatch, Garment, Lasting, Layer, MAX_GARMENTS, MAX_PROPERTIES, Movement,
+    Object, ObjectId, Patch, Properties, Proviso, Refusal, Reserved, RulesPatch, Ruling,
+    SavedAvatar, SavedField, SavedRule, Stamp, Verdict,
 };
 
 use crate::{
@@ -32,8 +32,8 @@ pub(crate) struct MissingRules {
     verdicts: Vec<Verdict>,
     undelivered: Vec<ObjectId>,
     skipped: Vec<Skipped>,
-    /// Those of the `rulings` that the world lacked.
-    new_rulings: Vec<SavedRule>,
+    /// Those of the `rulings` and `verdicts` that the world lacked.
+    unconfirmed: Vec<SavedRule>,
 }
 
 /// The avatars that an import must name.
@@ -55,11 +55,14 @@ impl MissingRules {
                 // One region lists a ruling, and an interrupted import may have left the others without it.
                 (SavedRule::Ruling(it), rival) if rival.is_none_or(|it| it == rule) => {
                     missing.rulings.push(it.clone());
-                    missing.new_rulings.extend(rival.is_none().then(|| rule.clone()));
+                    missing.unconfirmed.extend(rival.is_none().then(|| rule.clone()));
                 }
                 (_, Some(rival)) if rival == rule => {}
                 (SavedRule::Ruling(it), _) => missing.skipped.push(it.into()),
-                (SavedRule::Verdict(it), None) => missing.verdicts.push(it.clone()),
+                (SavedRule::Verdict(it), None) => {
+                    missing.verdicts.push(it.clone());
+                    missing.unconfirmed.push(rule.clone());
+                }
                 (SavedRule::Verdict(it), Some(_)) => {
                     missing.skipped.push(Skipped::Deal(it.deal.clone()))
                 }
@@ -95,20 +98,24 @@ impl MissingRules {
         // It is too late for the unprotected values that were saved up to this date.
         let delivered = if is_logged_in { Stamp(u64::MAX) } else { held.lasting.delivered };
         let due = saved.clone().without_delivered(delivered);
-        let has_rules = held.clone().protected().is_some();
-        // An avatar that has rules gets nothing. Any other keeps the values that are saved for it.
-        let is_lost = |field| {
-            let is_decided = has_rules || held.fields().any(|it| it == field);
+        // An avatar that has anything reserved gets nothing. Any other keeps its limits and its saved values.
+        let is_closed = held.reserved != Reserved::NONE;
+        let is_lost = |field| match field {
             // The place of one that may not teleport follows its player.
-            let follows_player = field == SavedField::Place && !held.movement.may_teleport();
-            is_decided && !follows_player && !has_same_value([&due, held], field)
+            SavedField::Place if !held.movement.may_teleport() => due.movement.may_teleport(),
+            _ => {
+                (is_closed || held.fields().any(|it| it == field))
+                    && !has_same_value([&due, held], field)
+            }
         };
-        let has_other_rules = due.clone().protected().is_some()
-            && (due.reserved, due.movement) != (held.reserved, held.movement);
-        if has_rules && has_other_rules || due.fields().any(is_lost) {
+        let keeps_movement = is_closed || held.movement != Movement::NONE;
+        if is_closed && ![Reserved::NONE, held.reserved].contains(&due.reserved)
+            || keeps_movement && ![Movement::NONE, held.movement].contains(&due.movement)
+            || due.fields().any(is_lost)
+        {
             self.skipped.push(Skipped::AvatarRules(id));
         }
-        if has_rules {
+        if is_closed {
             return;
         }
         self.undelivered.extend((due != saved).then_some(id));
@@ -127,7 +134,7 @@ impl MissingRules {
             verdicts,
             undelivered,
             mut skipped,
-            new_rulings,
+            unconfirmed,
         } = self;
         // These come first, or a deal that is sent again could be made a second time.
         let answers = stream::iter(verdicts).map(|it| client.restore_verdict(it));
@@ -161,12 +168,12 @@ impl MissingRules {
         };
         let answers = stream::iter(&rulings).map(make).buffered(RULINGS_AT_ONCE);
         answers.try_collect::<()>().await.map_err(ImportError::at_ruling)?;
-        skipped.extend(overruled(client, &new_rulings).await?);
+        skipped.extend(overruled(client, &unconfirmed).await?);
         Ok(Exceptions { undelivered, trimmed, crowded, taken, skipped })
     }
 }
 
-/// Those of the rulings that `were_set` which somebody else's had forestalled. Their answers don't say.
+/// Those of the rulings and verdicts that `were_set` which somebody else's had forestalled. Their answers don't say.
 async fn overruled(client: &Client, were_set: &[SavedRule]) -> Result<Vec<Skipped>, ImportError> {
     if were_set.is_empty() {
         return Ok(Vec::new());
@@ -178,6 +185,7 @@ async fn overruled(client: &Client, were_set: &[SavedRule]) -> Result<Vec<Skippe
     Ok(Vec::from_iter(lacking.filter_map(|rule| match rule {
         SavedRule::Ruling(Ruling::Ban(it)) if it.until_s <= soon_s => None,
         SavedRule::Ruling(it) => Some(it.into()),
+        SavedRule::Verdict(it) => Some(Skipped::Deal(it.deal.clone())),
         _ => None,
     })))
 }

@@ -39,7 +39,7 @@ pub(crate) struct Outcome {
     pub ridden: Vec<ObjectId>,
     /// The parents whose ids somebody else has used again. Their children were made by their fallbacks.
     pub lost_parents: Vec<ObjectId>,
-    /// The changes to avatars that would have undone somebody else's, or had no room beside those.
+    /// The changes that would have undone somebody else's, or had no room beside those.
     pub outranked: Vec<Write>,
     /// The avatars whose own properties or garments left no room.
     pub crowded: Vec<ObjectId>,
@@ -118,9 +118,14 @@ impl<'a> Pipeline<'a> {
             (Ok(_), _) => {}
             (Err(Error::Refused(Refusal::UnknownId)), _) if change.edit.is_deletion() => {}
             (Err(Error::Refused(Refusal::WrongVersion)), _)
-                if matches!(proviso, Some(Proviso::Missing(..) | Proviso::MissingChild(..))) =>
+                if proviso.as_ref().is_some_and(|it| it.creation().is_some()) =>
             {
                 self.outcome.present += 1
+            }
+            (Err(Error::Refused(Refusal::WrongValue)), _)
+                if matches!(proviso, Some(Proviso::MissingSince(..))) =>
+            {
+                self.outcome.outranked.push(change)
             }
             // That has been set or lifted for the avatar, and it stays so.
             (Err(Error::Refused(Refusal::WrongVersion)), _)

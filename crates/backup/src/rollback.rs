@@ -24,7 +24,10 @@ pub use self::{
     plan::{Doubt, Plan, Step, Verb},
     scope::Scope,
 };
-use crate::{Baseline, Export, ImportError, Imported, Item, Rules, import::load};
+use crate::{
+    Baseline, Export, ImportError, Imported, Item, Rules,
+    import::{Deletions, load},
+};
 
 /// What a [`Rollback`] did.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -135,7 +138,7 @@ impl Rollback {
         }
         let world = Export { rules, ruled_until, ..Export::of_items(supports.values())? };
         let on_progress = |done: u64| on_progress(done - supports.len() as u64);
-        let mut loaded = load(client, &wanted, world, on_progress).await?;
+        let mut loaded = load(client, &wanted, world, Deletions::AreUndone, on_progress).await?;
         loaded.imported.present = loaded.imported.present - supports.len() + plan.unchanged;
         spared.extend(loaded.taken.into_iter().map(|id| (id, Doubt::Overtaken)));
         Ok(RolledBack { deleted, imported: loaded.imported, spared })

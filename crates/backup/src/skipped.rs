@@ -7,6 +7,8 @@ use meridian_world::{Account, Area, DealId, Layer, ObjectId, Plot, Ruling};
 /// In each case but the last, the world keeps what it has.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Skipped {
+    /// An object that another run has created meanwhile, and that has been deleted since.
+    Deleted(ObjectId),
     /// An avatar's private property, which has been set or cleared in this world.
     Private(ObjectId, u8),
     /// An avatar's rules, or some of the values that are saved for it.
@@ -49,6 +51,7 @@ impl fmt::Display for Skipped {
             }
             Self::Ban(account) => write!(f, "the ban of {:?}", account.as_str()),
             Self::Deal(deal) => write!(f, "the outcome of the deal {:?}", deal.as_str()),
+            Self::Deleted(id) => return write!(f, "object {id}, which was deleted while this ran"),
             Self::Oversize(id, number) => {
                 return write!(
                     f,

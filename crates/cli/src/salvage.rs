@@ -1,7 +1,7 @@
 //! `meridian salvage`: reads the copies that a forced recovery didn't choose, or a damaged log.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
 };
 
@@ -10,9 +10,9 @@ use meridian_backup::{Backup, Salvage, Salvaged, list_ids};
 use meridian_directory::{ledger_format_of_folder, lock_folder, world_of_folder};
 use meridian_region::{Gaps, Region, Unheard};
 use meridian_replication::{Damage, Disk, Remnant};
-use meridian_world::RegionId;
+use meridian_world::{RegionId, World};
 
-use crate::console;
+use crate::{console, export::STANDARD_STREAM};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -48,13 +48,11 @@ pub fn run(Args { data, file, all, console }: Args) -> anyhow::Result<()> {
         Some(world) => world,
         None => console.open()?.status()?.world,
     };
-    let (mut salvage, mut copies, mut whole) = (Salvage::default(), 0, BTreeSet::new());
+    // A recovery makes versions leap, so a copy from after it would hide all that it lost.
+    let mut batches = BTreeMap::<u32, Batch>::new();
     let mut add = |region: Region, is_whole: bool| {
-        let stamp = region.stamp();
-        copies += 1;
-        // A copy that has yet to get its snapshot has nothing.
-        whole.extend((is_whole && stamp.0 > 0).then_some(region.id()));
-        salvage.add(region.into_remains(), stamp, &world.land);
+        let recovery = if all { 0 } else { region.last_recovery() };
+        batches.entry(recovery).or_default().add(region, is_whole);
     };
     let in_use = if all { 0 } else { stored.copies().count() - stored.kept_copies().count() };
     for (snapshot, entries) in stored.copies().skip(in_use) {
@@ -78,29 +76,71 @@ pub fn run(Args { data, file, all, console }: Args) -> anyhow::Result<()> {
         }
         add(region, is_whole);
     }
-    ensure!(copies > 0 || !all, "{folder} holds no copy of any region");
-    ensure!(copies > 0, "{folder} holds no copy that was set aside; --all reads those in use");
-    let lacks_regions = world.land.regions().filter(|it| !whole.contains(it)).collect();
-    let Salvaged { backup, doubtful_deals, detached } = salvage.finish();
-    let backup = Backup { lacks_regions, ..backup };
-
-    crate::export::save(&file, |file| backup.write(&world, file))?;
-    let objects = backup.items.len();
-    crate::export::announce(&file, &format!("Salvaged {objects} objects from {copies} copies"));
-    warn_of_lacking(&backup.lacks_regions);
-    for (deal, ids) in &doubtful_deals {
-        let (deal, ids) = (deal.as_str(), list_ids(ids));
+    ensure!(!batches.is_empty() || !all, "{folder} holds no copy of any region");
+    ensure!(
+        !batches.is_empty(),
+        "{folder} holds no copy that was set aside; --all reads those in use"
+    );
+    if batches.len() > 1 {
+        let what = format!("{folder} has copies that {} recoveries have set aside", batches.len());
+        ensure!(
+            file != *STANDARD_STREAM,
+            "{what}, and each needs a file; give a name in place of -"
+        );
+        eprintln!("{what}. Each gets a file, the oldest first.");
+    } else if all && stored.kept_copies().next().is_some() {
         eprintln!(
-            "warning: the deal {deal:?} may be half made in the file. Check these objects: {ids}"
+            "warning: newer copies hide what those that were set aside have; read those without --all."
         );
     }
-    if !detached.is_empty() {
-        let ids = list_ids(&detached);
-        eprintln!(
-            "warning: these hidden parts are detached, or their parents would show them: {ids}"
-        );
+    for (batch, number) in batches.into_values().zip(1..) {
+        let file =
+            if number == 1 { file.clone() } else { file.with_added_extension(number.to_string()) };
+        batch.save(&file, &world)?;
     }
     Ok(())
+}
+
+/// The copies that go into one file.
+#[derive(Default)]
+struct Batch {
+    salvage: Salvage,
+    copies: usize,
+    whole: BTreeSet<RegionId>,
+}
+
+impl Batch {
+    fn add(&mut self, region: Region, is_whole: bool) {
+        let (stamp, land) = (region.stamp(), region.land());
+        self.copies += 1;
+        // A copy that has yet to get its snapshot has nothing.
+        self.whole.extend((is_whole && stamp.0 > 0).then_some(region.id()));
+        self.salvage.add(region.into_remains(), stamp, &land);
+    }
+
+    fn save(self, file: &Path, world: &World) -> anyhow::Result<()> {
+        let lacks_regions = world.land.regions().filter(|it| !self.whole.contains(it)).collect();
+        let Salvaged { backup, doubtful_deals, detached } = self.salvage.finish();
+        let backup = Backup { lacks_regions, ..backup };
+
+        crate::export::save(file, |file| backup.write(world, file))?;
+        let (objects, copies) = (backup.items.len(), self.copies);
+        crate::export::announce(file, &format!("Salvaged {objects} objects from {copies} copies"));
+        warn_of_lacking(&backup.lacks_regions);
+        for (deal, ids) in &doubtful_deals {
+            let (deal, ids) = (deal.as_str(), list_ids(ids));
+            eprintln!(
+                "warning: the deal {deal:?} may be half made in the file. Check these objects: {ids}"
+            );
+        }
+        if !detached.is_empty() {
+            let ids = list_ids(&detached);
+            eprintln!(
+                "warning: these hidden parts are detached, or their parents would show them: {ids}"
+            );
+        }
+        Ok(())
+    }
 }
 
 pub fn warn_of_lacking(regions: &BTreeSet<RegionId>) {

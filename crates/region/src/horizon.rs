@@ -72,6 +72,8 @@ pub(crate) struct Retention {
     /// The first collection at the id's home since the deletion, or 0 if there has been none.
     /// A child that is deleted with its parent has no receipt to go by.
     deletion_dated: Stamp,
+    /// When an import last created the object, or 0. Another run that began before that must not undo a deletion.
+    pub imported_at: Stamp,
 }
 
 impl Retention {

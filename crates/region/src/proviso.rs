@@ -40,28 +40,33 @@ pub(crate) fn check(
             record.saved.pin().is_none()
                 && record.saved.after(Access::Pin(layer)).is_ok()
                 && !record.saved.has_repeal_since(Restriction::Pin, read_at)?
+                && !record.saved.has_repeal_since(Restriction::Revocation(layer), read_at)?
         }
         (Proviso::NeverPrivate, edit) => {
             !edit.private().is_some_and(|it| record.saved.has_had_any_of(it))
         }
-        (&Proviso::MissingChild(.., life), edit) if record.body.is_none() => {
+        (&Proviso::MissingSince(life, .., read_at), _)
+            if record.body.is_none()
+                && record.life() == life
+                && record.retention.imported_at > read_at =>
+        {
+            return Err(Refusal::WrongValue);
+        }
+        (_, edit @ &Edit::Create(pose, ref data))
+            if let Some((life, _, parent_life)) = proviso.creation() =>
+        {
             let parent = edit.parent().and_then(|it| forest.get(it)).filter(|it| it.body.is_some());
-            if parent.is_some_and(|it| it.is_avatar() || it.life() != life) {
+            let is_another = |(it, life): (&Record, _)| it.is_avatar() || it.life() != life;
+            if record.body.is_none() && parent.zip(parent_life).is_some_and(is_another) {
                 return Err(Refusal::WrongParent);
             }
-            true
-        }
-        (
-            &(Proviso::Missing(life, _) | Proviso::MissingChild(life, ..)),
-            &Edit::Create(pose, ref data),
-        ) => {
             let new = Object { id, version: Version(0), pose, data: data.clone() };
             !is_like(id, record, &Likeness::of(&new, life))
         }
         (&Proviso::Unruled(_, read_at), edit) => {
             let reserved = edit.extras_patch().and_then(|it| it.rules.reserved);
             let is_lifted = |kind| record.saved.has_repeal_since(kind, read_at);
-            if has_avatars_rules(record) {
+            if avatars_rules(record).any(|it| it.0 != Reserved::NONE) {
                 false
             } else if reserved.unwrap_or(Reserved::NONE) == Reserved::NONE {
                 !is_lifted(Restriction::Movement)?
@@ -73,6 +78,7 @@ pub(crate) fn check(
             }
         }
         (&Proviso::Ungranted(read_at), edit) => match edit.lone_access() {
+            Some(it) if record.saved.pin() == Some(it.layer()) => false,
             Some(it) => {
                 !record.saved.has_repeal_since(Restriction::Revocation(it.layer()), read_at)?
             }
@@ -117,10 +123,10 @@ fn is_like(id: ObjectId, record: &Record, likeness: &Likeness) -> bool {
         && record.object(id).is_some_and(|it| Likeness::of(&it, record.life()) == *likeness)
 }
 
-fn has_avatars_rules(record: &Record) -> bool {
+fn avatars_rules(record: &Record) -> impl Iterator<Item = (Reserved, Movement)> {
     let live = (record.rules().reserved, record.rules().movement);
     let saved = saved_of(record).map(|it| (it.reserved, it.movement));
-    saved.into_iter().chain([live]).any(|it| it != (Reserved::NONE, Movement::NONE))
+    saved.into_iter().chain([live])
 }
 
 fn saved_of(record: &Record) -> Option<SavedAvatar> {
@@ -144,7 +150,10 @@ pub(crate) fn trimmed(submission: &Submission, forest: &Forest) -> Option<Box<Su
     patch.size_mm.take_if(|_| saved.size_mm.is_some());
     patch.data.take_if(|_| saved.data.is_some());
     let extras = patch.extras.as_mut()?;
-    if record.saved.has_repeal_since(Restriction::Movement, *read_at) == Ok(true)
+    if let Some(held) = avatars_rules(record).map(|it| it.1).find(|it| *it != Movement::NONE) {
+        let named = extras.rules.movement.take().unwrap_or(Movement::NONE);
+        patch.place.take_if(|_| !held.may_teleport() || !named.may_teleport());
+    } else if record.saved.has_repeal_since(Restriction::Movement, *read_at) == Ok(true)
         && extras.rules.movement.replace(Movement::NONE) != Some(Movement::NONE)
     {
         patch.place = None;
@@ -189,9 +198,10 @@ pub(crate) fn carry_out(
             }
             return version;
         }
-        (Some(Proviso::Missing(life, past) | Proviso::MissingChild(life, past, _)), _) => {
+        (Some(proviso), _) if let Some((life, past, _)) = proviso.creation() => {
             let version = permit.carry_out(forest, site, now);
-            forest[id].set_life(*life);
+            forest[id].set_life(life);
+            forest[id].retention.imported_at = site.stamp;
             if *past != Provenance::default() {
                 let links = forest[id].links_mut();
                 (links.fell_from, links.is_hung_by_player) =

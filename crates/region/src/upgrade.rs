@@ -11,7 +11,7 @@ mod tests;
 use std::collections::BTreeMap;
 
 use meridian_format13 as old;
-use meridian_world::ObjectId;
+use meridian_world::{ObjectId, Stamp};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -140,7 +140,8 @@ fn record(old: old::record::Record) -> Record {
         saved: unchanged(&saved),
         events: unchanged(&events),
         progress_on_arrival,
-        retention: unchanged(&retention),
+        // No import that is under way outlasts an upgrade, so none is noted.
+        retention: unchanged(&(retention, Stamp(0))),
         created,
         life_mark,
         superseded: unchanged(&superseded),

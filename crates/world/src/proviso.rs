@@ -15,11 +15,11 @@ use crate::{
 pub enum Proviso {
     /// A creation goes on with a life from a backup, unless another import has done that.
     Missing(Version, Provenance),
-    /// An avatar's update is made only if that has no rules, and none have been lifted since the world was read at this
-    /// stamp. It leaves the values that are saved for the next login. Of the values that it protects, only these outlast their rules.
+    /// An avatar's update is made only if that has nothing reserved, and none of its rules have been lifted since the world was read
+    /// at this stamp. It leaves any limit on its movement, and the values that are saved for the next login. Of the values that it protects, only these outlast their rules.
     Unruled(Lasting, Stamp),
-    /// A layer is revoked only if it hasn't been granted or withdrawn since the world was read at this stamp.
-    /// An avatar is pinned only if it has no pin, and has had none ended since then.
+    /// A layer is revoked only if it hasn't been granted or withdrawn since the world was read at this stamp, and has no pin.
+    /// An avatar is pinned only on the same condition, if it has no pin, and has had none ended since then.
     Ungranted(Stamp),
     /// A deletion in an area is made only if nobody rides any of some objects.
     Unridden {
@@ -54,6 +54,9 @@ pub enum Proviso {
         /// Any other deletion has this too, as in `Alike`.
         likeness: Option<Likeness>,
     },
+    /// The same as `Missing`, or with a parent's life as `MissingChild`. It is refused as `WrongValue` if another import
+    /// has created the object since its home was read at this stamp, and it has been deleted.
+    MissingSince(Version, Provenance, Option<Version>, Stamp),
 }
 
 /// A checksum of an object's life, and of all about it that only the game can set: its owner, its private properties,
@@ -116,9 +119,9 @@ impl Proviso {
     /// Whether it is within the limits, and can go with `edit`.
     pub fn suits(&self, edit: &Edit) -> bool {
         match (self, edit) {
-            (Self::MissingChild(..), _) if edit.parent().is_none() => false,
-            (Self::Missing(_, it) | Self::MissingChild(_, it, _), Edit::Create(..)) => {
-                it.fell_from.iter().all(|it| it.validate().is_ok())
+            (_, Edit::Create(..)) if let Some((_, past, parent_life)) = self.creation() => {
+                (parent_life.is_none() || edit.parent().is_some())
+                    && past.fell_from.iter().all(|it| it.validate().is_ok())
             }
             (Self::Ungranted(_), _) => edit.lone_access().is_some() || edit.pin().is_some(),
             (Self::Hidden, Edit::Create(..)) => true,
@@ -142,6 +145,16 @@ impl Proviso {
         }
     }
 
+    /// For an import's creation: the object's life and its past, and the life that any parent must be in.
+    pub fn creation(&self) -> Option<(Version, &Provenance, Option<Version>)> {
+        match *self {
+            Self::Missing(life, ref past) => Some((life, past, None)),
+            Self::MissingChild(life, ref past, parent) => Some((life, past, Some(parent))),
+            Self::MissingSince(life, ref past, parent, _) => Some((life, past, parent)),
+            _ => None,
+        }
+    }
+
     /// Checks the values that a game has named in it.
     pub fn validate(&self) -> Result<(), Refusal> {
         if let Self::Expected(it) = self { it.validate() } else { Ok(()) }
@@ -155,7 +168,7 @@ impl Proviso {
     /// About what it adds to a change on the wire.
     pub fn size_bytes(&self) -> usize {
         match self {
-            Self::Missing(_, it) | Self::MissingChild(_, it, _) => {
+            Self::Missing(_, it) | Self::MissingChild(_, it, _) | Self::MissingSince(_, it, ..) => {
                 it.fell_from.as_ref().map_or(0, |it| it.as_str().len())
             }
             Self::Unruled(it, _) => it.carried_bytes(),

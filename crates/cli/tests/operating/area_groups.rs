@@ -216,8 +216,12 @@ fn two_runs_of_one_import_that_overlap_take_nothing_apart() {
     new.runtime.block_on(async {
         let second = Import::plan(client, &export).await.unwrap();
         // The first gets no farther than the roots.
-        meridian_backup::import(client, &export, |_| ()).await.unwrap();
-        client.delete_with_children(ObjectId(2)).await.unwrap();
+        let (mut roots, mut file) =
+            (meridian_backup::export(source, |_| ()).await.unwrap(), Vec::new());
+        roots.items.retain(|_, it| it.object.data.parent().is_none());
+        roots.write(&client.world(), &mut file).unwrap();
+        let roots = Export::read(&file[..], &client.world().land).unwrap();
+        meridian_backup::import(client, &roots, |_| ()).await.unwrap();
         let done = second.carry_out(client, |_| ()).await.unwrap();
         assert_eq!((done.present, done.created), (1, 2));
         assert_eq!(states(client).await, states(source).await);

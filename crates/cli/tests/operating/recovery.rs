@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
 use meridian_client::{Client, Error};
-use meridian_launcher::Port;
+use meridian_launcher::{DirectoryPlan, Port};
 use meridian_world::{Land, ObjectId, Offset, Place, Pose, Refusal, RegionId, Version};
 
 use crate::{
@@ -182,6 +182,36 @@ fn a_recovery_that_would_undo_an_earlier_one_is_not_called_safe() {
     stage.cluster.restart(0).unwrap();
     stage.settle();
     answer(&stage, stage.connect().read(id)).unwrap();
+}
+
+#[test]
+fn a_later_recovery_hides_nothing_from_salvage_that_an_earlier_one_has_set_aside() {
+    let mut stage = Stage::of(
+        "name = 'one'\nregions = [1, 1]\nregion_side_m = 300\nthreshold = 1",
+        DirectoryPlan::Embedded { port: None },
+        3,
+    );
+    let (chest, pose) = (ObjectId(7), Pose { size_mm: 9, ..Pose::default() });
+    stage.settle();
+    answer(&stage, stage.connect().create(chest, pose, b"100")).unwrap();
+    for round in 1..3 {
+        stage.settle();
+        stage.cluster.kill(2);
+        let patch = meridian_world::Patch { size_mm: Some(900 + round), ..Default::default() };
+        answer(&stage, stage.connect().update(chest, patch)).unwrap();
+        (0..2).for_each(|server| stage.cluster.kill(server));
+        stage.cluster.restart(2).unwrap();
+        preview(&mut stage);
+        stage.run("recover --accept-loss").unwrap();
+        (0..2).for_each(|server| stage.cluster.restart(server).unwrap());
+    }
+    stage.settle();
+    stage.cluster.kill(0);
+    stage.run(&format!("salvage {} old", stage.cluster.data_dir(0).display())).unwrap();
+    for (file, size_mm) in [("old", 901), ("old.2", 902)] {
+        let text = std::fs::read_to_string(stage.folder.path().join(file)).unwrap();
+        assert_says(&text, &format!("\"size_mm\":{size_mm}"));
+    }
 }
 
 #[test]

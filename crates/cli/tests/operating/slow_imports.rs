@@ -3,7 +3,10 @@
 use std::{fs, io::Write, process::Command, thread};
 
 use meridian_backup::{Backup, Baseline, Export, Import};
-use meridian_world::{Access, Layer, ObjectId, Offset, Pose, Reserved};
+use meridian_world::{
+    Access, Layer, Movement, ObjectId, Offset, Pose, Refusal, Reserved, RulesPatch, SavedRule,
+    Verdict,
+};
 
 use crate::{
     one_area::{at, states},
@@ -149,4 +152,71 @@ fn a_replacement_names_what_is_deleted_or_changed_meanwhile_and_a_second_run_put
     assert_says(&said.unwrap(), "Created 0 objects. 1 were there already");
     import_slowly(&stage, &file, &options, || ());
     assert_eq!(stage.runtime.block_on(states(&client)), before);
+}
+
+#[test]
+fn a_run_that_overlaps_another_brings_nothing_back_that_was_deleted_meanwhile() {
+    let (old, mut new, [gem, glint]) = (Stage::new(1), Stage::new(1), [1, 2].map(ObjectId));
+    let (source, client) = (old.connect(), new.connect());
+    let on_top = Pose { place: Offset::new(0, 0, 900).into(), ..at(0) };
+    old.runtime.block_on(source.create(gem, at(250), b"")).unwrap();
+    old.runtime.block_on(source.create_child(glint, gem, on_top, b"")).unwrap();
+    let path = old.folder.path().join("world.jsonl");
+    export(&old).write(&source.world(), fs::File::create(&path).unwrap()).unwrap();
+    let said = try_slowly(&new, &export(&old), &[], || {
+        new.runtime.block_on(async {
+            let file = Export::read(fs::File::open(&path).unwrap(), &client.world().land).unwrap();
+            meridian_backup::import(&client, &file, |_| ()).await.unwrap();
+            client.delete_with_children(gem).await.unwrap();
+        })
+    });
+    assert_says(&said.unwrap_err(), "Skipped object 2, which was deleted while this ran");
+    assert_eq!(export(&new).items.len(), 0);
+    assert_says(&new.run(&format!("import {}", path.display())).unwrap(), "Created 2 objects");
+}
+
+#[test]
+fn an_import_neither_pins_to_a_layer_that_is_withdrawn_meanwhile_nor_ends_a_new_pin() {
+    let (pin, layer) = (Access::Pin(Layer(7)), Layer(7));
+    for (in_file, meanwhile, words) in [
+        (pin, Access::Withdraw(layer), "Skipped the pin of avatar"),
+        (Access::Revoke(layer), pin, "Skipped the revocation of layer 7"),
+    ] {
+        let (old, new) = (Stage::new(1), Stage::new(1));
+        old.runtime.block_on(old.connect().set_access(ADA, in_file)).unwrap();
+        let mut expected = Backup::default();
+        let said = try_slowly(&new, &export(&old), &[], || {
+            new.runtime.block_on(new.connect().set_access(ADA, meanwhile)).unwrap();
+            expected = export(&new);
+        });
+        assert_says(&said.unwrap_err(), words);
+        assert_eq!(export(&new), expected);
+    }
+}
+
+#[test]
+fn an_outcome_that_a_deal_is_given_meanwhile_is_named() {
+    let (mut file, stage) = (Backup::default(), Stage::new(1));
+    let verdict = |outcome| Verdict { deal: "order-17".into(), outcome, owed: Vec::new() };
+    file.rules.insert(SavedRule::Verdict(verdict(Ok(1))));
+    let said = try_slowly(&stage, &file, &[], || {
+        let refusal = verdict(Err(Refusal::WrongValue.into()));
+        stage.runtime.block_on(stage.connect().restore_verdict(refusal)).unwrap();
+    });
+    assert_says(&said.unwrap_err(), "Skipped the outcome of the deal \"order-17\"");
+}
+
+#[test]
+fn a_top_speed_that_the_new_world_has_set_costs_a_player_no_reserved_value() {
+    let (old, new) = (Stage::new(1), Stage::new(1));
+    old.runtime.block_on(decree(&old.connect(), 1));
+    let movement = Movement { top_speed_mm_per_s: Some(8000), ..Movement::NONE };
+    let cap = RulesPatch { movement: Some(movement), is_for_avatar: true, ..RulesPatch::default() };
+    new.runtime.block_on(new.connect().set_rules(ADA, cap)).unwrap();
+    import_slowly(&new, &export(&old), &[], || ());
+    let ada = new.runtime.block_on(new.connect().read_avatar(ADA)).unwrap();
+    assert_eq!(
+        (ada.data.extras().properties.get(0), ada.data.extras().rules.movement),
+        (&[1][..], movement)
+    );
 }

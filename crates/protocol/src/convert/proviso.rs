@@ -12,11 +12,12 @@ use crate::{
 
 impl From<&Proviso> for wire::Proviso {
     fn from(proviso: &Proviso) -> Self {
-        let missing = |life: &Version, past: &Provenance, parent_life| {
+        let missing = |life: &Version, past: &Provenance, parent_life, read_at| {
             Kind::Missing(proviso::Missing {
                 life: life.0,
                 provenance: Some(past.into()),
                 parent_life,
+                read_at,
             })
         };
         let unridden = |parts: &Vec<ObjectId>, vehicles| {
@@ -24,8 +25,11 @@ impl From<&Proviso> for wire::Proviso {
             proviso::Unridden { parts, vehicles, ..Default::default() }
         };
         let kind = match proviso {
-            Proviso::Missing(life, past) => missing(life, past, None),
-            Proviso::MissingChild(life, past, parent) => missing(life, past, Some(parent.0)),
+            Proviso::Missing(life, past) => missing(life, past, None, None),
+            Proviso::MissingChild(life, past, parent) => missing(life, past, Some(parent.0), None),
+            Proviso::MissingSince(life, past, parent, read_at) => {
+                missing(life, past, parent.map(|it| it.0), Some(read_at.0))
+            }
             &Proviso::Unruled(ref lasting, Stamp(read_at)) => {
                 Kind::Unruled(proviso::Unruled { lasting: Some(lasting.clone().into()), read_at })
             }
@@ -64,9 +68,12 @@ impl wire::Proviso {
         let proviso = match self.kind.ok_or("a proviso is empty, or of an unknown kind")? {
             Kind::Missing(it) => {
                 let (life, past) = (Version(it.life), it.provenance.unwrap_or_default().into());
-                match it.parent_life {
-                    Some(parent_life) => Proviso::MissingChild(life, past, Version(parent_life)),
-                    None => Proviso::Missing(life, past),
+                match (it.parent_life.map(Version), it.read_at) {
+                    (parent, Some(read_at)) => {
+                        Proviso::MissingSince(life, past, parent, Stamp(read_at))
+                    }
+                    (Some(parent), None) => Proviso::MissingChild(life, past, parent),
+                    (None, None) => Proviso::Missing(life, past),
                 }
             }
             Kind::Unruled(it) => {

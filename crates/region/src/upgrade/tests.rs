@@ -10,7 +10,7 @@ use crate::{Command, Entry, Gaps, Marks, Region, Unheard};
 /// The fields that only format 13 has, and those that are worked out from others.
 const DROPPED: [&str; 1] = ["cargo"];
 /// Those that only the current format has, as a conversion leaves them.
-const ADDED: [&str; 1] = [", unset: 0"];
+const ADDED: [&str; 2] = [", unset: 0", ", imported_at: Stamp(0)"];
 
 /// Each is a snapshot, an entry, and the snapshot after that.
 #[expect(clippy::disallowed_methods, reason = "the recorded files are another crate's")]
