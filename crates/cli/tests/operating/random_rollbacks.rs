@@ -251,8 +251,10 @@ impl Story {
         };
         for (id, now) in after {
             let is_inside = stands_inside(now, after);
+            // A part that comes back alone is where the file has it, which may be beyond the edge.
+            let is_an_orphans = self.plan.orphans.contains(&top(now, after).object.id);
             assert!(
-                is_inside || !self.plan.steps.contains_key(id),
+                is_inside || is_an_orphans || !self.plan.steps.contains_key(id),
                 "{id} is put outside in {self:#?}"
             );
             let then = self.file.get(id);
