@@ -122,23 +122,7 @@ impl<'a> Pipeline<'a> {
             {
                 self.outcome.present += 1
             }
-            (Err(Error::Refused(Refusal::WrongValue)), _)
-                if matches!(proviso, Some(Proviso::MissingSince(..))) =>
-            {
-                self.outcome.outranked.push(change)
-            }
-            // That has been set or lifted for the avatar, and it stays so.
-            (Err(Error::Refused(Refusal::WrongVersion)), _)
-                if matches!(
-                    proviso,
-                    Some(Proviso::Unruled(..) | Proviso::NeverPrivate | Proviso::Ungranted(_))
-                ) =>
-            {
-                self.outcome.outranked.push(change)
-            }
-            (Err(Error::Refused(Refusal::PropertiesTooLong)), _)
-                if matches!(proviso, Some(Proviso::NeverPrivate)) =>
-            {
+            (Err(Error::Refused(why)), _) if is_outranked(why, proviso.as_ref()) => {
                 self.outcome.outranked.push(change)
             }
             (
@@ -188,6 +172,16 @@ impl<'a> Pipeline<'a> {
         }
         Ok(())
     }
+}
+
+/// Whether a refusal means that the world has had a change which the import must leave as it is.
+fn is_outranked(why: Refusal, proviso: Option<&Proviso>) -> bool {
+    matches!(
+        (why, proviso),
+        (Refusal::WrongValue, Some(Proviso::MissingSince(..)))
+            | (Refusal::WrongVersion, Some(Proviso::Unruled(..) | Proviso::Ungranted(_)))
+            | (Refusal::WrongVersion | Refusal::PropertiesTooLong, Some(Proviso::NeverPrivate))
+    )
 }
 
 /// Makes one request with a pipeline's patience for a region that is stopped.

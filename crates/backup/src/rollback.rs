@@ -74,7 +74,11 @@ impl<'a> Target<'a> {
     /// Tells it from a target with other objects, another area or another scope.
     pub async fn checksum(&self) -> Result<u32, ImportError> {
         let mut sum = checksum(&(self.area, &self.scope, Vec::from_iter(self.part.rules.iter())));
-        self.part.visit(|item| Ok(sum = checksum(&(sum, item)))).await?;
+        let add = |item: &Item| {
+            sum = checksum(&(sum, item));
+            Ok(())
+        };
+        self.part.visit(add).await?;
         Ok(sum)
     }
 

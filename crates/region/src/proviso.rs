@@ -36,12 +36,7 @@ pub(crate) fn check(
             let is_public = parent.is_some_and(|it| forest.group_layer(it) == Layer::PUBLIC);
             return if is_public { Err(Refusal::Reserved) } else { Ok(()) };
         }
-        (&Proviso::Ungranted(read_at), edit) if let Some(layer) = edit.pin() => {
-            record.saved.pin().is_none()
-                && record.saved.after(Access::Pin(layer)).is_ok()
-                && !record.saved.has_repeal_since(Restriction::Pin, read_at)?
-                && !record.saved.has_repeal_since(Restriction::Revocation(layer), read_at)?
-        }
+        (&Proviso::Ungranted(read_at), edit) => is_ungranted(record, edit, read_at)?,
         (Proviso::NeverPrivate, edit) => {
             !edit.private().is_some_and(|it| record.saved.has_had_any_of(it))
         }
@@ -63,27 +58,7 @@ pub(crate) fn check(
             let new = Object { id, version: Version(0), pose, data: data.clone() };
             !is_like(id, record, &Likeness::of(&new, life))
         }
-        (&Proviso::Unruled(_, read_at), edit) => {
-            let reserved = edit.extras_patch().and_then(|it| it.rules.reserved);
-            let is_lifted = |kind| record.saved.has_repeal_since(kind, read_at);
-            if avatars_rules(record).any(|it| it.0 != Reserved::NONE) {
-                false
-            } else if reserved.unwrap_or(Reserved::NONE) == Reserved::NONE {
-                !is_lifted(Restriction::Movement)?
-            } else {
-                // A release from a jail must not cost the player its reserved values. It is only trimmed from
-                // the update, for which it must be known.
-                is_lifted(Restriction::Movement)?;
-                !is_lifted(Restriction::Reserved)?
-            }
-        }
-        (&Proviso::Ungranted(read_at), edit) => match edit.lone_access() {
-            Some(it) if record.saved.pin() == Some(it.layer()) => false,
-            Some(it) => {
-                !record.saved.has_repeal_since(Restriction::Revocation(it.layer()), read_at)?
-            }
-            None => true,
-        },
+        (&Proviso::Unruled(_, read_at), edit) => is_unruled(record, edit, read_at)?,
         (Proviso::Alike(seen), _) => record.body.is_none() || is_like(id, record, seen),
         (
             Proviso::Unridden { vehicles, .. } | Proviso::UnriddenUnsold { vehicles, .. },
@@ -109,6 +84,40 @@ pub(crate) fn check(
         _ => true,
     };
     holds.then_some(()).ok_or(Refusal::WrongVersion)
+}
+
+fn is_unruled(record: &Record, edit: &Edit, read_at: Stamp) -> Result<bool, Refusal> {
+    let reserved = edit.extras_patch().and_then(|it| it.rules.reserved);
+    let is_lifted = |kind| record.saved.has_repeal_since(kind, read_at);
+    Ok(if avatars_rules(record).any(|it| it.0 != Reserved::NONE) {
+        false
+    } else if reserved.unwrap_or(Reserved::NONE) == Reserved::NONE {
+        !is_lifted(Restriction::Movement)?
+    } else {
+        // A release from a jail must not cost the player its reserved values. It is only trimmed from
+        // the update, for which it must be known.
+        is_lifted(Restriction::Movement)?;
+        !is_lifted(Restriction::Reserved)?
+    })
+}
+
+fn is_ungranted(
+    Record { saved, .. }: &Record,
+    edit: &Edit,
+    read_at: Stamp,
+) -> Result<bool, Refusal> {
+    let is_changed = |layer| saved.has_repeal_since(Restriction::Revocation(layer), read_at);
+    Ok(match (edit.pin(), edit.lone_access().map(|it| it.layer())) {
+        (Some(layer), _) => {
+            saved.pin().is_none()
+                && saved.after(Access::Pin(layer)).is_ok()
+                && !saved.has_repeal_since(Restriction::Pin, read_at)?
+                && !is_changed(layer)?
+        }
+        // A revocation would end a pin to that layer.
+        (None, Some(layer)) => saved.pin() != Some(layer) && !is_changed(layer)?,
+        (None, None) => true,
+    })
 }
 
 fn is_unsold(id: ObjectId, proviso: &Proviso, forest: &Forest) -> bool {

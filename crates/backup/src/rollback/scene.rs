@@ -130,8 +130,11 @@ fn top_of(id: ObjectId, parents: &HashMap<ObjectId, ObjectId>) -> ObjectId {
 impl Export {
     async fn items_where(&self, is_wanted: impl Fn(&Item) -> bool) -> Result<Items, TempFileError> {
         let mut items = Items::new();
-        self.visit(|it| Ok(items.extend(is_wanted(it).then(|| (it.object.id, it.clone())))))
-            .await?;
+        self.visit(|it| {
+            items.extend(is_wanted(it).then(|| (it.object.id, it.clone())));
+            Ok(())
+        })
+        .await?;
         Ok(items)
     }
 }
