@@ -2,7 +2,11 @@
 //!
 //! `ROLLBACKS=100..200` plays other seeds. Each is one world, with twelve plots.
 
-use std::{collections::BTreeMap, thread, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    thread,
+    time::Duration,
+};
 
 use futures_util::future::join_all;
 use meridian_backup::{Backup, Baseline, Doubt, Export, Item, Plan, Scope, Target, Verb};
@@ -165,6 +169,7 @@ impl<'a> Plot<'a> {
         let after = self.items().await;
         story.check_plan_was_kept(&after);
         story.check_plan_was_fair(&after);
+        story.check_all_else_is_named(&after);
         story.plan.steps.len()
     }
 }
@@ -180,6 +185,10 @@ struct Story {
 }
 
 impl Story {
+    fn passes(&self, item: &Item) -> bool {
+        self.scope.only.passes(item.object.id, owner(item), item.layer, item.world.place)
+    }
+
     fn check_plan_was_kept(&self, after: &Items) {
         for id in self.before.keys().chain(after.keys()).chain(self.plan.steps.keys()) {
             let (before, after) = (self.before.get(id), after.get(id));
@@ -195,8 +204,6 @@ impl Story {
     }
 
     fn check_plan_was_fair(&self, after: &Items) {
-        let passes =
-            |it: &Item| self.scope.only.passes(it.object.id, owner(it), it.layer, it.world.place);
         for (id, before) in &self.before {
             let (now, step) = (after.get(id), self.plan.steps.get(id));
             let then = self.file.get(id).filter(|it| it.life == before.life);
@@ -223,7 +230,10 @@ impl Story {
                 ),
                 (is_asked && step.is_some(), "was to be spared"),
                 (
-                    !passes(before) && !then.is_some_and(passes) && step.is_some() && !is_same,
+                    !self.passes(before)
+                        && !then.is_some_and(|it| self.passes(it))
+                        && step.is_some()
+                        && !is_same,
                     "doesn't pass the filter",
                 ),
                 (
@@ -245,6 +255,10 @@ impl Story {
                 assert!(!is_wrong, "{id} {what} in {self:#?}");
             }
         }
+    }
+
+    /// A rollback that did nothing would be fair too.
+    fn check_all_else_is_named(&self, after: &Items) {
         let stands_inside = |it, items| {
             let top = top(it, items);
             !top.is_avatar && parent(top).is_none() && self.area.contains(top.world.place)
@@ -260,7 +274,7 @@ impl Story {
             let then = self.file.get(id);
             let is_done = state(Some(now)) == state(then)
                 || then.is_some_and(|it| is_put_down(it, Some(now)));
-            let is_left = is_inside && passes(now) && !is_done;
+            let is_left = is_inside && self.passes(now) && !is_done;
             assert!(
                 !is_left || self.plan.spared.contains_key(id),
                 "{id} is left unnamed in {self:#?}"
@@ -277,12 +291,7 @@ impl Story {
     }
 
     /// The world was edited `between` the two runs. The second has `put_down` what was hung on doomed things by then.
-    fn check_repeat(
-        &self,
-        between: &Items,
-        put_down: &std::collections::BTreeSet<ObjectId>,
-        after: &Items,
-    ) {
+    fn check_repeat(&self, between: &Items, put_down: &BTreeSet<ObjectId>, after: &Items) {
         for id in between.keys().chain(after.keys()) {
             let is_named = self.plan.steps.contains_key(id)
                 || self.plan.put_down.contains(id)
