@@ -1467,6 +1467,7 @@ A model tester read these, and had written neither.
 | An import that has skipped spent gold or lifted rules must fail, and name them (`private_properties.rs`, `slow_imports.rs`) | Stricter. What they assert of the world is unchanged |
 | A salvaged file is compared with an export without its `newest_created`, and one from a damaged log without its `lacks_regions` (`stored_rules.rs`) | An export of the whole world has neither field, and the damaged region must now be listed. All else is compared as before |
 | The first of two overlapping imports loads only the roots, where it had loaded all and had the parts deleted (`area_groups.rs`) | The deletion stood for a run that hadn't got so far, and must now stay. The assertions are unchanged |
+| What is salvaged from an earlier release's folder is compared with that release's file without outcomes and `newest_created` (`upgrade.rs`) | Those releases wrote neither. The test also asserts that format 13's outcomes are now there |
 ## One gate, and deals
 
 | test | change |
@@ -1488,4 +1489,3 @@ A model tester read these, and had written neither.
 | A sale ends a term, any lock forbids deletion, and a release leaves a locked thing on. A sale that takes a thing out of a hand may deliver it | The rules were changed on purpose ([S304](bugs/s304-a-seller-keeps-control-and-locks-are-passed.md)), and each is held both ways |
 | Two tests of `region` expected `FORBIDDEN` for a login as a camera with a gem in hand | They now demand that the gem stays behind, in public |
 | W235's expected failure asserted that control outlasts a login alone | It was replaced by two tests, of which one has the holder use the term. [No design gives the first](bugs/w235-a-logout-ends-control-late.md) |
-| What is salvaged from an earlier release's folder is compared with that release's file without outcomes and `newest_created` (`upgrade.rs`) | Those releases wrote neither. The test also asserts that format 13's outcomes are now there |
