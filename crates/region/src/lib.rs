@@ -143,6 +143,7 @@ mod tally;
 mod toll;
 mod touched;
 mod trespass;
+mod untraded;
 mod upgrade;
 mod volume;
 mod whereabouts;

@@ -197,10 +197,12 @@ fn record(old: old::record::Record) -> Record {
         receipts: unchanged(&receipts),
         gait: unchanged(&gait),
         links: links.map(|it| Box::new(self::links(*it))),
+        // If it has had any private property, every number counts as one that has been set.
         saved: self::saved(saved),
         events: unchanged(&events),
         progress_on_arrival,
-        retention: unchanged(&retention),
+        // No import that is under way outlasts an upgrade, so none is noted.
+        retention: unchanged(&(retention, Stamp(0))),
         created,
         life_mark,
         superseded: unchanged(&superseded),

@@ -10,7 +10,7 @@ use crate::{Command, Entry, Gaps, Marks, Region, Unheard};
 /// The fields that only format 13 has, and those that are worked out from others.
 const DROPPED: [&str; 3] = ["cargo", "asked_at", "pauses"];
 /// Those that only the current format has, as a conversion leaves them.
-const ADDED: [&str; 9] = [
+const ADDED: [&str; 11] = [
     ", stretch: Stretch(0)",
     ", awaits_former: false",
     ", sizers: {}",
@@ -20,6 +20,8 @@ const ADDED: [&str; 9] = [
     ", stints: Stints { kept: [], began: Stamp(0) }",
     ", last_use: None",
     ", leapt_move: None",
+    ", unset: 0",
+    ", imported_at: Stamp(0)",
 ];
 
 /// Each is a snapshot, an entry, and the snapshot after that.
