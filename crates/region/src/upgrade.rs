@@ -11,11 +11,11 @@ mod tests;
 use std::collections::BTreeMap;
 
 use meridian_format13 as old;
-use meridian_world::{Layer, ObjectId, Proviso, Stamp};
+use meridian_world::{Layer, ObjectId, Proviso, Stamp, Version};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    Asker, Player, Stretch, Submission,
+    Asker, Emitted, Player, Stretch, Submission, Tie,
     absence::Absence,
     append,
     arrival::Duplicates,
@@ -28,6 +28,7 @@ use crate::{
     horizon::Horizon,
     journal::Journal,
     outbox::Outbox,
+    recent_events::RecentEvents,
     record::{Body, Links, Login, Record},
     saved::Saved,
 };
@@ -196,10 +197,10 @@ fn record(old: old::record::Record) -> Record {
         }),
         receipts: unchanged(&receipts),
         gait: unchanged(&gait),
-        links: links.map(|it| Box::new(self::links(*it))),
+        links: links.map(|it| Box::new(self::links(*it, version))),
         // If it has had any private property, every number counts as one that has been set.
         saved: self::saved(saved),
-        events: unchanged(&events),
+        events: self::events(events),
         progress_on_arrival,
         // No import that is under way outlasts an upgrade, so none is noted.
         retention: unchanged(&(retention, Stamp(0))),
@@ -223,7 +224,27 @@ fn login(old::record::Login { writer, is_player, silence }: old::record::Login) 
     Login { writer: unchanged(&writer), is_player, silence: unchanged(&silence) }
 }
 
-fn links(old: old::record::Links) -> Links {
+/// An earlier event names no ties, so a view takes it to prove none.
+fn events(old: old::recent_events::RecentEvents) -> RecentEvents {
+    let event = |old| {
+        let old::emitted::Emitted {
+            order,
+            pose,
+            layer,
+            group,
+            payload,
+            radius_mm,
+            origin,
+            stands_for,
+        } = old;
+        let origin = unchanged(&(origin, Vec::<Tie>::new()));
+        Emitted { order, pose, layer, group, payload, radius_mm, origin, stands_for }
+    };
+    unchanged(&old.0.map(|all| Vec::from_iter(all.into_iter().map(event))))
+}
+
+/// Nothing says when a child was attached, so that counts as its present `version`.
+fn links(old: old::record::Links, version: Version) -> Links {
     let old::record::Links {
         children,
         size_mm,
@@ -264,6 +285,7 @@ fn links(old: old::record::Links) -> Links {
         hung_by_holder: hung_by_holder.map(|it| Box::new(player(*it))),
         fell_from,
         sold_at: unchanged(&sold_at),
+        hung_at: version,
         last_use: None,
         leapt_move: None,
         cargo: Cargo::Unknown,

@@ -10,7 +10,8 @@ use crate::{Command, Entry, Gaps, Marks, Region, Unheard};
 /// The fields that only format 13 has, and those that are worked out from others.
 const DROPPED: [&str; 3] = ["cargo", "asked_at", "pauses"];
 /// Those that only the current format has, as a conversion leaves them.
-const ADDED: [&str; 11] = [
+const ADDED: [&str; 12] = [
+    ", ties: []",
     ", stretch: Stretch(0)",
     ", awaits_former: false",
     ", sizers: {}",
@@ -82,7 +83,7 @@ fn text_of(value: &impl Debug, dropped: &[&str]) -> (String, Vec<String>) {
     ] {
         text = text.replace(new, old);
     }
-    dropped.iter().chain(&["tree"]).for_each(|name| drop(take_field(&mut text, name)));
+    dropped.iter().chain(&["tree", "hung_at"]).for_each(|name| drop(take_field(&mut text, name)));
     let away = take_field(&mut text, "away").replace(['{', '}', ' ', ','], "");
     let mut away = Vec::from_iter(away.split("ObjectId").map(String::from));
     away.sort();
@@ -97,6 +98,9 @@ fn check_conversion(snapshot: &[u8]) {
         (Vec::from_iter(&old.forest.0.records), Vec::from_iter(new.forest().iter()));
     old_records.sort_by_key(|(id, _)| **id);
     records.sort_by_key(|(id, _)| *id);
+    let is_dated =
+        |it: &super::Record| it.links.as_ref().is_none_or(|links| links.hung_at == it.version);
+    assert!(records.iter().all(|(_, it)| is_dated(it)));
     let without_added = |(text, away): (String, _)| {
         (ADDED.iter().fold(text, |text, it| text.replace(it, "")), away)
     };
