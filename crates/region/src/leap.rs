@@ -101,6 +101,7 @@ impl Leap {
 
     fn restore_links(self, links: &mut Links) {
         let Links {
+            hung_at,
             // It has ended in `distrust`, if its term has leapt.
             last_use: _,
             // It is set afresh.
@@ -125,6 +126,8 @@ impl Leap {
             sold_at: _,
             cargo: _,
         } = links;
+        // In the lost end, it may have hung elsewhere.
+        *hung_at = self.version(*hung_at);
     }
 }
 

@@ -74,8 +74,16 @@ impl Saved {
     /// Whether a service has saved anything that the avatar's next login would meet.
     pub fn has_anything_for_a_login(&self) -> bool {
         self.0.as_deref().is_some_and(|parts| {
-            let Parts { revoked, presence, private, pin, delivered: _, repeals: _, dealings: _ } =
-                parts;
+            let Parts {
+                revoked,
+                presence,
+                private,
+                pin,
+                delivered: _,
+                repeals: _,
+                dealings: _,
+                unset: _,
+            } = parts;
             !revoked.is_empty() || presence.is_some() || private.is_some() || pin.is_some()
         })
     }
