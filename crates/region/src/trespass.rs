@@ -185,14 +185,22 @@ pub(crate) fn check(
         (true, true) => Some(Origin::of(&after, layer, site.ground())),
         (true, false) => Some(earlier_origin(state)?),
     };
-    // What is in a hand goes by that player, whoever has changed it.
-    let mut above = state.parent.into_iter().flat_map(|parent| forest.upward(parent));
-    let hand =
-        above.find(|it| it.record.is_avatar()).filter(|it| it.record.saved.account().is_some());
-    let (account, avatar) =
-        hand.map_or((account, player.avatar), |it| (it.record.saved.account(), Some(it.id)));
-    state.passage = Some(origin.map(|origin| Passage::new(account, avatar, origin)));
+    state.passage = Some(origin.map(|origin| passage_from(origin, player, state.parent, forest)));
     Ok(())
+}
+
+/// What is in a hand goes by that player, whichever `player` has changed it.
+fn passage_from(
+    origin: Origin,
+    player: &Player,
+    parent: Option<ObjectId>,
+    forest: &Forest,
+) -> Passage {
+    let mut above = parent.into_iter().flat_map(|parent| forest.upward(parent));
+    match above.find(|it| it.record.is_avatar()).filter(|it| it.record.saved.account().is_some()) {
+        Some(hand) => Passage::new(hand.record.saved.account(), Some(hand.id), origin),
+        None => Passage::new(player.account.as_ref(), player.avatar, origin),
+    }
 }
 
 /// The [layer](Forest::group_layer) by which an object is judged once it has this `state`.

@@ -198,6 +198,11 @@ impl Guess {
             let is_plain = was_live && self.parent == 0 && change.asked().layer().or(pin).is_none();
             self.step = change.player.clone().filter(|_| is_plain).map(Step::LoggedInAgain);
         }
+        self.note_sender(change);
+    }
+
+    /// Notes who sent the last change, and when.
+    fn note_sender(&mut self, change: &Submission) {
         self.player = match change.verb {
             Verb::Login => Some(change.writer),
             Verb::Update | Verb::Emit | Verb::Private => self.player,
