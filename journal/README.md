@@ -28,6 +28,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The job](the-job.md) | The number to watch is sight lag, at its worst. | argued |
 | **Keeping the world** | | |
 | [Handoff](handoff.md) | One record for each id, which moves through an outbox with its receipts. | argued; the choice is model-checked |
+| [Handoff windows](handoff-windows.md) | Each pair of servers has a window, and nothing walks all lanes. | measured on a busy machine |
 | [Parents and children](parents-and-children.md) | A view places a child only when both agree, and a lost child leaves with its parent. | simulated |
 | [Respawns](respawns.md) | Each state names the version of its creation, so a new life is a leave and an enter. | simulated |
 | [Attachments](attachments.md) | A group travels to its new parent with the request, and only views compose places. | argued; the choice is model-checked and measured |

@@ -1477,3 +1477,12 @@ A model tester read these, and had written neither.
 | A sale ends a term, any lock forbids deletion, and a release leaves a locked thing on. A sale that takes a thing out of a hand may deliver it | The rules were changed on purpose ([S304](bugs/s304-a-seller-keeps-control-and-locks-are-passed.md)), and each is held both ways |
 | Two tests of `region` expected `FORBIDDEN` for a login as a camera with a gem in hand | They now demand that the gem stays behind, in public |
 | W235's expected failure asserted that control outlasts a login alone | It was replaced by two tests, of which one has the holder use the term. [No design gives the first](bugs/w235-a-logout-ends-control-late.md) |
+
+## Handoffs and finds
+
+| change | why it is as strict |
+| --- | --- |
+| The courier's three tests moved to `courier/tests.rs`, for one courier a host | The two of bytes keep their numbers. That of a census demanded eight targets each 15 ms, which was the bug; it now demands a window, and that every note arrives once |
+| A mirror's test of lanes asks which are overdue at two moments, and not for their ages | It pins the same ages |
+| A conversion's comparison leaves out the outbox's `digest` | That is not stored, like `cargo` |
+| The simulator excuses a refused find only if a region had stopped for that client's server, or a census was open. It judges attached objects by their ancestors, and holds each find to 1 s once faults have healed | Stricter. Any fault in the run used to excuse it |
