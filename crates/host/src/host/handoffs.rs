@@ -25,6 +25,13 @@ impl Host {
         }
     }
 
+    /// A request is about to follow a record from `source` to `target`.
+    pub(super) fn hasten_lane(&mut self, source: RegionId, target: RegionId) {
+        if !self.is_ownerless(target) {
+            self.courier.hasten(self.now, &self.regions[&source], target);
+        }
+    }
+
     pub(super) fn send_handoffs(&mut self) {
         while let Some((target, shipment)) = self.next_shipment() {
             let message = if shipment.has_visit() { ForHost::Hurry } else { ForHost::Propose };
