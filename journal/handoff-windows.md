@@ -14,7 +14,7 @@
 
 ## What each change gained
 
-All figures are single runs of a release build without LTO, on six cores of a machine whose load was 15 to 100 on 32 cores. A host often got under 0.6 of a core. They rank the changes only roughly.
+All figures are single runs of a release build without LTO, on six cores of a machine whose load was 15 to 128 on 32 cores. A host often got under 0.6 of a core. They rank the changes only roughly.
 
 Four services create 600,000 scattered objects on four servers:
 
@@ -37,6 +37,11 @@ Five servers hold 4 million objects, two are lost, and 409 regions are recovered
 | a backlog's window four times as wide, and turns at a census's dear steps, five regions at a time | over 90 s | 17 s |
 | and followers that apply a census's entries at once (removed) | over 90 s | 24 s |
 | twenty regions at a time, and a new owner's first entry never waits | 60 s, and twice a collapse | 3.7 s, 56 s, 95 s |
+| and surveys bounded, **with 2 million objects**, at a load of 115 | 67 s | 7.4 s |
+
+One of those collapses was provoked, by pausing a server for 4 s. Neither that nor 4 million objects was run again after the last change. In the last run one server was judged short of CPU, and 259 regions said for a while that they could commit nothing.
+
+At loads of 60 to 128 the final build held the bystander of scattered creations up for 2.5 s, and for 2.2 s over 2 million. Earlier builds gave 2.3 and 3.2 s over 4 million, at about 3 kB of memory an object on all five servers together, as for 2 million. With 300,000 objects waiting for stopped regions, hosts were 12% busy and a change took 42 ms; their return paused others for 0.9 to 2.2 s. A million were not tried.
 
 
 **What went wrong on the way.**
