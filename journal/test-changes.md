@@ -1493,3 +1493,12 @@ A model tester read these, and had written neither.
 | A lost child must have parted 3 s ago on both paths. In the simulator a failure must have hit the owner of one of its regions. In the audit a single machine's must have hit a server that the viewer has used | Stricter. The checker's and the audit's tests of this now part 3 s before the leave, and have more cases that must fail. The bench can't tell who owned what, so there any failure still counts |
 | Three tests in `view/tests/view/lives.rs` expected a player to miss a life that never enters, or a life's last words after its leave | They now demand every life's events, in order |
 | `view/tests/view/rows.rs` lets a frame before a turn's last have a state that an event or a landing came from | Players now get such frames. Any other state must still be the newest, and so must the avatar's in the last frame |
+
+## Handoffs and finds
+
+| change | why it is as strict |
+| --- | --- |
+| The courier's three tests moved to `courier/tests.rs`, for one courier a host | The two of bytes keep their numbers. That of a census demanded eight targets each 15 ms, which was the bug; it now demands a window, and that every note arrives once |
+| A mirror's test of lanes asks which are overdue at two moments, and not for their ages | It pins the same ages |
+| A conversion's comparison leaves out the outbox's `digest` | That is not stored, like `cargo` |
+| The simulator excuses a refused find only if a region had stopped for that client's server, or a census was open. It judges attached objects by their ancestors, and holds each find to 1 s once faults have healed | Stricter. Any fault in the run used to excuse it |
