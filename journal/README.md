@@ -230,3 +230,4 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Breaking the journal and instances](breaking-the-journal-and-instances.md) | The journal of edits, pins, finds, rollbacks and starved servers, on real processes. |
 | [Breaking views and leases](breaking-views-and-leases.md) | New cases for leases, stamps, lost children and respawns, and verdicts on the changed checkers. |
 | [One gate](one-gate.md) | The one way for writes, deals that wait their turn, and where outcomes live. |
+| [Floors name their history](floors-name-their-history.md) | How a resumed session finds out that its site was put back, without clocks. |

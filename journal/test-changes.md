@@ -1477,3 +1477,17 @@ A model tester read these, and had written neither.
 | A sale ends a term, any lock forbids deletion, and a release leaves a locked thing on. A sale that takes a thing out of a hand may deliver it | The rules were changed on purpose ([S304](bugs/s304-a-seller-keeps-control-and-locks-are-passed.md)), and each is held both ways |
 | Two tests of `region` expected `FORBIDDEN` for a login as a camera with a gem in hand | They now demand that the gem stays behind, in public |
 | W235's expected failure asserted that control outlasts a login alone | It was replaced by two tests, of which one has the holder use the term. [No design gives the first](bugs/w235-a-logout-ends-control-late.md) |
+
+## Floors, and runs with a forced recovery
+
+| change | why it is as strict |
+| --- | --- |
+| The simulator excused a `BAD_TICKET` after any forced recovery, or beside any stopped region | Stricter. It now takes one only if a committed entry really is gone from its region's log, and a server has started since the client's first frame. The close is then true ([why](floors-name-their-history.md)) |
+| One forced recovery made every write unsure, for all ids and all time | Stricter. A write is sure if no recovery touched its id, if it was sent after the last recovery, or for whatever finds it before the first |
+| Conditions on an avatar's public and reserved properties were believed | Stricter. Each is held to the properties of the avatar's track, live or saved |
+| Pins, parcels, bans, finds and the journal's entries went unjudged after a recovery | Stricter. A creation's pin is in doubt only if the creation was under way then, and its avatar was restored. A ruling that is set afterwards stands. A find that is asked after the census must have each object that has leapt since. Entries after a journal's last gap must be true, though they are still not held to be complete |
+| Any journal could be off after a recovery | Stricter. Only if all three keepers have had a recovery that can lose entries |
+| The simulator reports the loss of an id that the census's last entry creates again | That loss was dated by the new creation, and all others by the census's first end. `8810677 --rules --economy --instances` fails at 532cbe38, and passes there with this change alone |
+| An acknowledgement of a move that has leapt counts for that move | It is the same move, under the number that the client was shown |
+| The journal's check took an update with an empty list of private properties for the author of a version | It makes none |
+| The unit tests of `pauses.rs` and `past.rs` went with the guess by clocks | `stints.rs`, `history.rs` and `handover.rs` test what replaced it. The five tests on real processes are unchanged |

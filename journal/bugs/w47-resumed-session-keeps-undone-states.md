@@ -1,6 +1,6 @@
 # W47. A session that resumes in a restored site keeps states that were undone
 
-**State:** fixed, unless the site's clocks are put back too.
+**State:** fixed. [W304](w304-a-floor-does-not-name-its-history.md) has since replaced this design.
 
 **Found by** a model tester of restores, on real processes.
 

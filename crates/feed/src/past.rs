@@ -2,8 +2,12 @@
 //!
 //! A site is put back to one moment. So if the newest entry that a client has been shown still stands, all the others do.
 //! But that one's region may have stopped, or been recovered by force, and viewers outlast both. So a floor names two.
+//! If both of their regions have stopped, any other can still deny that it ran when all regions are said to have.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
+};
 
 use meridian_region::{Stint, Stints, Trail};
 use meridian_world::{RegionId, Stamp};
@@ -11,6 +15,8 @@ use serde::{Deserialize, Serialize};
 
 /// A mirror remembers that so many of a region's stints have fed it.
 const MAX_FEEDERS: usize = 256;
+/// A site is put back as a whole, so a few regions can speak for all.
+const MAX_DENIERS: usize = 16;
 
 /// Names one committed entry, in any history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,8 +29,16 @@ pub struct Milestone {
     pub stamp: Stamp,
 }
 
-/// The newest entry that a frame has come from, and then the newest of some other region.
-pub type Milestones = [Option<Milestone>; 2];
+/// Which history a frame comes from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Milestones {
+    /// The newest entry that it has come from.
+    pub newest: Option<Milestone>,
+    /// The newest of some other region.
+    pub other: Option<Milestone>,
+    /// Every region has an entry between this stamp and the frame's floor, unless this is 0.
+    pub all_since: Stamp,
+}
 
 /// What a mirror knows of a [`Milestone`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,7 +59,9 @@ pub enum Fate {
 pub(crate) struct Past {
     logs: BTreeMap<RegionId, Log>,
     /// The newest entry that any page has come from, and the newest of any other region.
-    newest: Milestones,
+    newest: [Option<Milestone>; 2],
+    /// No region's newest entry is older, as of the last review.
+    all_since: Stamp,
 }
 
 /// What one region's pages have told.
@@ -83,8 +99,18 @@ impl Past {
         }
     }
 
-    pub fn newest(&self) -> Milestones {
-        self.newest
+    /// The land has so many `regions`.
+    pub fn review(&mut self, regions: usize) {
+        let stamps = self.logs.values().map(|log| log.newest.map_or(Stamp(0), |it| it.stamp));
+        self.all_since = stamps.min().filter(|_| self.logs.len() == regions).unwrap_or_default();
+    }
+
+    pub fn milestones(&self) -> Milestones {
+        Milestones { newest: self.newest[0], other: self.newest[1], all_since: self.all_since }
+    }
+
+    pub fn lacks_any_entry_in(&self, stamps: RangeInclusive<Stamp>) -> bool {
+        self.logs.values().take(MAX_DENIERS).any(|log| log.stints.pass_over(stamps.clone()))
     }
 
     pub fn newest_of(&self, region: RegionId) -> Option<Milestone> {

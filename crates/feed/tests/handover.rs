@@ -273,5 +273,5 @@ fn a_mirror_that_carries_on_learns_of_every_stint_in_between_and_of_where_each_e
         stage.talk(&[NEW]);
         assert_eq!(stage.mirror.find_fate_of(undone), Fate::Undone);
     }
-    assert_eq!(stage.mirror.newest_entries(), [Some(milestone(24, 70)), None]);
+    assert_eq!(stage.mirror.milestones().newest, Some(milestone(24, 70)));
 }

@@ -3,7 +3,7 @@
 //! A site that is put back from copies gives out the same stamps and versions again, for other changes. But each owner
 //! draws a random name for its *stint*. So a name and a stamp mean one entry in any history, whatever the clocks say.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::RangeInclusive};
 
 use meridian_world::{LOSSES_IN_LINEAGE, Stamp};
 use serde::{Deserialize, Serialize};
@@ -37,10 +37,16 @@ pub enum Trail {
 /// A region's latest stints.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stints {
-    /// Oldest first, each with the stamp of the entry before its first.
-    kept: VecDeque<(Stint, Stamp)>,
-    /// The stamp of the last one's first entry.
-    began: Stamp,
+    /// Oldest first.
+    kept: VecDeque<Start>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Start {
+    stint: Stint,
+    /// The stamps of the last entry before the stint, and of its own first.
+    before: Stamp,
+    first: Stamp,
 }
 
 impl Stints {
@@ -49,29 +55,39 @@ impl Stints {
         if self.kept.len() >= MAX_KEPT {
             self.kept.pop_front();
         }
-        self.kept.push_back((Stint(lot & !Stint::LOSSES | lineage as u32 & Stint::LOSSES), before));
-        self.began = first;
+        let stint = Stint(lot & !Stint::LOSSES | lineage as u32 & Stint::LOSSES);
+        self.kept.push_back(Start { stint, before, first });
     }
 
     /// The last one.
     pub fn current(&self) -> Option<Stint> {
-        self.kept.back().map(|&(stint, _)| stint)
+        self.kept.back().map(|it| it.stint)
     }
 
     /// Whether that began in the entry with this `stamp`.
     pub fn began_at(&self, stamp: Stamp) -> bool {
-        !self.kept.is_empty() && self.began == stamp
+        self.kept.back().is_some_and(|it| it.first == stamp)
     }
 
     /// The one that the entry with this `stamp` is in.
     pub fn at(&self, stamp: Stamp) -> Option<Stint> {
-        self.kept.iter().rfind(|&&(_, before)| before < stamp).map(|&(stint, _)| stint)
+        self.kept.iter().rfind(|it| it.before < stamp).map(|it| it.stint)
+    }
+
+    /// Whether the log surely has no entry with any of these `stamps`, and no recovery has lost one.
+    pub fn pass_over(&self, stamps: RangeInclusive<Stamp>) -> bool {
+        let mut pairs = self.kept.iter().zip(self.kept.iter().skip(1));
+        pairs.any(|(last, next)| {
+            next.before < *stamps.start()
+                && *stamps.end() < next.first
+                && last.stint.losses() == next.stint.losses()
+        })
     }
 
     /// Whether the log has the entry that was given this `stamp` in this `stint`. The last stint may have gone on since
     /// these were copied. Any later one is unknown here, so they must be from after that stamp.
     pub fn trail_of(&self, stint: Stint, stamp: Stamp) -> Trail {
-        let may_be_forgotten = self.kept.len() >= MAX_KEPT && stamp <= self.kept[0].1;
+        let may_be_forgotten = self.kept.len() >= MAX_KEPT && stamp <= self.kept[0].before;
         if self.at(stamp) == Some(stint) {
             Trail::Present
         } else if may_be_forgotten || self.current().is_none_or(|it| it.losses() != stint.losses())
@@ -116,6 +132,15 @@ mod tests {
             assert_eq!(stints.trail_of(Stint(8), Stamp(10)), Trail::Present);
             assert_eq!(stints.trail_of(Stint(8), Stamp(25)), trail);
         }
+    }
+
+    #[test]
+    fn a_log_passes_over_only_the_stamps_between_two_owners_and_none_that_it_may_have_lost() {
+        let mut stints = after([TakeOver { lot: 8 }, Collect, TakeOver { lot: 16 }]);
+        stints.add((24, 1), [Stamp(30), Stamp(40)]);
+        let spans = [[21, 29], [20, 29], [21, 30], [31, 39]];
+        let passed = spans.map(|[from, to]| stints.pass_over(Stamp(from)..=Stamp(to)));
+        assert_eq!(passed, [true, false, false, false]);
     }
 
     #[test]

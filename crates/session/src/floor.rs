@@ -18,21 +18,27 @@ impl Floor {
     pub const EXAMPLE: Self = Self {
         stamp: Stamp(1 << 50),
         bookmark: Some(Bookmark { server: ServerId(3), step: 9 }),
-        milestones: [
-            Some(Milestone { region: RegionId(4), stint: Stint(!0), stamp: Stamp(1 << 50) }),
-            Some(Milestone {
-                region: RegionId(5),
-                stint: Stint(8),
-                stamp: Stamp((1 << 50) - 90_000),
+        milestones: Milestones {
+            newest: Some(Milestone {
+                region: RegionId(4),
+                stint: Stint(!0),
+                stamp: Stamp(1 << 50),
             }),
-        ],
+            other: Some(Milestone { region: RegionId(5), stint: Stint(8), stamp: Stamp(77) }),
+            all_since: Stamp((1 << 50) - 90_000),
+        },
     };
 
     pub fn write(self, out: &mut Vec<u8>) {
         out.extend(self.stamp.0.to_le_bytes());
         encode_varint(self.bookmark.map_or(0, |it| u64::from(it.server.0) + 1), out);
         out.extend(self.bookmark.iter().flat_map(|it| it.step.to_le_bytes()));
-        for Milestone { region, stint, stamp } in self.milestones.into_iter().flatten() {
+        let Milestones { newest, other, all_since } = self.milestones;
+        // An earlier stamp is as true, so this one is rounded down.
+        let age_ms =
+            (all_since > Stamp(0)).then(|| self.stamp.0.saturating_sub(all_since.0).div_ceil(1000));
+        encode_varint(age_ms.map_or(0, |it| it + 1), out);
+        for Milestone { region, stint, stamp } in [newest, other].into_iter().flatten() {
             encode_varint(region.0.into(), out);
             out.extend(stint.0.to_le_bytes());
             encode_varint(self.stamp.0.wrapping_sub(stamp.0), out);
@@ -45,7 +51,11 @@ impl Floor {
         if let Some(server) = number(rest)?.checked_sub(1) {
             floor.bookmark = Some(Bookmark { server: ServerId(server as u32), step: word(rest)? });
         }
-        for milestone in &mut floor.milestones {
+        let Milestones { newest, other, all_since } = &mut floor.milestones;
+        if let Some(age_ms) = number(rest)?.checked_sub(1) {
+            *all_since = Stamp(floor.stamp.0.saturating_sub(age_ms.saturating_mul(1000)));
+        }
+        for milestone in [newest, other] {
             if !rest.is_empty() {
                 let (region, stint) = (RegionId(number(rest)? as u32), Stint(word(rest)?));
                 let stamp = Stamp(floor.stamp.0.wrapping_sub(number(rest)?));
@@ -58,7 +68,7 @@ impl Floor {
     /// Reads only the stamp, with which the floors of every release begin.
     pub fn read_bare(bytes: &[u8]) -> Option<Self> {
         let stamp = Stamp(u64::from_le_bytes(*bytes.first_chunk()?));
-        Some(Self { stamp, bookmark: None, milestones: [None; 2] })
+        Some(Self { stamp, bookmark: None, milestones: Default::default() })
     }
 }
 

@@ -65,7 +65,7 @@ impl ViewLink {
             frames,
             is_stopping: false,
             floor,
-            milestones: [None; 2],
+            milestones: Default::default(),
             is_replayable,
             copy: None,
         })
@@ -195,7 +195,7 @@ mod tests {
             frames: 3,
             is_stopping: false,
             floor,
-            milestones: [None; 2],
+            milestones: Default::default(),
             is_replayable: false,
             copy,
         })

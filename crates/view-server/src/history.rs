@@ -2,13 +2,13 @@
 
 use meridian_feed::{Fate, Milestone, Milestones, Mirror};
 use meridian_view::{HeldSet, Key};
-use meridian_world::RegionId;
+use meridian_world::{RegionId, Stamp};
 
 /// What a view knows of its client's past.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum History {
-    /// Only a `Watch` speaks for these. No frame may be written until one of them is known to stand.
-    Unproven(Milestones),
+    /// Only a `Watch` with this floor speaks for these. No frame may be written until one of them is known to stand.
+    Unproven(Milestones, Stamp),
     /// The set is in use, but the region of its newest entry has yet to confirm that. Frames go on naming it.
     Doubted(Milestone),
     /// Nothing is in doubt. The client has been shown this entry, which may be ahead of the mirror.
@@ -19,18 +19,24 @@ pub(crate) enum History {
 
 impl History {
     pub fn of(held: &HeldSet) -> Self {
-        match held.milestones {
-            [None, _] => Self::Sound(None),
-            both if held.is_from_watch => Self::Unproven(both),
+        match held.milestones.newest {
+            None => Self::Sound(None),
+            Some(_) if held.is_from_watch => Self::Unproven(held.milestones, held.floor),
             // A process that still runs has shown it, though that may have slept through a restore.
-            [Some(newest), _] => Self::Doubted(newest),
+            Some(newest) => Self::Doubted(newest),
         }
     }
 
     /// Takes what the mirror knows by now, and has it ask the regions for the rest.
     #[inline]
     pub fn review(&mut self, mirror: &mut Mirror<Key>) {
-        *self = self.given(|it| mirror.find_fate_of(it));
+        *self = match *self {
+            Self::Sound(_) => return,
+            Self::Unproven(it, floor) if mirror.lacks_any_entry_in(it.all_since..=floor) => {
+                Self::Undone
+            }
+            _ => self.given(|it| mirror.find_fate_of(it)),
+        };
     }
 
     #[inline]
@@ -43,7 +49,7 @@ impl History {
             Fate::Undone => Self::Undone,
         };
         match self {
-            Self::Unproven([Some(newest), other]) => {
+            Self::Unproven(Milestones { newest: Some(newest), other, .. }, _) => {
                 let is_later = other.is_some_and(|it| it.stamp > newest.stamp);
                 match (fate_of(newest), other.map_or(Fate::Lost, fate_of)) {
                     (Fate::Undone, _) | (_, Fate::Undone) | (Fate::Lost, Fate::Lost) => {
@@ -68,7 +74,7 @@ impl History {
     /// viewer has no use for a world in which its own region can't answer.
     #[inline]
     pub fn milestones(&self, mirror: &Mirror<Key>, region: RegionId) -> Milestones {
-        let [newest, runner_up] = mirror.newest_entries();
+        let Milestones { newest, other: runner_up, all_since } = mirror.milestones();
         let first = match *self {
             Self::Doubted(it) => Some(it),
             Self::Sound(Some(it)) if newest.is_none_or(|newest| newest.stamp < it.stamp) => {
@@ -77,20 +83,23 @@ impl History {
             _ => newest,
         };
         let mut others = [mirror.newest_entry_of(region), newest, runner_up].into_iter().flatten();
-        [first, others.find(|it| first.is_some_and(|first| first.region != it.region))]
+        let other = others.find(|it| first.is_some_and(|first| first.region != it.region));
+        Milestones { newest: first, other, all_since }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use meridian_region::Stint;
-    use meridian_world::Stamp;
 
     use super::{Fate::*, *};
 
     const NEWEST: Milestone = Milestone { region: RegionId(0), stint: Stint(8), stamp: Stamp(9) };
     const NEARBY: Milestone = Milestone { region: RegionId(1), stint: Stint(8), stamp: Stamp(5) };
-    const BROUGHT: History = History::Unproven([Some(NEWEST), Some(NEARBY)]);
+    const BROUGHT: History = History::Unproven(
+        Milestones { newest: Some(NEWEST), other: Some(NEARBY), all_since: Stamp(0) },
+        Stamp(9),
+    );
 
     fn given(history: History, fates: [Fate; 2]) -> History {
         history.given(|it| fates[it.region.index()])

@@ -55,7 +55,7 @@ impl View {
             waits,
             crowded_steps: viewer.ration.crowding.steps_left(self.now),
             bookmark: None,
-            milestones: [None; 2],
+            milestones: Default::default(),
             is_from_watch: false,
         })
     }

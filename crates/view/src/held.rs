@@ -90,7 +90,7 @@ impl HeldSet {
             waits: Vec::new(),
             crowded_steps: 0,
             bookmark: None,
-            milestones: [None; 2],
+            milestones: Default::default(),
             is_from_watch: false,
         }
     }

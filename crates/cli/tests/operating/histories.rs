@@ -543,6 +543,28 @@ fn a_viewer_outlasts_a_restart_of_the_site_unless_that_has_undone_what_it_saw() 
     assert_says(&end.to_string(), "put back");
 }
 
+#[test]
+fn a_viewer_that_has_been_told_nothing_but_undone_private_properties_is_closed() {
+    let mut stage = Stage::new(3);
+    let (id, folders) = (ObjectId(9), ["server-0", "server-1", "server-2"]);
+    let pose = Traffic::pose(id, Version(1));
+    let ada = stage.runtime.block_on(Client::log_in(stage.config(), id, pose, b"")).unwrap();
+    let pay = |stage: &Stage, gold: &[u8]| {
+        stage.runtime.block_on(stage.connect().update(id, Patch::of_private([(0, gold)]))).unwrap();
+        eventually("Ada to be told", || ada.private_properties().get(0) == gold);
+    };
+    pay(&stage, b"100");
+    // Her view must not be opened again after the copy, since that alone would bring a new floor.
+    (0..3).for_each(|it| stage.cluster.pause(it));
+    folders.into_iter().for_each(|folder| copy(&stage, folder));
+    (0..3).for_each(|it| stage.cluster.resume(it));
+    pay(&stage, b"900");
+    cut_power(&mut stage);
+    folders.into_iter().for_each(|folder| swap(&stage, folder));
+    start_with_empty_directory(&mut stage, &[0, 1, 2]);
+    await_closing(&stage, &ada);
+}
+
 /// Ada sees a sign that is created after the site's folders were copied. Those are then put back, and all is left off.
 fn viewer_of_what_is_undone(stage: &mut Stage) -> Client {
     let all = Vec::from_iter(0..stage.cluster.len());

@@ -16,7 +16,7 @@ const ADDED: [&str; 8] = [
     ", sizers: {}",
     ", logged_in: None",
     ", journal_sizes: Sizes({})",
-    ", stints: Stints { kept: [], began: Stamp(0) }",
+    ", stints: Stints { kept: [] }",
     ", last_use: None",
     ", leapt_move: None",
 ];
