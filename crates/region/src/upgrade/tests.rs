@@ -18,7 +18,7 @@ const ADDED: [&str; 12] = [
     ", logged_in: None",
     ", last_loss: (0, Stamp(0))",
     ", journal_sizes: Sizes({})",
-    ", stints: Stints { kept: [], began: Stamp(0) }",
+    ", stints: Stints { kept: [] }",
     ", last_use: None",
     ", leapt_move: None",
     ", unset: 0",
