@@ -53,6 +53,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Rejoining](rejoining.md) | No replica outlives its process, since a disk may lie. | model-checked |
 | [Seats](seats.md) | After an orderly stop, the directory hands a server's votes to its next process, once. | three rivals argued; the choice is tested with random faults |
 | [Damaged logs](damaged-logs.md) | Each copy is judged by itself, and kept only if it has provably lost nothing. | argued; the choice is tested with random damage |
+| [Room for the log](room-for-the-log.md) | Regions that need the oldest file save themselves afresh. A full volume's log is packed before a start. | measured; the rivals were argued |
 | [Trying to break logs, upgrades and exports](breaking-logs-upgrades-and-exports.md) | The margin of a cut grows on an uneven cluster, and both kinds of formats 4 and 5 open. | tested on real processes |
 | [Upgrades](upgrades.md) | A server converts nothing until no older one runs, and most run its release. | argued |
 | [Fitting into etcd](etcd-capacity.md) | Long lists leave the reports, and history lasts a minute. | measured |

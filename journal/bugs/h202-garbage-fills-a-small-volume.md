@@ -1,6 +1,6 @@
 # H202. A world of 0.2 MB fills a volume of 100 MB, and its server then fails at every start
 
-**State:** fixed, but for a volume that is full already. `replication/src/tests/disk.rs` shows it.
+**State:** fixed, and the fix since [replaced](h301-the-log-fills-its-volume.md). `replication/src/tests/disk.rs` shows it.
 
 **Cause.** The engine deletes nothing below 128 MB, and our own rewrite waited for a quiet log. Both must write before they can delete.
 

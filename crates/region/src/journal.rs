@@ -56,6 +56,10 @@ impl Journal {
         self.max_bytes > 0
     }
 
+    pub fn size_bytes(&self) -> usize {
+        self.pages.size_bytes()
+    }
+
     /// The present step has made a change. An avatar's plain move names no account, so it goes by the record's.
     pub fn note_author(&mut self, attempt: Attempt, own: Option<&Account>) {
         let editor = attempt.player().map_or(Editor::Service, |player| {

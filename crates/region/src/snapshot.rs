@@ -37,6 +37,7 @@ impl Tail {
             return false;
         }
         bytes.append(&mut self.after_parcels);
+        bytes.reserve_exact(self.journal.iter().map(|page| page.max_encoded_bytes()).sum());
         while let Some(page) = self.journal.pop_front_if(|_| bytes.len() < end) {
             append(&page, bytes);
         }

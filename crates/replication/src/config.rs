@@ -27,7 +27,7 @@ pub struct Config {
     pub max_unsaved_bytes: usize,
     /// A larger snapshot is sent in parts of this size.
     pub part_bytes: usize,
-    /// About the most that is saved with one fsync. A larger snapshot is saved in parts.
+    /// About the most that is saved with one fsync.
     pub max_write_bytes: usize,
     /// A mistake to make on purpose. Has no effect without the feature `planted-bugs`.
     pub bug: Option<Bug>,

@@ -38,6 +38,8 @@ pub(crate) struct Context {
     pub uploads: Uploads,
     pub events: VecDeque<Event>,
     pub writes: Writes,
+    /// How much of them the volume has room for.
+    pub backlog_room_bytes: usize,
     pub kept: KeptCopies,
     /// The number of the last forced recovery of each region that has had one.
     pub last_recoveries: BTreeMap<RegionId, u32>,
@@ -67,6 +69,7 @@ impl Context {
             uploads: Uploads::new(config.part_bytes, config.seed),
             events: VecDeque::new(),
             writes: Writes::new(config.max_write_bytes),
+            backlog_room_bytes: usize::MAX,
             kept: KeptCopies::default(),
             last_recoveries: BTreeMap::new(),
             fork: None,
@@ -111,7 +114,12 @@ impl Context {
     }
 
     pub fn is_disk_behind(&self) -> bool {
-        self.writes.unsaved_bytes() > self.config.max_unsaved_bytes
+        self.writes.unsaved_bytes() > self.config.max_unsaved_bytes.min(self.backlog_room_bytes)
+    }
+
+    /// Whether snapshots can be put off without filling the volume.
+    pub fn has_ample_room(&self) -> bool {
+        self.backlog_room_bytes >= self.config.max_unsaved_bytes
     }
 }
 

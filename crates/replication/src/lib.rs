@@ -59,6 +59,7 @@ mod survey;
 mod tests;
 #[expect(clippy::disallowed_types, reason = "the shell")]
 mod upkeep;
+mod usage;
 mod voters;
 mod writes;
 

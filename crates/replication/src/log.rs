@@ -140,16 +140,16 @@ impl Log {
         }
     }
 
-    /// Takes a newer snapshot of this same log. Of the entries that it covers, keeps those that a
-    /// lagging follower could be sent more cheaply than the snapshot.
-    pub fn compact(&mut self, snapshot: Snapshot) {
+    /// Takes a newer snapshot of this same log. Of the entries that it covers, keeps the last
+    /// `max_tail_bytes`, which a lagging follower could be sent more cheaply than the snapshot.
+    pub fn compact(&mut self, snapshot: Snapshot, max_tail_bytes: usize) {
         self.changes.retain(|(at, _)| *at > snapshot.position.index);
         let mut covered =
             self.entries.range(..(snapshot.position.index - self.base.index) as usize);
         let mut tail_bytes = 0;
         let last_dropped = covered.rposition(|entry| {
             tail_bytes += entry.size_bytes();
-            tail_bytes > snapshot.state.len()
+            tail_bytes > max_tail_bytes
         });
         if let Some(last) = last_dropped {
             self.base = self.entries[last].position;

@@ -27,16 +27,29 @@ pub(crate) struct WriteId(pub u64);
 /// }
 /// ```
 #[derive(Debug)]
-pub struct Saved(WriteId);
+pub struct Saved {
+    last_write: WriteId,
+    /// None from a disk that has no bounds.
+    pub(crate) room: Option<Room>,
+}
+
+/// What a disk asks of the replicas, so as to stay within its volume.
+#[derive(Debug)]
+pub(crate) struct Room {
+    /// These regions keep old files from being deleted, and are to save themselves afresh.
+    pub overdue: Vec<RegionId>,
+    /// The most that may be waiting to be saved.
+    pub backlog_bytes: usize,
+}
 
 impl Saved {
     /// For a disk to call once `writes` are durable.
     pub(crate) fn after(writes: &[Write]) -> Self {
-        Self(writes.last().map(|write| write.id).unwrap_or_default())
+        Self { last_write: writes.last().map(|write| write.id).unwrap_or_default(), room: None }
     }
 
     pub(crate) fn last_write(&self) -> WriteId {
-        self.0
+        self.last_write
     }
 }
 

@@ -358,6 +358,12 @@ impl Replicas {
                 replica.handle_saved(&mut self.context, write);
             }
         }
+        let Some(room) = saved.room.filter(|_| !self.has_vacated) else { return };
+        self.context.backlog_room_bytes = room.backlog_bytes;
+        for region in room.overdue {
+            let (replica, context) = self.replica_or_blank(region);
+            replica.save_afresh(context);
+        }
     }
 
     /// Keeps time. Call it several times a heartbeat; every 20 ms is good.
@@ -381,6 +387,12 @@ impl Replicas {
     /// The region's state has shrunk, so its next commit is to ask for a snapshot.
     pub fn hasten_snapshot(&mut self, region: RegionId) {
         self.replicas.get_mut(&region).into_iter().for_each(Replica::hasten_snapshot);
+    }
+
+    /// Says how much of the region's state is its journal, before each snapshot and after each
+    /// [`Event::Restored`]. That part is cheap to copy, so it earns the log little room to grow.
+    pub fn set_journal_bytes(&mut self, region: RegionId, bytes: usize) {
+        self.replicas.entry(region).and_modify(|replica| replica.set_journal_bytes(bytes));
     }
 
     /// Answers [`Event::WantSnapshot`] with the state after the events before it.

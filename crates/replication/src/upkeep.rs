@@ -1,20 +1,26 @@
-//! Deleting what snapshots have made garbage.
+//! Deleting what snapshots have made garbage. `usage.rs` decides what is to go.
 //!
-//! A thread does that. But it takes room to free room, and a busy log can fill a small volume between two of its rounds. So the writer
-//! looks at the room too, and rewrites the log itself while that is still possible.
+//! A thread does that, since it can take long. But a busy log can fill a small volume between two
+//! of its rounds, so there the writer does it too.
 
 use std::{
+    collections::BTreeMap,
     fs, io,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc},
     thread::{self, JoinHandle},
     time::Duration,
 };
 
-use meridian_world::{HashMap, RegionId};
-use raft_engine::Engine;
+use raft_engine::{
+    Engine,
+    internals::{FileId, FileNameExt, LogQueue},
+};
 
-use crate::record::Record;
+use crate::{
+    record::Room,
+    usage::{FileNumber, REWRITTEN, Usage},
+};
 
 const INTERVAL: Duration = Duration::from_millis(500);
 /// A log is quiet if it was given less than this in so many intervals.
@@ -24,54 +30,67 @@ const QUIET_INTERVALS: u32 = 10;
 const MAX_REWRITTEN_BYTES: u64 = 4 << 20;
 /// The engine reserves 2 MB ahead in the file that it is writing, so less is not worth a rewrite.
 const MIN_GARBAGE_BYTES: u64 = 3 << 20;
-/// The same for a log whose volume is filling up. A larger one is kept in bounds by the engine.
-const MAX_RESCUED_BYTES: u64 = 64 << 20;
 /// What a rewrite needs besides two copies of what is live: the engine reserves 2 MB in each file that it begins.
 const REWRITE_SLACK_BYTES: u64 = 8 << 20;
-/// The writer looks again once it has used this share of the room that it found.
-const LOOKS_TO_FILL: u64 = 16;
+/// No log writes this much in an interval.
+const AMPLE_FREE_BYTES: u64 = 1 << 30;
+/// Files are kept to this share of the log's room, since they go only whole.
+const FILES_TO_FILL: u64 = 16;
+const MIN_FILE_BYTES: u64 = 256 << 10;
+/// The writer looks at the room each time that it has written this share of it, or else this much.
+const LOOKS_TO_FILL: u64 = 64;
+const MAX_BYTES_BETWEEN_LOOKS: u64 = 8 << 20;
+/// What waits for the disk may take this share of what is free.
+const BACKLOGS_TO_FILL: u64 = 4;
 
 pub(crate) struct Upkeep {
     log: Arc<Log>,
     stop: mpsc::Sender<()>,
-    thread: JoinHandle<raft_engine::Result<()>>,
+    thread: JoinHandle<io::Result<()>>,
 }
 
 struct Log {
     engine: Arc<Engine>,
     path: PathBuf,
-    usage: Mutex<Usage>,
-    /// The engine panics if it is told to rewrite while it purges. Whoever needs both locks takes `usage` first.
+    gauge: Mutex<Gauge>,
+    /// The engine panics if it is told to purge twice at once. Whoever needs both locks takes `gauge` first.
     purging: Mutex<()>,
 }
 
-/// How much of the log is still needed.
+/// What the log holds, and what was last seen of its volume.
 #[derive(Default)]
-pub(crate) struct Usage {
-    /// For each region, the size of its last snapshot and of all that follows it.
-    live_bytes: HashMap<RegionId, u64>,
+pub(crate) struct Gauge {
+    pub usage: Usage,
+    free_bytes: u64,
     recent_bytes: u64,
     bytes_until_look: u64,
+    /// The file that is being appended to, and how much this process has put there.
+    last_file: (FileNumber, u64),
     /// Stands for the size of a volume that holds nothing else.
     #[cfg(test)]
     volume_bytes: Option<u64>,
 }
 
-impl Usage {
+impl Gauge {
     #[cfg(test)]
     pub fn pretend_volume(&mut self, bytes: u64) {
         (self.volume_bytes, self.bytes_until_look) = (Some(bytes), 0);
     }
 
-    /// Counts a record that takes `size_bytes` in the log.
-    pub fn add(&mut self, record: &Record, size_bytes: usize) {
-        let live_bytes = self.live_bytes.entry(record.region).or_default();
-        // After a snapshot in parts this counts too much, until the region has shrunk.
-        let kept_bytes = if record.base.records_needed() == Some(0) { 0 } else { *live_bytes };
-        *live_bytes = kept_bytes + size_bytes as u64;
-        self.recent_bytes += size_bytes as u64;
-        self.bytes_until_look = self.bytes_until_look.saturating_sub(size_bytes as u64);
+    fn chores(&self) -> Chores {
+        Chores {
+            last_spent_file: self.usage.last_spent_file(),
+            only_kept_bytes: (self.usage.first_file_in_use() > REWRITTEN)
+                .then(|| self.usage.kept_bytes()),
+        }
     }
+}
+
+/// What may be deleted. It stays true, so it can be done while the log is being written.
+struct Chores {
+    last_spent_file: Option<FileNumber>,
+    /// The most that is needed of the rewritten files, if no region in use needs them.
+    only_kept_bytes: Option<u64>,
 }
 
 impl Upkeep {
@@ -82,14 +101,16 @@ impl Upkeep {
         after_each_round: impl Fn() -> io::Result<()> + Send + 'static,
     ) -> io::Result<Self> {
         let (stop, stopped) = mpsc::channel();
-        let log = Arc::new(Log { engine, path, usage: usage.into(), purging: Mutex::default() });
+        let gauge = Mutex::new(Gauge { usage, ..Gauge::default() });
+        let log = Arc::new(Log { engine, path, gauge, purging: Mutex::default() });
         let shared = log.clone();
         let thread = thread::Builder::new().name("log-upkeep".to_owned()).spawn(move || {
             for round in (0..QUIET_INTERVALS).cycle() {
                 if stopped.recv_timeout(INTERVAL) != Err(mpsc::RecvTimeoutError::Timeout) {
                     break;
                 }
-                shared.purge()?;
+                let chores = shared.lock().chores();
+                shared.purge(chores)?;
                 if round == 0 {
                     shared.rewrite_if_mostly_garbage()?;
                 }
@@ -101,26 +122,29 @@ impl Upkeep {
     }
 
     /// Must be held throughout each write. A rewrite deletes files that a write may still be using.
-    pub fn lock(&self) -> MutexGuard<'_, Usage> {
-        self.log.usage.lock().expect("a rewrite of the log failed half way")
+    pub fn lock(&self) -> MutexGuard<'_, Gauge> {
+        self.log.lock()
     }
 
-    /// The same, once the garbage has gone, if that takes more of the volume than is left.
-    pub fn lock_with_room(&self) -> io::Result<MutexGuard<'_, Usage>> {
-        let mut usage = self.lock();
-        if usage.bytes_until_look == 0 {
-            let (live, used) = (usage.live_bytes.values().sum::<u64>(), self.log.used_bytes()?);
-            let volume = rustix::fs::statvfs(&self.log.path)?;
-            let free = volume.f_bavail.saturating_mul(volume.f_frsize);
-            #[cfg(test)]
-            let free = usage.volume_bytes.map_or(free, |it| it.saturating_sub(used));
-            let is_worth_it = live <= MAX_RESCUED_BYTES && used > 2 * live + MIN_GARBAGE_BYTES;
-            if is_worth_it && used > free && free > 2 * live + REWRITE_SLACK_BYTES {
-                self.log.rewrite();
-            }
-            usage.bytes_until_look = (free / LOOKS_TO_FILL).clamp(QUIET_BYTES, MAX_RESCUED_BYTES);
+    /// Follows a write of `size_bytes` to `file`, of which `entry_bytes` were no snapshots.
+    pub fn after_write(
+        &self,
+        gauge: &mut Gauge,
+        file: FileNumber,
+        size_bytes: u64,
+        entry_bytes: u64,
+    ) -> io::Result<Room> {
+        let earlier_bytes = if gauge.last_file.0 == file { gauge.last_file.1 } else { 0 };
+        gauge.last_file = (file, earlier_bytes + size_bytes);
+        gauge.recent_bytes += size_bytes;
+        gauge.bytes_until_look = gauge.bytes_until_look.saturating_sub(size_bytes);
+        if gauge.bytes_until_look == 0 {
+            self.log.look(gauge)?;
         }
-        Ok(usage)
+        Ok(Room {
+            overdue: gauge.usage.next_to_ask(entry_bytes),
+            backlog_bytes: (gauge.free_bytes / BACKLOGS_TO_FILL).max(MIN_FILE_BYTES) as usize,
+        })
     }
 
     pub fn has_stopped(&self) -> bool {
@@ -128,52 +152,112 @@ impl Upkeep {
     }
 
     /// Ends the thread, and returns the error that had ended it, if one had.
-    pub fn stop(self) -> Option<raft_engine::Error> {
+    pub fn stop(self) -> Option<io::Error> {
         drop(self.stop);
         self.thread.join().ok()?.err()
     }
 }
 
 impl Log {
-    fn purge(&self) -> raft_engine::Result<()> {
-        let _purging = self.purging.lock().unwrap_or_else(PoisonError::into_inner);
-        self.engine.purge_expired_files().map(drop)
+    fn lock(&self) -> MutexGuard<'_, Gauge> {
+        self.gauge.lock().expect("a rewrite of the log failed half way")
     }
 
-    fn used_bytes(&self) -> io::Result<u64> {
-        let mut used_bytes = 0;
-        for file in fs::read_dir(&self.path)? {
-            // Without an extension it is none of the engine's log files. One may be purged just now.
-            let file = Some(file?.path()).filter(|it| it.extension().is_some());
-            used_bytes += file.and_then(|it| fs::metadata(it).ok()).map_or(0, |it| it.len());
+    fn look(&self, gauge: &mut Gauge) -> io::Result<()> {
+        let files = self.measure(gauge)?;
+        let room_bytes = files.values().sum::<u64>().saturating_add(gauge.free_bytes);
+        gauge.usage.plan(&files, gauge.free_bytes);
+        if gauge.free_bytes < AMPLE_FREE_BYTES {
+            self.purge(gauge.chores())?;
+            self.measure(gauge)?;
         }
-        Ok(used_bytes)
+        if gauge.last_file.1 >= (room_bytes / FILES_TO_FILL).max(MIN_FILE_BYTES) {
+            self.begin_file();
+        }
+        gauge.bytes_until_look =
+            (room_bytes.min(4 * gauge.free_bytes) / LOOKS_TO_FILL).min(MAX_BYTES_BETWEEN_LOOKS);
+        Ok(())
     }
 
-    /// By itself the engine deletes nothing until the log is large, and never the file that it is
-    /// writing. So a world that has shrunk would keep over 100 MB on each disk for good.
-    fn rewrite_if_mostly_garbage(&self) -> io::Result<()> {
-        let used_bytes = self.used_bytes()?;
-        let mut usage = self.usage.lock().unwrap_or_else(PoisonError::into_inner);
-        let live_bytes: u64 = usage.live_bytes.values().sum();
-        let is_quiet = std::mem::take(&mut usage.recent_bytes) < QUIET_BYTES;
-        // Another program may have taken some of the room.
-        usage.bytes_until_look = 0;
-        if is_quiet
-            && live_bytes <= MAX_REWRITTEN_BYTES
-            && used_bytes > 2 * live_bytes + MIN_GARBAGE_BYTES
+    /// Notes what is free, and returns the size of each file.
+    fn measure(&self, gauge: &mut Gauge) -> io::Result<BTreeMap<FileNumber, u64>> {
+        let files = file_sizes(&self.path)?;
+        gauge.free_bytes = free_bytes(&self.path)?;
+        #[cfg(test)]
+        if let Some(volume_bytes) = gauge.volume_bytes {
+            gauge.free_bytes = volume_bytes.saturating_sub(files.values().sum());
+        }
+        Ok(files)
+    }
+
+    fn purge(&self, Chores { last_spent_file, only_kept_bytes }: Chores) -> io::Result<()> {
+        let _purging = self.purging.lock().unwrap_or_else(PoisonError::into_inner);
+        let (first, last) = self.engine.file_span(LogQueue::Append);
+        if let Some(spent) = last_spent_file.filter(|it| (first..last).contains(it)) {
+            self.engine.purge_manager().must_rewrite_append_queue(Some(spent), None);
+        }
+        if let Some(kept_bytes) = only_kept_bytes
+            && file_sizes(&self.path)?.get(&REWRITTEN) > Some(&(2 * kept_bytes + MIN_GARBAGE_BYTES))
         {
-            self.rewrite();
+            self.engine.purge_manager().must_rewrite_rewrite_queue();
         }
         Ok(())
     }
 
-    /// The caller must hold `usage`.
-    fn rewrite(&self) {
+    /// The engine has no plainer call for this: it stops before it has rewritten anything.
+    fn begin_file(&self) {
         let _purging = self.purging.lock().unwrap_or_else(PoisonError::into_inner);
-        let purger = self.engine.purge_manager();
-        purger.must_rewrite_append_queue(None, None);
-        purger.must_rewrite_rewrite_queue();
-        purger.must_purge_all_stale();
+        self.engine.purge_manager().must_rewrite_append_queue(None, Some(1));
     }
+
+    /// A log that is given nothing never outgrows its share. So a world that has shrunk would keep
+    /// over 100 MB on each disk for good.
+    fn rewrite_if_mostly_garbage(&self) -> io::Result<()> {
+        let mut gauge = self.lock();
+        let used_bytes: u64 = self.measure(&mut gauge)?.values().sum();
+        let live_bytes = gauge.usage.live_bytes();
+        let is_quiet = std::mem::take(&mut gauge.recent_bytes) < QUIET_BYTES;
+        // Another program may have taken some of the room.
+        gauge.bytes_until_look = 0;
+        if is_quiet
+            && live_bytes <= MAX_REWRITTEN_BYTES
+            && used_bytes > 2 * live_bytes + MIN_GARBAGE_BYTES
+            && gauge.free_bytes > 2 * live_bytes + REWRITE_SLACK_BYTES
+        {
+            let _purging = self.purging.lock().unwrap_or_else(PoisonError::into_inner);
+            let purger = self.engine.purge_manager();
+            purger.must_rewrite_append_queue(None, None);
+            purger.must_rewrite_rewrite_queue();
+            purger.must_purge_all_stale();
+            gauge.usage.note_rewrite();
+        }
+        Ok(())
+    }
+}
+
+/// How `usage.rs` knows one of the engine's files.
+pub(crate) fn number_of(file: FileId) -> FileNumber {
+    if file.queue == LogQueue::Append { file.seq } else { REWRITTEN }
+}
+
+pub(crate) fn file_sizes(log: &Path) -> io::Result<BTreeMap<FileNumber, u64>> {
+    let mut sizes = BTreeMap::new();
+    for file in fs::read_dir(log)? {
+        let file = file?;
+        if let Some(id) = id_of(&file) {
+            // It may be purged just now.
+            *sizes.entry(number_of(id)).or_default() += file.metadata().map_or(0, |it| it.len());
+        }
+    }
+    Ok(sizes)
+}
+
+/// Which of the engine's log files this is, if it is one.
+pub(crate) fn id_of(file: &fs::DirEntry) -> Option<FileId> {
+    file.file_name().to_str().filter(|name| name.is_ascii()).and_then(FileId::parse_file_name)
+}
+
+pub(crate) fn free_bytes(path: &Path) -> io::Result<u64> {
+    let volume = rustix::fs::statvfs(path)?;
+    Ok(volume.f_bavail.saturating_mul(volume.f_frsize))
 }

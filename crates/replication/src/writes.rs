@@ -1,6 +1,6 @@
 //! Records on their way to the disk.
 //!
-//! The log's engine takes less than 2 GiB in one write, and needs a copy of it in memory. A region
+//! The log's engine takes less than 2 GiB in one write, and needs two copies of it in memory. A region
 //! may be larger than that, so a large record is cut into several, which go in several writes.
 //! So a crash may come between any two records.
 
@@ -13,6 +13,9 @@ use crate::{
     log::Log,
     record::{Base, Header, Record, WriteId},
 };
+
+/// A snapshot is saved in parts of at most this size, each with an fsync, so that it is never copied whole.
+const PART_BYTES: usize = 4 << 20;
 
 pub(crate) struct Writes {
     max_bytes: usize,
@@ -32,7 +35,7 @@ impl Writes {
 
     /// Returns the write that will carry `record`, or the end of it.
     pub fn push(&mut self, record: Record) -> WriteId {
-        if record.size_bytes() <= self.max_bytes {
+        if record.size_bytes() <= self.part_bytes() {
             self.gather(record);
         } else {
             self.push_in_parts(record);
@@ -68,14 +71,18 @@ impl Writes {
         self.unsaved_bytes
     }
 
+    fn part_bytes(&self) -> usize {
+        self.max_bytes.min(PART_BYTES)
+    }
+
     /// A record with a snapshot makes all before it garbage, entries included. So its own entries
     /// stay with its last part, and a crash leaves either the old log or the whole new one.
     fn push_in_parts(&mut self, mut record: Record) {
         if let Base::Snapshot(snapshot) = &mut record.base {
             let (state, mut count) = (&mut snapshot.state, 0);
-            while state.len() > self.max_bytes {
+            while state.len() > self.part_bytes() {
                 let (header, base) =
-                    (Header::default(), Base::Part(count, state.split_to(self.max_bytes)));
+                    (Header::default(), Base::Part(count, state.split_to(self.part_bytes())));
                 self.gather(Record { region: record.region, header, base, entries: Vec::new() });
                 count += 1;
             }
@@ -88,7 +95,9 @@ impl Writes {
 
     fn gather(&mut self, record: Record) {
         let size_bytes = record.size_bytes();
-        let has_room = |write: &Write| write.size_bytes + size_bytes <= self.max_bytes;
+        let is_part = matches!(record.base, Base::Part(..) | Base::LastPart(..));
+        let max_bytes = if is_part { self.part_bytes() } else { self.max_bytes };
+        let has_room = |write: &Write| write.size_bytes + size_bytes <= max_bytes;
         if !self.gathered.back().is_some_and(has_room) {
             self.last_id.0 += 1;
             self.gathered.push_back(Write { id: self.last_id, records: Vec::new(), size_bytes: 0 });

@@ -90,6 +90,7 @@ impl Host {
     fn begin_snapshot(&mut self, id: RegionId) {
         let region = self.regions.get_mut(&id).expect("a region is restored before its entries");
         self.snapshot_ids.insert(id, region.id_count());
+        self.replicas.set_journal_bytes(id, region.journal_bytes());
         let whole = region.begin_snapshot();
         self.effort += region.take_effort();
         match whole {

@@ -33,6 +33,10 @@ pub(crate) struct Page {
 }
 
 impl Page {
+    pub fn max_encoded_bytes(&self) -> usize {
+        self.bytes.len() + 2 * size_of::<Position>()
+    }
+
     /// Each with its size.
     fn entries(&self) -> impl Iterator<Item = (Position, Option<JournalEdit>, usize)> {
         let (mut rest, mut number) = (&self.bytes[..], self.follows.1);
@@ -63,6 +67,10 @@ impl Pages {
         (self.last, self.bytes) = ((now, self.last.1 + 1), self.bytes + size as u64);
         self.trim(max_bytes);
         size
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.bytes as usize
     }
 
     /// The last page stays, since one entry may be larger than the whole journal.

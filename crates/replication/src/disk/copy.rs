@@ -59,6 +59,16 @@ impl Records {
         self.sound.insert(number, sound);
     }
 
+    /// Those that aren't garbage, with their numbers.
+    pub fn sound(&self) -> impl Iterator<Item = (u64, &SoundRecord)> {
+        self.sound.iter().map(|(number, sound)| (*number, sound))
+    }
+
+    /// They are about to be added to those of another log's files.
+    pub fn forget_places(&mut self) {
+        self.sound.values_mut().for_each(|sound| sound.place = None);
+    }
+
     pub fn first_needed(&self) -> u64 {
         self.garbage + 1
     }

@@ -19,7 +19,11 @@ use super::{
     tail::Tail,
     tally::Tally,
 };
-use crate::{Stored, upkeep::Usage};
+use crate::{
+    Stored,
+    upkeep::number_of,
+    usage::{REWRITTEN, Usage},
+};
 
 /// What is wrong with a log.
 #[derive(Debug)]
@@ -91,7 +95,8 @@ impl Contents {
             is_complete &= records.is_complete();
             contents.needed.push((group, records.first_needed()..=records.last_number()));
             let replayed = records.replay(key, |sound| {
-                contents.usage.add(&sound.record, sound.size_bytes);
+                let file = sound.place.map_or(REWRITTEN, |(file, _)| number_of(file));
+                contents.usage.add(&sound.record, sound.size_bytes as u64, file);
                 contents.lone_regions.follow(&sound.record);
                 contents.lacking_checksums.extend((!sound.has_checksum).then_some(key));
             });

@@ -9,6 +9,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs, io,
+    ops::Range,
     path::Path,
 };
 
@@ -17,16 +18,18 @@ use raft_engine::internals::{FileId, FileNameExt, LogQueue};
 use super::{
     batch::FileHeader,
     copy::Records,
-    span::{Condition, Span, has_successor},
+    pack::PACKED,
+    span::{Condition, SoundRecord, Span, has_successor},
     tail::{Tail, written_bytes},
 };
+use crate::upkeep::id_of;
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) enum Scope {
     /// What the engine will be shown.
     #[default]
     InUse,
-    /// Also what follows damage in the last rewrite, and files that the engine would ignore.
+    /// Also what follows damage in the last rewrite, files that the engine would ignore, and what has been packed.
     Everything,
 }
 
@@ -36,6 +39,9 @@ pub(super) struct Scan {
     scope: Scope,
     tallied: Option<u64>,
     pub groups: BTreeMap<u64, Records>,
+    /// In the order in which they were read.
+    pub files: Vec<FileId>,
+    pub batches: Vec<Stretch>,
     pub tails: Vec<Tail>,
     /// The first damage that no power cut explains.
     pub flaw: Option<String>,
@@ -50,15 +56,31 @@ pub(super) struct Scan {
     pub seen_after_gap: BTreeSet<u64>,
 }
 
+/// Where a sound batch lies.
+pub(super) struct Stretch {
+    pub file: FileId,
+    pub bytes: Range<usize>,
+}
+
 impl Scan {
+    /// The new log of a packing. Whatever a power cut has torn of that is still in the old one.
+    pub fn of_packed(log: &Path) -> io::Result<Self> {
+        Self::of(&log.join(PACKED), Scope::InUse, Some(0))
+    }
+
     /// At least so many records as were `tallied` have been fsynced.
     pub fn of(log: &Path, scope: Scope, tallied: Option<u64>) -> io::Result<Self> {
         let mut scan = Self { scope, tallied, ..Self::default() };
+        if scope == Scope::Everything && log.join(PACKED).is_dir() {
+            Self { groups: scan.groups, format: scan.format, .. } = Self::of_packed(log)?;
+            scan.groups.values_mut().for_each(Records::forget_places);
+        }
         for queue in [LogQueue::Rewrite, LogQueue::Append] {
             let files = files(log, queue, scope)?;
             for &id in &files {
                 scan.read_file(log, id, files.last() == Some(&id))?;
             }
+            scan.files.extend(files);
         }
         Ok(scan)
     }
@@ -97,7 +119,7 @@ impl Scan {
             }
             let span = batch.unwrap_or_else(|| Span::of_damage(rest, written - at, &header));
             last_write = at..at + span.size_bytes;
-            self.add(id, span);
+            self.add(id, at, span);
         }
         if !is_last && last_write.end != bytes.len() {
             self.note_flaw(id, last_write.end);
@@ -126,7 +148,10 @@ impl Scan {
         is_untallied && !is_followed()
     }
 
-    fn add(&mut self, id: FileId, span: Span) {
+    fn add(&mut self, id: FileId, at: usize, span: Span) {
+        if span.condition == Condition::Sound {
+            self.batches.push(Stretch { file: id, bytes: at..at + span.size_bytes });
+        }
         if id.queue == LogQueue::Append {
             let expected = self.appended.map(|it| it.saturating_add(span.found.len() as u64));
             if expected.is_some() && span.count > expected {
@@ -142,7 +167,8 @@ impl Scan {
         self.count = self.count.max(span.count.max(self.appended).unwrap_or(0));
         self.format = self.format.max(span.format);
         for found in span.found {
-            self.groups.entry(found.group).or_default().add(found.number, found.sound);
+            let sound = found.sound.map(|it| SoundRecord { place: Some((id, at)), ..it });
+            self.groups.entry(found.group).or_default().add(found.number, sound);
         }
     }
 
@@ -155,9 +181,7 @@ impl Scan {
 fn files(log: &Path, queue: LogQueue, scope: Scope) -> io::Result<Vec<FileId>> {
     let mut files = Vec::new();
     for file in fs::read_dir(log)? {
-        let name = file?.file_name();
-        let id = name.to_str().filter(|name| name.is_ascii()).and_then(FileId::parse_file_name);
-        files.extend(id.filter(|id| id.queue == queue));
+        files.extend(id_of(&file?).filter(|id| id.queue == queue));
     }
     files.sort_by_key(|id| id.seq);
     let gap = files.windows(2).rposition(|pair| pair[0].seq + 1 != pair[1].seq);

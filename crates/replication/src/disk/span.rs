@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use raft_engine::internals::FileId;
 use twox_hash::XxHash64;
 
 use super::batch::{Batch, CHECKSUM_BYTES, FileHeader, Footer, Frame, flip_suspect_bit};
@@ -48,6 +49,8 @@ pub(super) struct SoundRecord {
     pub record: Record,
     pub size_bytes: usize,
     pub has_checksum: bool,
+    /// Its file in the log that was scanned, and where its span begins there.
+    pub place: Option<(FileId, usize)>,
 }
 
 impl Span {
@@ -125,5 +128,6 @@ fn decode(frame: &Frame) -> Option<SoundRecord> {
         record,
         size_bytes: frame.data.len(),
         has_checksum: frame.checksum.is_some(),
+        place: None,
     })
 }

@@ -1,6 +1,15 @@
 //! The end of a queue, which a power cut may have torn.
 
-use std::{fs::File, io, ops::Range, os::unix::fs::FileExt, path::PathBuf};
+use std::{
+    fs::File,
+    io::{
+        self,
+        ErrorKind::{QuotaExceeded, StorageFull},
+    },
+    ops::Range,
+    os::unix::fs::FileExt,
+    path::PathBuf,
+};
 
 /// What follows the last whole batch of a queue.
 pub(crate) struct Tail {
@@ -27,7 +36,11 @@ impl Tail {
             // A sector of the last write that is lost after its fsync looks just like a tear.
             let queue = self.file.extension().unwrap_or_default().display();
             let copy = self.file.with_file_name(format!("torn-end-of-{queue}"));
-            meridian_files::replace(&copy, |file| file.write_all(&self.torn))?;
+            match meridian_files::replace(&copy, |file| file.write_all(&self.torn)) {
+                // Then it is most likely the write that filled the volume.
+                Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {}
+                copied => copied?,
+            }
         }
         let file = File::options().write(true).open(&self.file)?;
         file.set_len(self.intact_bytes as u64)?;

@@ -65,7 +65,7 @@ impl Group<'_> {
 
     /// The voter that a newcomer from its own domain has come to replace.
     fn replaced_neighbour(&self) -> Option<ReplicaId> {
-        let can_shrink = self.voters.len() >= FULL_STRENGTH;
+        let can_shrink = self.voters.len() >= FULL_STRENGTH || self.is_confined();
         let mut doubled = self.misplaced().filter(|voter| self.has_neighbour(*voter));
         doubled.find(|voter| can_shrink && self.can_do_without(*voter))
     }
@@ -101,8 +101,16 @@ impl Group<'_> {
             !(would_linger || self.cx.roster.domains.is_any_shared(self.voters))
         } else {
             // If the region is to span domains, its first new vote goes to another.
-            self.replica.placement.len() == 1
+            self.replica.placement.len() == 1 || self.is_confined()
         }
+    }
+
+    /// Whether the region has only one domain left. The placement still names the lost servers, in case they return.
+    fn is_confined(&self) -> bool {
+        let roster = &self.cx.roster;
+        let on_duty = self.replica.placement.iter().filter(|it| !roster.off_duty.contains(it));
+        let everyone = on_duty.clone().copied().chain(self.servers());
+        on_duty.count() == 1 && !roster.domains.are_spread(everyone) && !roster.is_map_old()
     }
 
     /// A voter beyond those that the placement asks for.

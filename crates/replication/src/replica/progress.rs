@@ -22,6 +22,8 @@ use crate::{
 /// A log grows to this many times its snapshot before the next is taken. The spread keeps
 /// replicas from all taking theirs at once.
 const LOG_GROWTH: std::ops::Range<f64> = 5.0..8.0;
+/// A journal counts for this share of its size. It may be huge, and the log is kept in memory.
+const JOURNAL_SHARE: usize = 16;
 /// More messages than this waiting for one write are dropped, like any lost message.
 const MAX_HELD_MESSAGES: usize = 1024;
 
@@ -42,9 +44,30 @@ pub(crate) struct AfterSave(());
 /// When to take the next snapshot.
 #[derive(Default)]
 pub(super) struct Compaction {
-    bytes_left: usize,
+    /// What has been applied since the last.
+    applied_bytes: usize,
+    /// The size of the last, and how much of that is a journal.
+    state_bytes: usize,
+    journal_bytes: usize,
+    /// Drawn from [`LOG_GROWTH`], or 0 if the next is wanted soon.
+    growth: f64,
     /// The index for which the caller has been asked for one.
     wanted_at: Option<u64>,
+    /// The write that carries the last.
+    saved_by: WriteId,
+}
+
+impl Compaction {
+    /// What the last snapshot cost to make, as so many bytes of objects.
+    fn cost_bytes(&self) -> usize {
+        let journal_bytes = self.journal_bytes.min(self.state_bytes);
+        self.state_bytes - journal_bytes + journal_bytes / JOURNAL_SHARE
+    }
+
+    fn is_due(&self, min_log_bytes: usize) -> bool {
+        let unit_bytes = (self.cost_bytes() as f64).max(min_log_bytes as f64 / LOG_GROWTH.start);
+        self.applied_bytes >= (unit_bytes * self.growth) as usize
+    }
 }
 
 impl Replica {
@@ -78,13 +101,37 @@ impl Replica {
         let Some(index) = wanted_at.filter(|index| *index > self.log().snapshot_index()) else {
             return;
         };
+        self.plan_snapshot(cx, state.len());
         let log = self.raft.mut_store();
-        let snapshot = log.snapshot_at(index, state);
-        let rest = log.after(index).cloned().collect();
-        log.compact(snapshot.clone());
-        self.plan_snapshot(cx, snapshot.state.len());
-        self.save(cx, Base::Snapshot(snapshot), rest);
+        log.compact(log.snapshot_at(index, state), self.compaction.cost_bytes());
+        self.save_whole_log(cx);
         cx.counters.snapshots_taken += 1;
+    }
+
+    /// Makes all its records on the disk garbage, with a new snapshot if anything has happened since the last.
+    pub fn save_afresh(&mut self, cx: &mut Context) {
+        if self.unsaved.front().is_some_and(|oldest| oldest.write <= self.compaction.saved_by) {
+            return;
+        }
+        if self.applied() <= self.log().snapshot_index() {
+            self.save_whole_log(cx);
+        } else if cx.health.thrift == Thrift::None || !cx.has_ample_room() {
+            self.want_snapshot(cx);
+        }
+    }
+
+    fn save_whole_log(&mut self, cx: &mut Context) {
+        let log = self.log();
+        let base = log.latest_snapshot().cloned().map_or(Base::Nothing, Base::Snapshot);
+        let rest = log.after(log.snapshot_index()).cloned().collect();
+        self.save(cx, base, rest);
+    }
+
+    fn want_snapshot(&mut self, cx: &mut Context) {
+        if self.compaction.wanted_at.is_none() {
+            self.compaction.wanted_at = Some(self.applied());
+            cx.events.push_back(Event::WantSnapshot { region: self.region });
+        }
     }
 
     /// Starts the caller's state from the log's snapshot.
@@ -99,8 +146,12 @@ impl Replica {
     pub(super) fn save(&mut self, cx: &mut Context, base: Base, entries: Vec<Entry>) {
         (self.header.term, self.header.commit) = (self.raft.term, self.committed());
         self.header.newest_revision = cx.roster.own.newest_revision;
+        let is_afresh = base.records_needed().is_some();
         let record = Record { region: self.region, header: self.header, base, entries };
         let (write, last, commit) = (cx.writes.push(record), self.log().last(), self.committed());
+        if is_afresh {
+            self.compaction.saved_by = write;
+        }
         match self.unsaved.back_mut() {
             Some(unsaved) if unsaved.write == write => {
                 (unsaved.last, unsaved.commit) = (last, commit)
@@ -179,8 +230,7 @@ impl Replica {
             self.leader_state.as_ref().is_some_and(|leader_state| leader_state.is_serving);
         let published_early = is_leading && cx.config.has_bug(Bug::PublishBeforeCommit);
         for entry in self.raft.store().after(applied).take((committed - applied) as usize) {
-            self.compaction.bytes_left =
-                self.compaction.bytes_left.saturating_sub(entry.size_bytes());
+            self.compaction.applied_bytes += entry.size_bytes();
             match &entry.payload {
                 Payload::Opening => {}
                 Payload::Data(_) if published_early => {}
@@ -194,10 +244,8 @@ impl Replica {
             }
         }
         self.raft.raft_log.applied = committed;
-        let is_snapshot_due = self.compaction.bytes_left == 0 && cx.health.thrift == Thrift::None;
-        if is_snapshot_due && self.compaction.wanted_at.is_none() {
-            self.compaction.wanted_at = Some(committed);
-            cx.events.push_back(Event::WantSnapshot { region });
+        if self.compaction.is_due(cx.config.min_log_bytes) && cx.health.thrift == Thrift::None {
+            self.want_snapshot(cx);
         }
         if let Some(voters) = new_voters {
             self.apply_voters(cx, &voters);
@@ -281,12 +329,15 @@ impl Replica {
     }
 
     pub fn hasten_snapshot(&mut self) {
-        self.compaction.bytes_left = 0;
+        self.compaction.growth = 0.0;
+    }
+
+    pub fn set_journal_bytes(&mut self, bytes: usize) {
+        self.compaction.journal_bytes = bytes;
     }
 
     fn plan_snapshot(&mut self, cx: &mut Context, state_bytes: usize) {
-        let unit_bytes =
-            (state_bytes as f64).max(cx.config.min_log_bytes as f64 / LOG_GROWTH.start);
-        self.compaction.bytes_left = (unit_bytes * cx.rng.random_range(LOG_GROWTH)) as usize;
+        let growth = cx.rng.random_range(LOG_GROWTH);
+        self.compaction = Compaction { applied_bytes: 0, state_bytes, growth, ..self.compaction };
     }
 }

@@ -83,6 +83,23 @@ fn a_newcomer_replaces_the_voter_of_its_own_domain_and_no_other() {
 }
 
 #[test]
+fn a_region_whose_other_domains_are_lost_moves_within_the_last_and_spreads_again_when_they_return()
+{
+    let mut cluster = Cluster::on_domains("abca", 4, &[0], USUAL);
+    [1, 2].into_iter().for_each(|server| cluster.kill(server));
+    cluster.map.off_duty = ids(&[1, 2]);
+    cluster.move_to(&[3, 1, 2]);
+    let has_moved =
+        |it: &Cluster| it.role(3) == Role::Leader && it.voting_domains().unwrap() == "a";
+    assert!(cluster.run_until(10_000, has_moved), "{:?}", cluster.voting_domains());
+    assert!(cluster.commits_within(1_000));
+    cluster.map.off_duty.clear();
+    [1, 2].into_iter().for_each(|server| cluster.start(server));
+    cluster.move_to(&[3, 1, 2]);
+    cluster.converge(10_000);
+}
+
+#[test]
 fn a_region_outlasts_any_one_domain_at_any_moment_of_a_move_within_one() {
     for (placement, failing) in [([3, 1, 2], 0), ([1, 3, 2], 0), ([0, 4, 2], 1), ([0, 4, 2], 0)] {
         for after_ms in (0..60).map(|step| 90 + step).chain([300, 700, 2_000]) {

@@ -27,6 +27,7 @@ mod moves;
 mod old_folders;
 mod orderings;
 mod probes;
+mod room;
 mod seats;
 mod slow_servers;
 mod stories;
