@@ -71,6 +71,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [L201](l201-containers-count-as-domains.md) | Three containers on one machine count as three failure domains. | fixed | `directory` |
 | [L202](l202-ready-lets-the-last-copies-go.md) | An orchestrator that trusts `/ready` deletes the last copies. | fixed | `cli` |
 | [L203](l203-compaction-of-a-shared-etcd.md) | The coordinator compacts the history of an etcd that others share. | fixed | `directory` |
+| [L305](l305-containers-with-their-own-boot-id.md) | Containers with a `boot_id` each count as separate failure domains. | fixed | `cli` |
 | **Wrong answers** | | | |
 | [W1](w1-flipped-ledger-spreads.md) | One flipped bit in a ledger changes the world's threshold on every server. | fixed | `directory` |
 | [W2](w2-two-servers-one-id.md) | An old or stale directory gives two servers one id. | fixed | `directory` |
@@ -148,6 +149,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [W201](w201-calls-of-an-outage-are-left-in-doubt.md) | Calls that were made in an outage fail as `INTERRUPTED`, though none was delivered. | fixed | `sdk/typescript` |
 | [W202](w202-reload-leaves-a-cup-locked.md) | a reload leaves a cup in mid-air, locked. | fixed | `sdk/typescript` |
 | [W203](w203-bench-refuses-legal-scripts.md) | The bench can't play a legal script whose avatars pass a cap. | fixed | `bots` |
+| [W307](w307-small-faults-for-operators.md) | `MERIDIAN_INSECURE=1` fails every command, and three more small faults for operators. | fixed | `cli`, `admin`, `client`, `bots` |
 | [W204](w204-lifted-rule-moves-the-origin.md) | Lifting a part's movement rule changes where its thing goes back to. | fixed | `region` |
 | [W205](w205-new-session-is-told-that-the-world-was-put-back.md) | A new session was closed as its view moved, after a forced recovery. | fixed | `feed` |
 | [W230](w230-a-deal-loses-an-absent-object.md) | A deal was made, but one of its objects was gone. | fixed | `region` |
@@ -245,6 +247,9 @@ Before you change a crate, search this page for its name. The last column has th
 | [H201](h201-etcd-behind-one-address.md) | With etcd behind one address, a death during an orderly restart stops every region. | fixed | `launcher` |
 | [H202](h202-garbage-fills-a-small-volume.md) | A world of 0.2 MB fills a volume of 100 MB, and its server then fails at every start. | fixed | `replication` |
 | [H203](h203-a-name-has-several-addresses.md) | With a name as `--host`, healthy servers are taken for dead. | fixed | `server` |
+| [H301](h301-the-log-fills-its-volume.md) | The log fills a volume of the advised size, and the server never starts again. | fixed | `replication` |
+| [H304](h304-fewer-domains-never-ready.md) | When domains are lost, servers never become ready. An upgrade waits for drained servers. | fixed | `replication`, `directory` |
+| [H305](h305-etcd-certificates-retries-and-strays.md) | etcd's certificates abort commands or are never renewed, one failed request cancels a hand-over, and a stray key fills etcd. | fixed | `directory` |
 | [H204](h204-first-process-ignores-sigterm.md) | As a container's first process, a command ignores SIGTERM. | fixed | |
 | [H205](h205-expired-certificate-is-all-well.md) | An expired certificate locks everybody out, and nothing says so. | fixed | |
 | [H206](h206-ordinary-credentials-are-misread.md) | Ordinary credentials are misread or refused. | fixed | |

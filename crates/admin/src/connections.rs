@@ -9,7 +9,7 @@ use hyper::server::conn::http1;
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use tokio::{net::TcpListener, task::JoinHandle};
 
-use crate::operators::Routes;
+use crate::operators::{Routes, own_callers_of};
 
 /// Clients leave at least 256 files for this port, the log and the links to other servers.
 const MAX_CONNECTIONS: usize = 64;
@@ -25,7 +25,7 @@ pub(crate) async fn serve(listener: TcpListener, routes: Routes) {
             continue;
         };
         let Ok(own) = tcp.local_addr() else { continue };
-        let service = TowerToHyperService::new(routes.between(caller.ip(), own.ip()));
+        let service = TowerToHyperService::new(routes.between(caller.ip(), &own_callers_of(own)));
         open.retain(|task| !task.is_finished());
         open.push_back(tokio::spawn(
             http1::Builder::new().serve_connection(TokioIo::new(tcp), service),

@@ -4,7 +4,7 @@
 //! machine finds no route there that takes a token. Browsers and commands ask with `OPTIONS` before
 //! they send one, so it never crosses the network.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 
 use axum::{Router, http::StatusCode};
 
@@ -36,11 +36,25 @@ impl Routes {
         Self { near, far }
     }
 
-    /// For a connection from `caller` to this machine's address `own`.
-    pub fn between(&self, caller: IpAddr, own: IpAddr) -> Router {
-        let is_near = caller == own || caller.to_canonical().is_loopback();
+    /// For a connection from `caller` to this machine, whose own programs would come from one of `own`.
+    pub fn between(&self, caller: IpAddr, own: &[IpAddr]) -> Router {
+        let caller = caller.to_canonical();
+        let is_near = own.contains(&caller) || caller.is_loopback();
         if is_near { self.near.clone() } else { self.far.clone() }
     }
+}
+
+/// The addresses from which this machine's programs reach its own `address`. If that is an
+/// interface's second, the system has them come from its first.
+pub(crate) fn own_callers_of(address: SocketAddr) -> Vec<IpAddr> {
+    let ip = address.ip().to_canonical();
+    let any = if ip.is_ipv4() { IpAddr::from([0; 4]) } else { IpAddr::from([0; 16]) };
+    // This sends nothing, and only has the system choose.
+    let chosen = UdpSocket::bind((any, 0)).and_then(|socket| {
+        socket.connect((ip, address.port()))?;
+        socket.local_addr()
+    });
+    [ip].into_iter().chain(chosen.map(|it| it.ip())).collect()
 }
 
 #[cfg(test)]
@@ -52,13 +66,22 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_program_that_dials_a_second_address_of_its_own_machine_is_known_by_the_first() {
+        let listener = std::net::TcpListener::bind("127.0.0.5:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let caller = std::net::TcpStream::connect(address).unwrap().local_addr().unwrap();
+        assert_ne!(caller.ip(), address.ip());
+        assert!(own_callers_of(address).contains(&caller.ip()));
+    }
+
+    #[test]
     fn another_machine_may_check_health_but_is_no_operator_unless_the_network_is_trusted() {
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         let answers = |operators, caller: &str| {
             let [for_all, for_operators] =
                 ["/ready", "/cluster/status"].map(|path| Router::new().route(path, get("")));
             let routes = Routes::new(for_all, for_operators, operators);
-            let routes = routes.between(caller.parse().unwrap(), "192.0.2.1".parse().unwrap());
+            let routes = routes.between(caller.parse().unwrap(), &["192.0.2.1".parse().unwrap()]);
             ["/ready", "/cluster/status"].map(|path| {
                 let request = Request::get(path).body(Body::empty()).unwrap();
                 let answer = TowerToHyperService::new(routes.clone()).call(request);

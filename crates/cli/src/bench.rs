@@ -342,6 +342,7 @@ impl Args {
                 "attackers test the default caps, and this script needs {}; play it without them",
                 flags.join(" ")
             );
+            meridian_bots::check_outfits(script, &Caps::default())?;
             return Ok(Caps::default());
         }
         let is_given = |name: &str| given.iter().any(|it| caps::name_of(it) == name);
@@ -351,7 +352,8 @@ impl Args {
             eprintln!("For this script's avatars, the servers {who} {}", flags.join(" "));
         }
         given.extend(flags);
-        caps::caps_among(given).context("a --serve-arg is wrong")
+        let caps = caps::caps_among(given).context("a --serve-arg is wrong")?;
+        meridian_bots::check_outfits(script, &caps).map(|()| caps)
     }
 
     fn joined_target(&self) -> Result<TargetCluster> {

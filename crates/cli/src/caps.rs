@@ -79,7 +79,7 @@ impl CapFlags {
     }
 }
 
-/// The flags that change the defaults to `caps`, which differ at most in sizes, or by having no speed or no rate.
+/// The flags that change the defaults to `caps`, which differ at most in sizes and counts, or by having no speed or no rate.
 pub fn flags_for(caps: Caps) -> Vec<String> {
     let values = |caps: Caps| {
         let metres = |mm: u32| (f64::from(mm) / 1000.0).to_string();
@@ -87,6 +87,9 @@ pub fn flags_for(caps: Caps) -> Vec<String> {
             ("--min-avatar-size", caps.least_avatar_size_mm.map(metres)),
             ("--giant-size", caps.giant_size_mm.map(metres)),
             ("--max-size", caps.size_mm.map(metres)),
+            ("--max-objects", caps.objects.map(|it| it.to_string())),
+            ("--max-carried", caps.carried.map(|it| it.to_string())),
+            ("--max-property-bytes", caps.property_bytes.map(|it| it.to_string())),
             ("--max-speed", caps.speed_mm_per_s.map(|it| metres(it.get()))),
             ("--max-rate", caps.messages_per_s.map(|it| it.to_string())),
         ]

@@ -10,6 +10,8 @@ use clap::{Arg, ArgAction, ArgMatches, Command};
 use meridian_directory::{Directory, EmbeddedService, EtcdTls};
 use meridian_launcher::read_secret;
 
+use crate::switch;
+
 /// Where `meridian up` and `meridian directory` listen unless told otherwise.
 const DEFAULT_ADDRESS: &str = "127.0.0.1:7399";
 
@@ -25,7 +27,7 @@ pub struct Args {
     #[arg(long, env = "MERIDIAN_SECRET_FILE", value_name = "FILE")]
     secret_file: Option<PathBuf>,
     /// Listen beyond this machine without a secret. Whoever reaches the port can edit the cluster.
-    #[arg(long, env = "MERIDIAN_INSECURE")]
+    #[arg(long, env = "MERIDIAN_INSECURE", value_parser = switch::parse)]
     insecure: bool,
 }
 
@@ -72,7 +74,10 @@ impl clap::Args for Insecure {
             if command.get_arguments().any(|it| it.get_id() == "insecure") {
                 return command;
             }
-            let flag = Arg::new("insecure").long("insecure").env("MERIDIAN_INSECURE");
+            let flag = Arg::new("insecure")
+                .long("insecure")
+                .env("MERIDIAN_INSECURE")
+                .value_parser(switch::parse);
             let help = "Reach etcd on another machine without TLS, though others then can too";
             command.arg(flag.action(ArgAction::SetTrue).help(help).help_heading("Directory"))
         })

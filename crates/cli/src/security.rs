@@ -15,6 +15,7 @@ use meridian_server::{Origins, ServerTls, is_local_host};
 use crate::{
     caps::CapFlags,
     certificate::{Certificate, Files},
+    switch,
 };
 
 #[derive(clap::Args)]
@@ -38,7 +39,7 @@ pub struct Security {
     tls: bool,
     /// Serve clients beyond this machine without tokens, or reach etcd there without TLS. Whoever
     /// reaches such a port can change anything.
-    #[arg(long, env = "MERIDIAN_INSECURE")]
+    #[arg(long, env = "MERIDIAN_INSECURE", value_parser = switch::parse)]
     insecure: bool,
     /// Without --token-key, only this machine's own web pages may connect. Let this site's in too,
     /// such as https://example.com, or with * any. It can be repeated.
@@ -52,7 +53,7 @@ pub struct Security {
     allow_origin: Vec<String>,
     /// Take operators' tokens from other machines too. The admin port has no TLS, so whoever can
     /// overhear that network can use them.
-    #[arg(long, env = "MERIDIAN_TRUST_ADMIN_NETWORK")]
+    #[arg(long, env = "MERIDIAN_TRUST_ADMIN_NETWORK", value_parser = switch::parse)]
     trust_admin_network: bool,
     #[command(flatten)]
     caps: CapFlags,

@@ -28,9 +28,11 @@ use crate::{
     create,
     directory::Location,
     farewell::Farewell,
+    kernel,
     reload::Reloader,
     security::Security,
     signals::{self, StopRequest},
+    switch,
 };
 
 const PULSE: Duration = Duration::from_millis(250);
@@ -50,7 +52,7 @@ pub struct Args {
     #[arg(long, env = "MERIDIAN_HOST", default_value = "127.0.0.1")]
     host: String,
     /// Servers that may fail together share a domain, and hold no two copies [default: one for
-    /// each machine, which its containers share]
+    /// each machine, which its containers share. In LXC, nspawn or gVisor there is none]
     #[arg(long, env = "MERIDIAN_DOMAIN")]
     domain: Option<String>,
     /// Unique in the cluster, and the same after a restart [default: the one in the data folder, or
@@ -91,13 +93,13 @@ pub struct Args {
     #[arg(long, default_value_t = 8, value_name = "SERVERS", value_parser = clap::value_parser!(u16).range(1..))]
     feed_fan_out: u16,
     /// Send every viewer in a crowd all that its budget allows, so that distant objects are fresher.
-    #[arg(long, env = "MERIDIAN_SPEND_BUDGETS")]
+    #[arg(long, env = "MERIDIAN_SPEND_BUDGETS", value_parser = switch::parse)]
     spend_budgets: bool,
     /// Update all but each viewer's 50 nearest and the featured objects only twice a second.
     ///
     /// That halves a city's bytes, and lets those objects be 750 ms old. Give it to every server of a world.
     // Why it is off: journal/less-detail.md.
-    #[arg(long, env = "MERIDIAN_LESS_DETAIL")]
+    #[arg(long, env = "MERIDIAN_LESS_DETAIL", value_parser = switch::parse)]
     less_detail: bool,
     /// Convert an older release's data folder without waiting for most servers, or for the directory.
     ///
@@ -123,6 +125,7 @@ pub fn run(args: Args) -> Result<()> {
     let secret =
         args.directory.secret()?.context("a server needs --secret-file; see `meridian keys`")?;
     let _lock = lock_folder(&args.data)?;
+    Disk::make_room(&args.data)?;
     check_log_without_ledger(&args.data)?;
     let marks = meridian_server::find_marks(&args.data, ledger_format_of_folder(&args.data))?;
     let peers = args.listen("--peers", &args.peers)?;
@@ -349,7 +352,7 @@ impl Running {
                 && health.is_some_and(|it| self.awaits_only_the_silent(&it))
             {
                 "the servers that should take the rest are silent"
-            } else if !self.membership.is_directory_reachable() {
+            } else if self.membership.is_directory_down() {
                 "the directory is down"
             } else if Instant::now() > deadline {
                 "it takes too long"
@@ -481,18 +484,9 @@ impl Args {
                 _ => format!("http://{}", address(admin)?),
             },
             domain: self.domain.as_ref().unwrap_or(&self.host).clone(),
-            kernel: self.domain.is_none().then(kernel_id).transpose()?,
+            kernel: self.domain.is_none().then(kernel::id).transpose()?,
         })
     }
-}
-
-/// It is the same in all of a machine's containers, until the machine boots again.
-fn kernel_id() -> Result<String> {
-    const FILE: &str = "/proc/sys/kernel/random/boot_id";
-    let id = std::fs::read_to_string(FILE).with_context(|| {
-        format!("can't tell from {FILE} which machine this is; name it or its rack with --domain")
-    })?;
-    Ok(id.trim().to_owned())
 }
 
 fn parse_route(text: &str) -> Result<(ServerId, String)> {

@@ -271,6 +271,20 @@ fn a_public_address_for_clients_needs_a_key_though_the_server_listens_on_loopbac
 }
 
 #[test]
+fn a_command_that_is_turned_away_over_http_is_told_the_reason() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let command = format!("object 1 --server ws://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            _ = std::io::Read::read(&mut stream, &mut [0; 4096]);
+            _ = stream
+                .write_all(b"HTTP/1.1 403 Forbidden\r\nContent-Length: 11\r\n\r\nno proxies\n");
+        }
+    });
+    check_refused(&TempDir::new().unwrap(), &command, "403 Forbidden: no proxies");
+}
+
+#[test]
 fn a_server_without_tokens_lets_nobody_in_through_a_proxy_unless_told_to() {
     let folder = TempDir::new().unwrap();
     let world = "name = 'town'\nregions = [1, 1]\nregion_side_m = 100\nthreshold = 0.02";

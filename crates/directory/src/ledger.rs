@@ -544,9 +544,17 @@ impl Ledger {
         &self.plan
     }
 
-    /// Whether servers have come or gone since the plan was made.
+    /// Whether servers have come or gone since the plan was made, or one that it still hopes for has
+    /// returned in the domain of another copy. No leader would give that one a vote.
     pub(crate) fn is_plan_outdated(&self) -> bool {
+        let domain = |id: &ServerId| self.listings.get(id).map(|it| &it.profile.domain);
+        let shares_a_domain = |servers: &Servers| {
+            let mut earlier =
+                servers.iter().enumerate().map(|(at, id)| (&servers[..at], domain(id)));
+            earlier.any(|(others, own)| own.is_some() && others.iter().any(|it| domain(it) == own))
+        };
         !self.available().eq(self.planned_for.iter().map(|(&id, domain)| (id, domain)))
+            || self.plan.iter().any(shares_a_domain)
     }
 
     fn sites(&self) -> Vec<Site<'_>> {

@@ -112,6 +112,19 @@ mod tests {
         assert!(moved == host && moved != stayed, "{}", domains(&ledger));
     }
 
+    #[test]
+    fn a_lost_server_that_returns_on_anothers_machine_is_no_longer_planned_beside_that_one() {
+        let mut ledger = found(on("abc"));
+        let (lost, loads) = (meridian_world::ServerId(2), vec![1; ledger.plan().len()]);
+        ledger.listings.get_mut(&lost).unwrap().phase = crate::Phase::Lost;
+        ledger.replan(&loads);
+        assert!(!ledger.is_plan_outdated() && ledger.plan().iter().all(|it| it.contains(&lost)));
+        hear(&mut ledger, &on("aba"));
+        assert!(ledger.is_plan_outdated());
+        ledger.replan(&loads);
+        assert!(!ledger.is_plan_outdated() && ledger.plan().iter().all(|it| it.len() == 2));
+    }
+
     fn domain_of(ledger: &Ledger, server: u32) -> &str {
         &ledger.listings[&meridian_world::ServerId(server)].profile.domain
     }

@@ -148,6 +148,10 @@ impl Member {
         state.unreachable_since.is_none() && state.standing != Standing::NoLedger
     }
 
+    pub fn is_directory_down(&self, now: Moment) -> bool {
+        self.state.lock().is_directory_down(now)
+    }
+
     pub fn is_confirmed(&self) -> bool {
         self.state.lock().contact == Contact::Confirmed
     }

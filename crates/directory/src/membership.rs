@@ -137,6 +137,11 @@ impl Membership {
     pub fn is_directory_reachable(&self) -> bool {
         self.shared.member.is_directory_reachable()
     }
+
+    /// Whether reports have failed for a while, or the directory has lost the ledger. One failure proves nothing.
+    pub fn is_directory_down(&self) -> bool {
+        self.shared.member.is_directory_down(self.shared.now())
+    }
 }
 
 impl Drop for Membership {

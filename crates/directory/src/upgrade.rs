@@ -140,7 +140,10 @@ impl Upgrade {
             self.write_vote(Some(document::encode(&ledger.cluster)))?;
         }
         let running = self.upgraded_servers(now)?;
-        let counted = ledger.listings.values().filter(|listing| listing.phase != Phase::Lost);
+        // One that holds nothing may have been stopped for good, and not yet be forgotten.
+        let counted = (ledger.listings.iter())
+            .filter(|(id, listing)| listing.phase != Phase::Lost && !ledger.empty.contains(id))
+            .map(|(_, listing)| listing);
         let votes = counted.clone().filter(|it| running.contains(&it.profile.name)).count();
         let lacking = (counted.count() / 2 + 1).saturating_sub(votes);
         let may_still_run =

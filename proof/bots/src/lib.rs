@@ -42,7 +42,7 @@ mod worker;
 pub use attackers::{Attack, AttackTally, Cheat, Verdict};
 pub use bench::{Bench, play};
 pub use calls::CallFigures;
-pub use caps::caps_for;
+pub use caps::{caps_for, check_outfits};
 pub use causes::{Cause, Servers, Stages};
 pub use conductor::{Progress, Stage, Watcher};
 pub use cores::ServerCores;

@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeMap, fs, path::Path, time::SystemTime};
 
-use anyhow::{Context, Result, ensure};
-use meridian_access::{Caps, Claims, Grant, Role, TokenKey};
+use anyhow::{Context, Result};
+use meridian_access::{Claims, Grant, Role, TokenKey};
 use meridian_checker::Player;
 use meridian_client::Config;
-use meridian_workloads::{Act, Kind, Script, Track};
+use meridian_workloads::{Kind, Script, Track};
 use meridian_world::{Edit, Extras, Layer, ObjectId, World};
 use serde::{Deserialize, Serialize};
 
@@ -59,7 +59,6 @@ impl Credentials {
         let expires_s = now_s + u64::from(script.duration_ms / 1000) + SPARE_S;
         let avatars = script.tracks.iter().filter(|track| track.kind == Kind::Avatar);
         let belongings = script.belongings();
-        belongings.iter().try_for_each(|(&avatar, tracks)| check_outfit(avatar, tracks))?;
         let objects =
             |avatar| belongings.get(&avatar).map(|all| (all[0].id, all[all.len() - 1].id));
         let players = avatars.map(|track| Grant { objects: objects(track.id), ..grant_for(track) });
@@ -70,19 +69,6 @@ impl Credentials {
         }
         Ok(passes)
     }
-}
-
-/// Fails if the servers would refuse a part of what `avatar` puts on before the clock starts.
-fn check_outfit(avatar: ObjectId, belongings: &[Track]) -> Result<()> {
-    let actions = belongings.iter().flat_map(|track| track.actions.iter());
-    let worn = actions.filter(|it| it.t_ms == 0 && matches!(it.act, Act::Under { .. })).count();
-    let most = Caps::default().carried.unwrap_or(u32::MAX);
-    ensure!(
-        worn <= most as usize,
-        "avatar {avatar} wears {worn} things, and the default caps let a player carry {most}; \
-         lower --outfits"
-    );
-    Ok(())
 }
 
 /// A player's grant, with the layers that its login starts with. A subscriber is a service.

@@ -103,8 +103,16 @@ fn a_key_or_certificate_in_the_wrong_form_is_refused_with_the_way_to_convert_it(
         "pkey -in key.pem -outform der -out key.der",
         "pkey -in key.pem -aes128 -passout pass:sesame -out locked.pem",
         "ec -in key.pem -aes128 -passout pass:sesame -out old.pem",
+        "req -x509 -subj /CN=a -nodes -newkey ec -pkeyopt ec_paramgen_curve:P-521 -keyout p521.key -out p521.crt",
+        "genpkey -algorithm ed25519 -out other.key",
     ] {
         run("openssl", conversion).unwrap();
+    }
+    for (identity, parts) in
+        [("p521.pem", ["p521.crt", "p521.key"]), ("mixed.pem", ["chain.pem", "other.key"])]
+    {
+        let parts = parts.map(|name| fs::read(folder.path().join(name)).unwrap());
+        fs::write(folder.path().join(identity), parts.concat()).unwrap();
     }
     let serve = "serve --data data --secret-file secret --peers 0 --admin 0 --clients 0";
     let etcd = "status --directory etcd://127.0.0.1:1 --etcd-authority";
@@ -116,6 +124,8 @@ fn a_key_or_certificate_in_the_wrong_form_is_refused_with_the_way_to_convert_it(
         (format!("{serve} --tls-cert key.pem --tls-key chain.pem"), "key.pem", "no certificate"),
         (format!("{etcd} chain.der"), "chain.der", "-inform der"),
         (format!("{etcd} chain.pem --etcd-identity locked.pem"), "locked.pem", "passphrase"),
+        (format!("{etcd} chain.pem --etcd-identity p521.pem"), "p521.pem", "P-256"),
+        (format!("{etcd} chain.pem --etcd-identity mixed.pem"), "mixed.pem", "not that of"),
         (
             "object 1 --server wss://127.0.0.1:1 --trust chain.der".into(),
             "chain.der",

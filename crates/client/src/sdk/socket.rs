@@ -22,9 +22,17 @@ pub(super) async fn run(shared: Arc<Shared>, id: ConnectionId, url: String, pipe
     shared.act(|state| report(&mut state.session, shared.now(), id, &explain(&problem)));
 }
 
-/// `openssl req -x509` marks a certificate as an authority's unless it is told otherwise.
 fn explain(problem: &Problem) -> String {
+    if let Some(tungstenite::Error::Http(refusal)) = problem.downcast_ref() {
+        let body = String::from_utf8_lossy(refusal.body().as_deref().unwrap_or_default());
+        // A proxy's own page would say no more than its status does.
+        let reason = body.lines().next().filter(|it| !it.is_empty() && !it.starts_with('<'));
+        if let Some(reason) = reason {
+            return format!("{problem}: {}", reason.replace(char::is_control, " "));
+        }
+    }
     match problem.to_string() {
+        // `openssl req -x509` marks a certificate as an authority's unless it is told otherwise.
         text if text.contains("CaUsedAsEndEntity") => {
             "the server shows an authority's certificate as its own; make \
             one with `openssl req -x509 -addext basicConstraints=critical,CA:FALSE`"

@@ -210,6 +210,11 @@ impl State {
         due
     }
 
+    pub fn is_directory_down(&self, now: Moment) -> bool {
+        self.unreachable_since.is_some_and(|since| now - since >= DOWN_AFTER)
+            || self.standing == Standing::NoLedger
+    }
+
     pub fn note_reachability(&mut self, now: Moment, problem: Option<Error>) {
         match (self.unreachable_since, problem) {
             (None, None) => {}

@@ -1,26 +1,27 @@
 //! The store in etcd, through the JSON gateway that every etcd from 3.4 on serves.
 
 mod history;
+mod tls;
 mod witnesses;
 
 use std::{
     io::{BufRead, BufReader, ErrorKind, Read},
-    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
         mpsc::Receiver,
     },
+    thread,
     time::Duration,
 };
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use boot_time::Instant;
 use serde_json::{Value, json};
-use ureq::{
-    Agent, Body,
-    tls::{Certificate, ClientCert, PrivateKey, RootCerts, TlsConfig},
-};
+use ureq::{Agent, Body};
 
+use self::tls::Dialer;
+pub use self::tls::EtcdTls;
 use super::{Commit, Entry, MAX_ANSWER_BYTES, PATIENCE, Revision, Store, WAIT, Witness};
 use crate::{Error, error::IS_IT_RUNNING};
 
@@ -34,22 +35,19 @@ const CHECK_GATEWAY: &str = "it doesn't serve etcd's JSON gateway; an etcd 3.4 t
 const OUT_OF_RESOURCES: u16 = 429;
 const CHECK_SPACE: &str = "it is full or overloaded; if `etcdctl alarm list` shows NOSPACE, compact \
     and defragment it, and disarm the alarm";
+const UNAVAILABLE: u16 = 503;
+const CHECK_OWN_CERTIFICATE: &str = "if `etcdctl` works, check that etcd's own certificate is good \
+    for clientAuth as well as serverAuth, since its JSON gateway dials etcd with that";
+/// One address may lead to any member, through a balancer that has yet to notice a dead one.
+const MIN_TRIES: usize = 6;
+const RETRY_PAUSE: Duration = Duration::from_millis(10);
 /// etcd takes 1.5 MiB at most. A report or an order that lists thousands of regions is longer, but repeats itself.
 const COMPRESS_FROM_BYTES: usize = 1 << 20;
 const ZSTD_MAGIC: [u8; 4] = [0x28, 0xB5, 0x2F, 0xFD];
 
-/// The PEM files for an etcd that is reached over TLS.
-#[derive(Clone, Debug)]
-pub struct EtcdTls {
-    /// The authority that signed etcd's certificate.
-    pub authority: PathBuf,
-    /// This client's certificate chain and private key, in one file, if etcd asks for them.
-    pub identity: Option<PathBuf>,
-}
-
 #[derive(Clone)]
 pub(crate) struct Etcd {
-    agent: Agent,
+    dialer: Arc<Dialer>,
     urls: Vec<String>,
     /// Counts failures, so that each sends the next request to another member.
     turn: Arc<AtomicUsize>,
@@ -69,11 +67,8 @@ impl Etcd {
     pub fn new(address: &str, tls: Option<&EtcdTls>) -> Result<Self, Error> {
         let (members, name) = address.split_once('/').unwrap_or((address, "default"));
         let scheme = if tls.is_some() { "https" } else { "http" };
-        let config = Agent::config_builder()
-            .proxy(None)
-            .tls_config(tls.map(EtcdTls::load).transpose()?.unwrap_or_default());
         Ok(Self {
-            agent: config.build().into(),
+            dialer: Dialer::new(tls)?.into(),
             urls: members
                 .split(',')
                 .map(|member| format!("{scheme}://{}", member.trim()))
@@ -97,14 +92,19 @@ impl Etcd {
         &self.urls[self.turn.load(Relaxed) % self.urls.len()]
     }
 
-    /// Tries each member once. Every request here is a read, is guarded, or may be made twice.
+    /// Tries each address once, and then some more if that was quick. Every request here is a read, is guarded, or may be made twice.
     fn post(&self, path: &str, request: &Value, timeout: Duration) -> Result<Reply, Error> {
         let (mut problem, mut advice, mut may_be_repeat) = (String::new(), IS_IT_RUNNING, false);
-        for _ in &self.urls {
+        let began = Instant::now();
+        for tries in 1.. {
             let turn = self.turn.load(Relaxed);
-            let post = self.agent.post(format!("{}/v3/{path}", self.urls[turn % self.urls.len()]));
+            let post = self
+                .dialer
+                .agent()
+                .post(format!("{}/v3/{path}", self.urls[turn % self.urls.len()]));
             let outcome = post.config().timeout_global(Some(timeout)).build().send_json(request);
             may_be_repeat |= outcome.as_ref().is_err_and(|error| !is_never_sent(error));
+            let is_final = matches!(outcome, Err(ureq::Error::StatusCode(400..500)));
             match outcome {
                 Ok(response) => return Ok(Reply { body: response.into_body(), may_be_repeat }),
                 // A member that turns us away says more than one that is down.
@@ -117,10 +117,20 @@ impl Etcd {
                 Err(error @ ureq::Error::StatusCode(NOT_FOUND)) => {
                     (problem, advice) = (error.to_string(), CHECK_GATEWAY);
                 }
+                Err(error @ ureq::Error::StatusCode(UNAVAILABLE)) if self.dialer.has_tls() => {
+                    (problem, advice) = (error.to_string(), CHECK_OWN_CERTIFICATE);
+                }
                 Err(error) if advice == IS_IT_RUNNING => problem = error.to_string(),
                 Err(_) => {}
             }
             self.turn.store(turn + 1, Relaxed);
+            self.dialer.renew();
+            if tries >= self.urls.len() {
+                if is_final || tries >= MIN_TRIES || began.elapsed() >= PATIENCE / 2 {
+                    break;
+                }
+                thread::sleep(RETRY_PAUSE);
+            }
         }
         Err(Error::Unreachable { address: self.urls.join(", "), problem, advice })
     }
@@ -228,40 +238,6 @@ fn is_turned_away(error: &ureq::Error) -> bool {
         }
         other => matches!(other, ureq::Error::Rustls(_) | ureq::Error::Tls(_)),
     }
-}
-
-impl EtcdTls {
-    fn load(&self) -> Result<TlsConfig, Error> {
-        let authorities = read_pem(&self.authority, certificates_in)?;
-        let identity_in = |file: &[u8]| {
-            let key = meridian_pem::key_block(file)?.to_string();
-            let key =
-                PrivateKey::from_pem(key.as_bytes()).map_err(|_| meridian_pem::Error::NoKey)?;
-            Ok(ClientCert::new_with_certs(&certificates_in(file)?, key))
-        };
-        let identity = self.identity.as_ref().map(|path| read_pem(path, identity_in));
-        #[expect(deprecated, reason = "no other link has post-quantum key exchange either")]
-        let provider = rustls::crypto::ring::default_provider().into();
-        let config = TlsConfig::builder()
-            .unversioned_rustls_crypto_provider(provider)
-            .root_certs(RootCerts::new_with_certs(&authorities));
-        Ok(config.client_cert(identity.transpose()?).build())
-    }
-}
-
-fn read_pem<T>(
-    path: &PathBuf,
-    parse: fn(&[u8]) -> Result<T, meridian_pem::Error>,
-) -> Result<T, Error> {
-    let bytes = meridian_files::read_as_utf8(path).map_err(Error::file(path))?;
-    parse(&bytes).map_err(|bad| Error::file(path)(std::io::Error::other(bad)))
-}
-
-fn certificates_in(file: &[u8]) -> Result<Vec<Certificate<'static>>, meridian_pem::Error> {
-    Ok(meridian_pem::certificates(file)?
-        .iter()
-        .map(|it| Certificate::from_der(it).to_owned())
-        .collect())
 }
 
 fn pack(value: String) -> String {

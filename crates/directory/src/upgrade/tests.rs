@@ -88,6 +88,19 @@ fn a_minority_waits_unless_forced_and_earlier_trials_do_not_count() {
 }
 
 #[test]
+fn servers_that_have_been_drained_are_not_waited_for() {
+    let mut cluster = OldCluster::new();
+    for id in [2, 3, 4].map(ServerId) {
+        cluster.ledger.listings.get_mut(&id).unwrap().phase = Phase::Draining;
+        cluster.ledger.empty.insert(id);
+    }
+    cluster.put(LEDGER.to_owned(), Some(document::encode_in(OLDER, &cluster.ledger)));
+    let mut upgraded = [0, 2, 1].map(|server| cluster.upgrade(server));
+    assert_eq!(cluster.run(&mut upgraded[..2], false), Some(Wait::ForMajority(1)));
+    assert_eq!(cluster.run(&mut upgraded, false), None);
+}
+
+#[test]
 fn with_an_empty_directory_the_folders_own_ledger_says_what_a_majority_is() {
     let mut cluster = OldCluster::new();
     cluster.put(LEDGER.to_owned(), None);

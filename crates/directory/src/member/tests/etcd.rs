@@ -1,6 +1,7 @@
 //! One real etcd for all the tests, and the stories that only it has.
 
 use std::{
+    fs,
     io::{self, Read, Write},
     net::{Shutdown, SocketAddr, TcpListener, TcpStream},
     process::{Child, Command, Stdio},
@@ -15,7 +16,7 @@ use serde_json::{Value, json};
 
 use super::cluster::temporary_folder;
 use crate::{
-    Directory, Ledger, Owned, Report,
+    Directory, EtcdTls, Ledger, Owned, Report,
     coordinator::tests::{profile, town},
     document,
     store::{Commit, Etcd, Revision, Store},
@@ -31,7 +32,9 @@ fn start_etcd(flags: &[&str]) -> (SocketAddr, Child) {
     // No other test takes ports at this address.
     let ports = [(); 2].map(|()| TcpListener::bind("127.0.0.97:0").unwrap());
     let addresses = ports.map(|port| port.local_addr().unwrap());
-    let [clients, peers] = addresses.map(|address| format!("http://{address}"));
+    let scheme = if flags.contains(&"--cert-file") { "https" } else { "http" };
+    let (clients, peers) =
+        (format!("{scheme}://{}", addresses[0]), format!("http://{}", addresses[1]));
     let mut command = Command::new("sh");
     command.args(["-c", WARDEN]).arg(temporary_folder().keep());
     command.args(["--listen-client-urls", &clients, "--advertise-client-urls", &clients]);
@@ -51,12 +54,17 @@ pub fn empty_store() -> Etcd {
 }
 
 fn empty_store_at(etcd: SocketAddr) -> Etcd {
-    let (store, started) = (store_at(&etcd.to_string()), Instant::now());
+    let store = store_at(&etcd.to_string());
+    await_answer(&store);
+    store
+}
+
+fn await_answer(store: &Etcd) {
+    let started = Instant::now();
     while let Err(error) = store.read("") {
         assert!(started.elapsed() < Duration::from_secs(60), "is etcd installed? {error}");
         thread::sleep(Duration::from_millis(100));
     }
-    store
 }
 
 fn creation(key: &str, value: &str) -> Commit {
@@ -91,6 +99,55 @@ fn a_write_that_is_repeated_at_another_member_does_not_take_itself_for_a_rival()
         assert_eq!(store.read("key").unwrap().len(), 1);
         assert!(!matches!(outcome, Ok(None)));
     }
+}
+
+#[test]
+fn one_address_that_first_leads_to_a_dead_member_is_tried_again() {
+    empty_store();
+    let balancer = TcpListener::bind("127.0.0.1:0").unwrap();
+    let store = store_at(&balancer.local_addr().unwrap().to_string());
+    thread::spawn(move || {
+        let client = balancer.incoming().flatten().nth(1).unwrap();
+        let etcd = TcpStream::connect(ETCD.0).unwrap();
+        thread::scope(|scope| {
+            scope.spawn(|| io::copy(&mut &client, &mut &etcd));
+            io::copy(&mut &etcd, &mut &client)
+        })
+    });
+    assert!(store.read("").unwrap().is_empty());
+}
+
+#[test]
+fn a_renewed_identity_is_taken_up_once_etcd_refuses_the_old_one_and_a_bad_file_is_not() {
+    let folder = temporary_folder();
+    let path = |name: &str| folder.path().join(name);
+    // Each is its own authority.
+    let [trusted, refused] = ["trusted", "refused"].map(|name| {
+        let words = format!(
+            "req -x509 -subj /CN={name} -nodes -newkey ec -pkeyopt ec_paramgen_curve:P-256 -keyout {name}.key \
+             -out {name}.crt -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:127.0.0.97"
+        );
+        let made = Command::new("openssl").args(words.split(' ')).current_dir(&folder).output();
+        assert!(made.unwrap().status.success());
+        ["crt", "key"].map(|end| fs::read(path(&format!("{name}.{end}"))).unwrap())
+    });
+    let [certificate, key] =
+        ["trusted.crt", "trusted.key"].map(|it| path(it).display().to_string());
+    let flags =
+        ["--cert-file", &certificate, "--key-file", &key, "--trusted-ca-file", &certificate];
+    let (etcd, _process) = start_etcd(&[&flags[..], &["--client-cert-auth"]].concat());
+    let open = |identity: &str, contents: &[Vec<u8>; 2]| {
+        fs::write(path(identity), contents.concat()).unwrap();
+        let tls = EtcdTls { authority: path("trusted.crt"), identity: Some(path(identity)) };
+        Etcd::new(&etcd.to_string(), Some(&tls)).unwrap()
+    };
+    await_answer(&open("first.pem", &trusted));
+    let store = open("identity.pem", &refused);
+    assert!(store.read("").is_err());
+    fs::write(path("identity.pem"), [&trusted[0][..], &refused[1]].concat()).unwrap();
+    assert!(store.read("").is_err());
+    fs::write(path("identity.pem"), trusted.concat()).unwrap();
+    await_answer(&store);
 }
 
 #[test]
@@ -174,6 +231,23 @@ fn another_programs_history_is_kept_even_after_it_has_deleted_its_keys() {
         // Once the owner has dropped it, all that is left is Meridian's.
         assert!(ask(etcd, "compaction", json!({"revision": last.0})));
         await_compaction(etcd, &store);
+    }
+}
+
+#[test]
+fn a_stray_key_stops_compaction_only_while_there_is_room_and_a_programs_history_stops_it_for_good()
+{
+    for (changes, is_deleted) in [(1, true), (1, false), (9, true)] {
+        let (etcd, _process) = start_etcd(&["--quota-backend-bytes", "8388608"]);
+        let (store, key) = (empty_store_at(etcd), json!({"key": BASE64_STANDARD.encode("foo")}));
+        (0..changes).for_each(|_| assert!(ask(etcd, "put", key.clone())));
+        assert!(!is_deleted || ask(etcd, "deleterange", key));
+        let is_kept = || (0..8).all(|_| has_revision(etcd, write_and_compact(&store).0.min(2)));
+        assert!(is_kept());
+        for key in 0..6 {
+            store.commit(creation(&key.to_string(), &"x".repeat(500_000))).unwrap();
+        }
+        if changes == 1 { await_compaction(etcd, &store) } else { assert!(is_kept()) }
     }
 }
 

@@ -64,7 +64,7 @@ impl Etcd {
 
     /// On a connection of its own, which a balancer leaves with one member.
     fn ask_at(&self, url: &str, key: &str, heard: &Sender<Testimony>) {
-        let (agent, heard) = (self.agent.config().clone().new_agent(), heard.clone());
+        let (agent, heard) = (self.dialer.agent().config().clone().new_agent(), heard.clone());
         let (url, key) = (url.to_owned(), key.to_owned());
         thread::spawn(move || testify(&agent, &url, &key).map(|it| heard.send(it).is_ok()));
     }
