@@ -1,7 +1,7 @@
 // Two workers share a guard. One drives it, and the other takes over when that one dies.
 /// <reference types="node" />
 import { setTimeout as sleep } from "node:timers/promises";
-import { Client } from "meridian-client";
+import { Client, RefusedError } from "meridian-client";
 
 const servers = [process.argv[2] ?? "ws://127.0.0.1:7400"];
 const [GUARD, PATIENCE_MS] = [9_000_191, 1000];
@@ -20,7 +20,8 @@ async function tend(client, id, onStep) {
         await sleep(100);
       }
     } catch (error) {
-      if (!(error instanceof Error && "refusal" in error)) return;
+      if (!(error instanceof RefusedError)) return;
+      if (!["WRONG_VERSION", "UNAVAILABLE", "FORGOTTEN"].includes(error.refusal)) throw error;
       await sleep(PATIENCE_MS * Math.random());
     }
   }

@@ -34,7 +34,7 @@ const RULES = {
 const ECONOMY = {
   "economy/gold": "The game reads 100\nAda has 100\nBob reads undefined\n",
   "economy/purchase": "WRONG_VALUE\nAda has 70 left\n",
-  "economy/trade": "It is bob's, who has 70 left\n",
+  "economy/trade": "RESERVED\nIt is bob's, who has 70 left\n",
   "economy/lock": "RESERVED\nRESERVED\n",
   "journal/audit": "ada deleted a chest of oak\n",
 };
@@ -52,8 +52,8 @@ function assertShown(name: string) {
 
 test("each recipe is in the guide, and runs", { timeout: 120_000 }, async (t) => {
   const { servers } = await startCluster(t, 3);
-  assertShown("rules/cast");
-  assertShown("economy/purse");
+  for (const name of ["cast", "reserve"]) assertShown(`rules/${name}`);
+  for (const name of ["purse", "orders", "market"]) assertShown(`economy/${name}`);
   for (const [name, expected] of Object.entries({
     ...RECIPES,
     ...RULES,
@@ -65,4 +65,5 @@ test("each recipe is in the guide, and runs", { timeout: 120_000 }, async (t) =>
     const { stdout } = await promisify(execFile)("node", args, { cwd: SDK, signal: t.signal });
     assert.equal(stdout, expected);
   }
+  await promisify(execFile)("node", ["examples/instances/home.mjs", servers[0]!], { cwd: SDK });
 });

@@ -1,10 +1,10 @@
 // Ada is given gold while she is away. She finds it when she comes, and Bob is sent none of it.
 import { logIn, logOut, service } from "../rules/cast.mjs";
+import { pay } from "./orders.mjs";
 import { GOLD, goldIn } from "./purse.mjs";
 
 const adaId = 9_000_210;
-const privateProperties = { [GOLD]: new TextEncoder().encode("100") };
-await service.update(adaId, { isForAvatar: true, privateProperties });
+await pay(service, "ada's gift", adaId, 100);
 console.log(`The game reads ${goldIn((await service.readAvatar(adaId)).privateProperties)}`);
 
 const [ada, bob] = [await logIn("ada", adaId), await logIn("bob", 9_000_215)];

@@ -5,11 +5,11 @@ export const GOLD = 0;
 export const goldIn = (values) => Number(new TextDecoder().decode(values.get(GOLD)));
 
 /** Adds to a purse that was read. @param {import("meridian-client").Avatar} avatar @param {number} gold */
-export const adding = ({ id, privateProperties: had }, gold) => ({
-  id,
-  expected: { privateProperties: { [GOLD]: had.get(GOLD) } },
-  patch: {
-    isForAvatar: true,
-    privateProperties: { [GOLD]: new TextEncoder().encode(`${goldIn(had) + gold}`) },
-  },
-});
+export function adding({ id, privateProperties: had }, gold) {
+  const total = goldIn(had) + gold;
+  if (![gold, total].every(Number.isSafeInteger)) throw new Error(`${gold} is no sum of gold`);
+  if (total < 0) throw new Error("too little gold");
+  const privateProperties = { [GOLD]: new TextEncoder().encode(`${total}`) };
+  const expected = { privateProperties: { [GOLD]: had.get(GOLD) } };
+  return { id, expected, patch: { isForAvatar: true, privateProperties } };
+}

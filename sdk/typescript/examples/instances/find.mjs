@@ -9,5 +9,6 @@ const hers = await service.find({ owner: "ada", ids: [9_000_321, 9_000_324] });
 console.log(hers.map((it) => it.id).join(" "));
 await service.find({}).catch(sayWhy); // BAD_FILTER
 
-await Promise.all(hers.map((it) => service.delete(it.id)));
+// Whatever she has sold meanwhile is spared.
+await Promise.all(hers.map((it) => service.delete(it.id, { expected: { owner: it.owner } })));
 await logOut(ada);

@@ -1,11 +1,11 @@
 // Only the game sets Ada's health, even while she is logged out.
 import { logIn, logOut, sayWhy, service } from "./cast.mjs";
+import { reserve } from "./reserve.mjs";
 
 const [HEALTH, adaId] = [3, 9_000_130];
 /** @param {number} points */
 const health = (points) => ({ properties: { [HEALTH]: Uint8Array.of(points) } });
-const reserved = { properties: [HEALTH] };
-await service.update(adaId, { isForAvatar: true, reserved, ...health(20) });
+await reserve(service, adaId, { properties: [HEALTH] }, health(20));
 
 const ada = await logIn("ada", adaId, health(100));
 await ada.update(adaId, health(100)).catch(sayWhy); // RESERVED
