@@ -7,11 +7,11 @@ use std::{
 
 use meridian_protocol::{
     CALL_LIFE, Malformed, split_message,
-    wire::{self, Failure, Notice, Part, talk},
+    wire::{self, Failure, Notice, Part, request::Kind, talk},
 };
 use meridian_world::{Moment, ObjectId};
 
-use crate::{Call, ConnectionId, Event, pieces::Pieces, pulse::Pulse};
+use crate::{Call, ConnectionId, Event, pieces::Pieces, pulse::Pulse, reports::Reports};
 
 /// Calls that were on their way when a service withdrew its offer have all come after this long.
 const LAST_CALLS: Duration = Duration::from_secs(1);
@@ -89,15 +89,34 @@ impl Dealings {
 pub(crate) struct Former {
     pub id: ConnectionId,
     pub dealings: Dealings,
+    /// Whether new calls and sends have waited long enough for those that are in flight here.
+    pub is_overdue: bool,
     pulse: Pulse,
     pieces: Pieces,
+    reports: Reports,
+    /// What every Submit on it must say.
+    answers_read: u64,
     /// Until then, further calls may come.
     called_until: Moment,
 }
 
 impl Former {
-    pub fn new(now: Moment, id: ConnectionId, pulse: Pulse, pieces: Pieces) -> Self {
-        Self { id, dealings: Dealings::default(), pulse, pieces, called_until: now }
+    pub fn new(
+        now: Moment,
+        id: ConnectionId,
+        (pulse, pieces): (Pulse, Pieces),
+        reports: Reports,
+        answers_read: u64,
+    ) -> Self {
+        let (dealings, is_overdue, called_until) = (Dealings::default(), false, now);
+        Self { id, dealings, is_overdue, pulse, pieces, reports, answers_read, called_until }
+    }
+
+    /// Its frames are no longer used. But a server that waits in vain for their report closes the connection.
+    pub fn poll_report(&mut self) -> Option<Kind> {
+        let frames_taken = self.reports.is_due(0).then(|| self.reports.take(0))?;
+        let answers_read = self.answers_read;
+        Some(Kind::Submit(wire::Submit { answers_read, frames_taken, ..<_>::default() }))
     }
 
     pub fn await_last_calls(&mut self) {
@@ -119,9 +138,12 @@ impl Former {
         self.pulse.hear(now);
         self.pulse.allow_silence(notice.max_silence_ms);
         if notice.part() == Part::Whole {
+            self.reports.note_message(&notice, rest);
             return Ok(Some(notice));
         }
-        let whole = self.pieces.add_part(notice.part(), rest);
-        whole.map(|message| Ok(split_message(&message)?.0)).transpose()
+        let Some(whole) = self.pieces.add_part(notice.part(), rest) else { return Ok(None) };
+        let (notice, frame) = split_message(&whole)?;
+        self.reports.note_message(&notice, frame);
+        Ok(Some(notice))
     }
 }

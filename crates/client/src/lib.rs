@@ -6,11 +6,13 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod backlog;
 mod config;
 mod dealings;
 mod dialer;
 mod error;
 mod event;
+mod guard;
 mod holder;
 mod merges;
 mod names;

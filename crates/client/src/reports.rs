@@ -1,5 +1,7 @@
 //! Telling a server how many frames the game has taken, so that it sends no more than that can take.
 
+use meridian_protocol::wire::Notice;
+
 /// One connection's frames. Reports ride on changes, and go alone only when the server asks.
 #[derive(Debug, Default)]
 pub(crate) struct Reports {
@@ -16,13 +18,10 @@ impl Reports {
         self.is_wanted = is_wanted;
     }
 
-    pub fn note_frame(&mut self) {
-        self.applied += 1;
-    }
-
-    /// The server wants to hear when all frames so far have been taken.
-    pub fn handle_request(&mut self) {
-        if self.applied > self.reported {
+    /// Counts a whole message. With `report`, the server wants to hear when all frames so far have been taken.
+    pub fn note_message(&mut self, notice: &Notice, frame: &[u8]) {
+        self.applied += u64::from(!frame.is_empty());
+        if notice.report && self.applied > self.reported {
             self.asked =
                 Some([self.asked.map_or(self.applied, |[oldest, _]| oldest), self.applied]);
         }

@@ -1,18 +1,21 @@
 //! A session's calls and sends. Unlike a change, none is ever put on a second connection.
 
-use std::{collections::VecDeque, mem};
+use std::{collections::VecDeque, mem, time::Duration};
 
 use meridian_protocol::{
     MAX_TALK_BYTES, TALK_WINDOW,
     wire::{self, Failure, say::Kind, send::To},
 };
-use meridian_world::ObjectId;
+use meridian_world::{Moment, ObjectId};
 
 use crate::{
     ConnectionId, Error,
     dealings::{Dealings, Former},
     names::check_name,
 };
+
+/// A call waits this long for earlier ones during a move, as it does on a server. Their replies may be waiting for it.
+const LONGEST_HOLD: Duration = Duration::from_secs(5);
 
 /// A player's call, as a service gets it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -53,6 +56,9 @@ pub(crate) struct Talk {
     offer: Option<bool>,
     /// A move that waits until nothing is in flight, since the answers come on this connection.
     deferred: Option<wire::Redirect>,
+    held_since: Option<Moment>,
+    /// Requests up to this one have waited long enough.
+    last_released: u64,
 }
 
 impl Talk {
@@ -88,12 +94,25 @@ impl Talk {
         self.offer.map(|takes_calls| Kind::Offer(wire::Offer { takes_calls, last_call: None }))
     }
 
-    /// None is sent while it could overtake an earlier one, or keep the session on a server that is leaving.
+    /// Whether a new one could overtake an earlier one, or keep the session on a server that is leaving.
+    fn is_holding(&self) -> bool {
+        self.former.iter().any(|it| it.dealings.in_flight() > 0 && !it.is_overdue)
+            || self.deferred.as_ref().is_some_and(|it| it.leaving)
+    }
+
+    fn review_hold(&mut self, now: Moment) {
+        if !self.is_holding() {
+            self.held_since = None;
+        } else if now - *self.held_since.get_or_insert(now) >= LONGEST_HOLD {
+            (self.held_since, self.last_released) = (Some(now), self.last_request);
+            self.former.iter_mut().for_each(|it| it.is_overdue = true);
+        }
+    }
+
     pub fn poll_request(&mut self) -> Option<Kind> {
-        let may_send = self.current.in_flight() < TALK_WINDOW
-            && self.in_flight_elsewhere() == 0
-            && !self.deferred.as_ref().is_some_and(|it| it.leaving);
-        let (request, kind) = self.unsent.pop_front_if(|_| may_send)?;
+        let last = if self.is_holding() { self.last_released } else { self.last_request };
+        let has_room = self.current.in_flight() < TALK_WINDOW;
+        let (request, kind) = self.unsent.pop_front_if(|(it, _)| has_room && *it <= last)?;
         self.current.note_request(request);
         Some(kind)
     }
@@ -111,10 +130,17 @@ impl Talk {
     }
 
     /// The Redirect that is to be followed now, which may be an earlier one. A transfer waits for
-    /// the outcomes, since it silences the old connection.
-    pub fn due_redirect(&mut self, fresh: Option<wire::Redirect>) -> Option<wire::Redirect> {
+    /// the outcomes, since it silences the old connection. It is called for every message, so four times a second at least.
+    pub fn due_redirect(
+        &mut self,
+        now: Moment,
+        fresh: Option<wire::Redirect>,
+    ) -> Option<wire::Redirect> {
         self.deferred = fresh.or(self.deferred.take());
-        self.deferred.take_if(|it| self.current.in_flight() == 0 || it.transfer.is_empty())
+        let due =
+            self.deferred.take_if(|it| self.current.in_flight() == 0 || it.transfer.is_empty());
+        self.review_hold(now);
+        due
     }
 }
 

@@ -61,8 +61,17 @@ namespace Meridian
     {
         /// <summary>An empty value stands for none.</summary>
         public ReadOnlyMemory<Property> Properties, PrivateProperties;
-        /// <summary>An account, or empty for none. Null stands for any.</summary>
-        public string Owner;
+        /// <summary>
+        /// An account. Any owner passes until this is assigned. Null, which a read gives for no owner, expects none, as
+        /// does an empty string.
+        /// </summary>
+        public string Owner
+        {
+            get => owner;
+            set => owner = value ?? "";
+        }
+
+        string owner;
     }
 
     /// <summary>A property to set. An empty value clears it.</summary>

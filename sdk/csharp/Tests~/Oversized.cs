@@ -36,15 +36,6 @@ static class Oversized
         }
     }
 
-    static Status StatusOf(Func<Action<Answer>, ulong> ask)
-    {
-        Status? status = null;
-        try { ask(answer => status = answer.Status); }
-        catch (MeridianException thrown) { return thrown.Status; }
-        Until(() => status != null);
-        return status.Value;
-    }
-
     static ulong Ask(Client client, string kind, int size, Action<Answer> then)
     {
         string text = new string('x', size);

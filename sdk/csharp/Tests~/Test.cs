@@ -19,9 +19,19 @@ static class Test
         else if (args[0] == "journal") Journal.Run();
         else if (args[0] == "garbage") Garbage.Run();
         else if (args[0] == "oversized") Oversized.Run(args[1]);
+        else if (args[0] == "conditions") Conditions.Run(args[1]);
         else if (args[0] == "logout") Oversized.LogOutWithNoAvatar();
         else Failover.Run(args[1]);
         clients.ForEach(client => client.Dispose());
+    }
+
+    public static Status StatusOf(Func<Action<Answer>, ulong> ask)
+    {
+        Status? status = null;
+        try { ask(answer => status = answer.Status); }
+        catch (MeridianException thrown) { return thrown.Status; }
+        Until(() => status != null);
+        return status.Value;
     }
 
     public static void Check(bool holds, [CallerLineNumber] int line = 0, [CallerFilePath] string file = "")

@@ -249,6 +249,7 @@ export class Client {
    */
   async readAvatar(id: number): Promise<Avatar> {
     const [session, subject] = [this.#session, `avatar ${new Fields(id).id("id", id)}`];
+    session.guard.isRequired = true;
     const asked = session.ask(session.queries, subject, (n) => requests.read(n, id), true);
     const found = (await asked.catch((error: RefusedError) => {
       // It is a player who asks.
@@ -274,6 +275,7 @@ export class Client {
    */
   async find(filter: Filter): Promise<WorldObject[]> {
     const checked = checkedFilter(filter);
+    this.#session.guard.isRequired = true;
     return newestOf(
       ((await this.#query("the find", (n) => requests.find(n, checked))) as Scan).owned,
     );
@@ -435,6 +437,7 @@ export class Client {
     const { layer } = fieldsOf("the options", on, ["layer"]);
     if (layer !== undefined && !(isWhole(check.number("layer", layer)) && layer < CAMERA_LAYER))
       throw new RefusedError("BAD_LAYER", "the parcel");
+    this.#session.guard.isRequired ||= layer !== undefined;
     await this.#rule("the parcel", (n) => requests.parcel(n, area, accounts, layer));
   }
 

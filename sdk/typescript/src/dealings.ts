@@ -23,6 +23,8 @@ export interface Outcome {
 export class Dealings {
   /** The session's own calls and sends. */
   readonly inFlight = new Map<number, Request>();
+  /** Whether new calls and sends have waited long enough for those. */
+  isOverdue = false;
   /** How many calls it has yet to answer. */
   #owed = 0;
   #lastCall = 0;

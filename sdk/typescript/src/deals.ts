@@ -39,6 +39,11 @@ export function updatesOf(deal: string, parts: readonly DealPart[]): Change[] {
       patch = {},
     } = fieldsOf(`parts[${at}]`, part, ["id", "expected", "patch"]);
     const fields = fieldsOf(`parts[${at}].patch`, patch, PATCH_FIELDS);
-    return normalised({ ...fields, expected, verb: "update", id });
+    try {
+      return normalised({ ...fields, expected, verb: "update", id });
+    } catch (error) {
+      if (!(error instanceof RefusedError)) throw error;
+      throw new RefusedError(error.refusal, `deal ${deal}`, undefined, id);
+    }
   });
 }

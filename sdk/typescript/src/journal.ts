@@ -10,7 +10,6 @@ const [LEAST_BYTES, MOST_BYTES] = [4 << 10, 64 << 20];
 const MAX_CURSOR_LENGTH = 64;
 /** A reader that has caught up asks again after the first pause, and then ever later, up to the second. */
 const [FIRST_PAUSE_MS, LONGEST_PAUSE_MS] = [50, 1000];
-const REGIONS_AT_ONCE = 64;
 
 export async function keep(session: Session, bytes: number): Promise<void> {
   check.number("bytesPerRegion", bytes);
@@ -18,10 +17,8 @@ export async function keep(session: Session, bytes: number): Promise<void> {
     throw new RefusedError("BAD_JOURNAL_SIZE", "bytesPerRegion");
   }
   const { columns, rows } = session.world ?? (await session.firstWelcome());
-  for (let first = 0; first < columns * rows; first += REGIONS_AT_ONCE) {
-    const length = Math.min(REGIONS_AT_ONCE, columns * rows - first);
-    await Promise.all(Array.from({ length }, (_, at) => ask(session, first + at, "", bytes)));
-  }
+  const length = columns * rows;
+  await Promise.all(Array.from({ length }, (_, region) => ask(session, region, "", bytes)));
 }
 
 export async function read(session: Session, region: number, cursor = ""): Promise<JournalEntry[]> {
@@ -38,15 +35,20 @@ export async function* follow(
   region: number,
   cursor?: string,
 ): AsyncGenerator<JournalEntry, never> {
-  for (let pauseMs = FIRST_PAUSE_MS; ;) {
-    const entries = await read(session, region, cursor).catch((error: RefusedError) => {
-      if (error instanceof FullError || error.refusal === "UNAVAILABLE") return [];
-      throw error;
-    });
-    cursor = entries.at(-1)?.cursor ?? cursor;
-    yield* entries;
-    if (entries.length === 0) await new Promise((wake) => setTimeout(wake, pauseMs));
-    pauseMs = entries.length === 0 ? Math.min(2 * pauseMs, LONGEST_PAUSE_MS) : FIRST_PAUSE_MS;
+  session.followers++;
+  try {
+    for (let pauseMs = FIRST_PAUSE_MS; ;) {
+      const entries = await read(session, region, cursor).catch((error: RefusedError) => {
+        if (error instanceof FullError || error.refusal === "UNAVAILABLE") return [];
+        throw error;
+      });
+      cursor = entries.at(-1)?.cursor ?? cursor;
+      yield* entries;
+      if (entries.length === 0) await session.pause(pauseMs);
+      pauseMs = entries.length === 0 ? Math.min(2 * pauseMs, LONGEST_PAUSE_MS) : FIRST_PAUSE_MS;
+    }
+  } finally {
+    session.followers--;
   }
 }
 

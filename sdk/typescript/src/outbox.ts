@@ -1,9 +1,14 @@
 import { MalformedError, type Refusal, RefusedError } from "./errors.js";
 import type { Answer } from "./notices.js";
-import type { Encoded } from "./requests.js";
+import { type Encoded, sizeOf } from "./requests.js";
 
 /** The most moves that one may stand for. */
 const MAX_REPLACED = 255;
+/**
+ * A request is dated as it is sent, so it must not then wait long in a socket. A link of 100 kbit/s
+ * carries these in 84 s, which is well within the retry limit.
+ */
+const MAX_UNREAD_BYTES = 1 << 20;
 
 interface Waiting<T> {
   number: number;
@@ -17,6 +22,8 @@ interface Waiting<T> {
   timestamp?: Uint8Array;
   /** Whether it has been on an earlier connection. */
   isResent: boolean;
+  /** How many bytes had been sent, once it was. */
+  sentThrough?: number;
   resolve(value: T): void;
   reject(error: Error): void;
 }
@@ -32,6 +39,9 @@ export class Outbox<T> {
   /** Moves that go only as numbers, with the move that stands for them. */
   #replaced = new Map<number, Waiting<T>>();
   #replacedInFlight = 0;
+  #sentBytes = 0;
+  /** A server reads in order, so an answer shows that all earlier requests have been read. */
+  #readBytes = 0;
 
   /** Its requests have other numbers than those of a `sibling`. */
   constructor(sibling?: Outbox<T>) {
@@ -89,6 +99,8 @@ export class Outbox<T> {
   *take(window: number): Generator<Omit<Waiting<T>, "resolve" | "reject">> {
     for (const [number, waiting] of this.#unsent) {
       if (this.#inFlight.size + this.#replacedInFlight + waiting.replaced.length >= window) return;
+      if (this.#sentBytes - this.#readBytes >= MAX_UNREAD_BYTES) return;
+      waiting.sentThrough = this.#sentBytes += sizeOf(waiting.encoded);
       this.#replacedInFlight += waiting.replaced.length;
       this.#unsent.delete(number);
       this.#inFlight.set(number, waiting);
@@ -108,6 +120,12 @@ export class Outbox<T> {
     this.#unsent = new Map([...this.#inFlight, ...this.#unsent]);
     this.#inFlight.clear();
     this.#replacedInFlight = 0;
+    this.forgetUnread();
+  }
+
+  /** If all that was sent last waits for a stopped region, no answer will show that it has been read. */
+  forgetUnread(): void {
+    this.#readBytes = this.#sentBytes;
   }
 
   /** The connection's Hello was refused, so what has been on no other is as good as unsent. */
@@ -129,6 +147,7 @@ export class Outbox<T> {
     const waiting = this.#inFlight.get(number) ?? this.#replaced.get(number);
     if (!waiting) throw new MalformedError("an answer names a request that is not waiting for one");
     this.#inFlight.delete(number);
+    this.#readBytes = Math.max(this.#readBytes, waiting.sentThrough ?? 0);
     if (this.#replaced.delete(number)) this.#replacedInFlight--;
     if (saved && waiting.takesSaved) waiting.resolve(saved);
     else if (isRefusal(outcome))

@@ -83,6 +83,12 @@ export class Sender {
     for (const { encoded } of this.#queries.take(QUERY_WINDOW)) this.#connection.send(encoded);
   }
 
+  /** All that is sent on a connection that the session has left. Its server would close it for want of reports. */
+  report(): void {
+    if (this.reports.isDue)
+      this.#submit({ changes: [], timestamp: this.#namedTimestamp, isResent: false });
+  }
+
   #submit(batch: requests.Submit): void {
     const timestamp = batch.timestamp === this.#namedTimestamp ? undefined : batch.timestamp;
     const framesTaken = this.reports.take();

@@ -9,6 +9,7 @@ import {
   StoppedError,
 } from "./errors.js";
 import { Listeners, throwLater } from "./events.js";
+import { Guard, GUARD_REQUEST, needsGuard } from "./guard.js";
 import { type Close, NO_BYTES, type Notice, readNotice, type Redirect } from "./notices.js";
 import type { Options } from "./options.js";
 import type { JournalEntry } from "./journal-entries.js";
@@ -63,6 +64,7 @@ export class Session {
   /** A parcel, a ban or a deal may wait as long as a region has stopped, so none takes a read's place. */
   readonly rulings = new Outbox(this.queries);
   readonly talk = new Talk<Redirect>();
+  readonly guard = new Guard();
   readonly avatar: number;
   /** Where the avatar was last sent, which tells a new server where to look for it. */
   near?: Place;
@@ -76,6 +78,10 @@ export class Session {
   closed?: Promise<void>;
   /** Who waits for the first welcome. */
   #callers: { resolve(world: World): void; reject(error: Error): void }[] = [];
+  /** Ends each pause that is under way. */
+  #sleepers = new Set<(error: Error) => void>();
+  /** How many loops over a journal will get the session's end as an error. */
+  followers = 0;
   #token: string;
   #budgetBytesPerS: number;
   #spendsBudget: boolean;
@@ -134,6 +140,19 @@ export class Session {
     });
   }
 
+  /** Waits, unless the session ends. */
+  pause(ms: number): Promise<void> {
+    return new Promise((resolve, reject) => {
+      if (this.#end) throw this.#end;
+      const timer = setTimeout(() => resolve(void this.#sleepers.delete(interrupt)), ms);
+      const interrupt = (error: Error) => {
+        clearTimeout(timer);
+        reject(error);
+      };
+      this.#sleepers.add(interrupt);
+    });
+  }
+
   /** Queues a request. Those of one turn of the event loop are sent together. */
   ask<T>(
     outbox: Outbox<T>,
@@ -151,6 +170,7 @@ export class Session {
 
   /** Queues a change. While the server is overloaded, a move may stand for the last one. */
   submit(change: Change): Promise<number> {
+    this.guard.isRequired ||= needsGuard(change);
     const answer = this.ask(this.changes, `object ${change.id}`, (n) => requests.change(n, change));
     const earlier = this.#current?.sender.merges.push(this.changes.lastNumber, change);
     if (earlier) this.changes.replace(earlier);
@@ -201,12 +221,14 @@ export class Session {
     if (this.#end) return;
     const outboxes = [this.changes, this.queries, this.rulings];
     const isAwaited =
-      this.#callers.length + this.talk.size > 0 || outboxes.some((it) => it.size > 0);
+      this.#callers.length + this.followers + this.talk.size > 0 ||
+      outboxes.some((it) => it.size > 0);
     this.#end = error;
     this.closed = this.talk.end(error);
     this.#stopDialling();
     for (const it of [this.#current, ...this.#former.values()]) this.#hangUp(it);
     for (const caller of this.#callers.splice(0)) caller.reject(error);
+    for (const interrupt of this.#sleepers) interrupt(error);
     for (const outbox of outboxes) outbox.rejectAll(error);
     if (error instanceof StoppedError) return;
     if (this.listeners.has("error")) this.listeners.tell("error", error);
@@ -281,6 +303,7 @@ export class Session {
     const sender = new Sender(connection, this.changes, this.queries, this.rulings);
     if (old && isRedirected) {
       old.spare?.stop();
+      old.sender.report();
       this.#former.set(old.connection, old);
       this.talk.retire(old.connection, () => this.#hangUp(old));
     } else {
@@ -306,6 +329,9 @@ export class Session {
     this.#takeTalk(connection, notice);
     const whole = notice.part && former.pieces.addPart(rest.rest(), notice.part.isLast);
     if (whole) this.#handleMessage(connection, whole);
+    if (!notice.part) former.sender.reports.note(!rest.isDone, notice.report);
+    if (notice.ping) connection.send(requests.pong(notice.ping));
+    former.sender.report();
     if (notice.close) this.#hangUp(former);
   }
 
@@ -342,6 +368,7 @@ export class Session {
     }
     const scans = notice.scans.flatMap((page) => pieces.addPage(page) ?? []);
     for (const answer of [...notice.readings, ...scans]) {
+      if (answer.number === GUARD_REQUEST) continue;
       (this.rulings.isInFlight(answer.number) ? this.rulings : this.queries).answer(answer);
     }
     sender.answersRead += notice.answers.length;
@@ -353,7 +380,10 @@ export class Session {
 
     const isServed = notice.welcome ? !isStale : wasSilent && !notice.close;
     if (isServed) this.#tellConnected(connection.url);
-    if (notice.stoppedRegions) this.listeners.tell("regionsStopped", notice.stoppedRegions);
+    if (notice.stoppedRegions) {
+      for (const outbox of [this.changes, this.rulings]) outbox.forgetUnread();
+      this.listeners.tell("regionsStopped", notice.stoppedRegions);
+    }
     this.#takeFlags(notice);
     if (notice.privateProperties && this.ownPrivate.take(notice.privateProperties)) {
       this.listeners.tell("privateProperties", this.ownPrivate.properties);
@@ -370,7 +400,7 @@ export class Session {
 
     // A listener may have closed the client by now.
     if (this.#end) return;
-    const redirect = this.talk.dueRedirect(notice.redirect);
+    const redirect = this.talk.dueRedirect(notice.redirect, current.heardAt);
     if (notice.close) this.#takeClose(connection, notice.close);
     else if (notice.moved) this.#completeTransfer(connection);
     else if (redirect && !isStale) this.#follow(redirect);
@@ -396,7 +426,10 @@ export class Session {
       return this.finish(new StoppedError(message));
     // The server may never have read the Renew. The next Hello has the new token.
     const hasNewerToken = reason === "TOKEN_EXPIRED" && this.#current?.token !== this.#token;
-    if (isFinal && !hasNewerToken) return this.finish(new ClosedError(reason, message));
+    if (isFinal && !hasNewerToken)
+      return this.finish(
+        this.guard.explain(connection, message) ?? new ClosedError(reason, message),
+      );
     if (!this.#current?.isWelcomed) this.changes.recall();
     this.listeners.tell("turnedAway", reason, retryAfterMs);
     this.#handleBreak(connection, message, retryAfterMs);
@@ -469,6 +502,7 @@ export class Session {
     this.#isFlushDue = false;
     const current = this.#current;
     if (!current || this.#checkStale(current)) return;
+    this.guard.sendOn(current.connection);
     current.sender.flush();
     // A call can't be sent twice, so it waits for the Welcome, which may never come. It also waits
     // while the connection moves, since its answer would come on the old one.

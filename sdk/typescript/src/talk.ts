@@ -13,6 +13,8 @@ const MAX_BYTES = 4096;
 /** The most that are on a connection at once. */
 const WINDOW = 1024;
 const MAX_UNANSWERED = 1 << 16;
+/** A call waits this long for earlier ones during a move, as it does on a server. Their replies may be waiting for it. */
+const LONGEST_HOLD_MS = 5000;
 
 /** A player's call, as a service gets it. */
 export interface Call {
@@ -52,6 +54,9 @@ export class Talk<Redirect extends Move> {
   #dealings = new Map<Connection, Dealings>();
   /** A move that waits until nothing is in flight, since the answers come on this connection. */
   #deferred?: Redirect;
+  #heldSince?: number;
+  /** Requests up to this one have waited long enough. */
+  #lastReleased = 0;
 
   get size(): number {
     let size = this.#unsent.size;
@@ -116,13 +121,26 @@ export class Talk<Redirect extends Move> {
     await Promise.all(closed);
   }
 
-  /** None is sent while it could overtake an earlier one, or keep the session on a server that is leaving. */
+  /** Whether a new one could overtake an earlier one, or keep the session on a server that is leaving. */
+  get #isHolding(): boolean {
+    for (const it of this.#dealings.values())
+      if (it !== this.#current && it.inFlight.size > 0 && !it.isOverdue) return true;
+    return Boolean(this.#deferred?.isLeaving);
+  }
+
+  #reviewHold(now: number): void {
+    this.#heldSince = this.#isHolding ? (this.#heldSince ?? now) : undefined;
+    if (now - (this.#heldSince ?? now) < LONGEST_HOLD_MS) return;
+    [this.#heldSince, this.#lastReleased] = [now, this.#lastRequest];
+    for (const it of this.#dealings.values()) it.isOverdue = it !== this.#current;
+  }
+
   flush(): void {
     const current = this.#current;
-    if (!current || this.#unsent.size === 0 || this.#deferred?.isLeaving) return;
-    if ([...this.#dealings.values()].some((it) => it !== current && it.inFlight.size > 0)) return;
+    if (!current || this.#unsent.size === 0) return;
+    const last = this.#isHolding ? this.#lastReleased : this.#lastRequest;
     for (const [number, request] of this.#unsent) {
-      if (current.inFlight.size >= WINDOW) return;
+      if (current.inFlight.size >= WINDOW || number > last) return;
       this.#unsent.delete(number);
       current.ask(number, request);
     }
@@ -130,12 +148,14 @@ export class Talk<Redirect extends Move> {
 
   /**
    * Returns the redirect that is to be followed now, which may be an earlier one. A transfer waits
-   * for the outcomes, since it silences the old connection.
+   * for the outcomes, since it silences the old connection. It is called for every message, so four
+   * times a second at least.
    */
-  dueRedirect(fresh: Redirect | undefined): Redirect | undefined {
+  dueRedirect(fresh: Redirect | undefined, now: number): Redirect | undefined {
     const redirect = fresh ?? this.#deferred;
     const isDue = !this.#current?.inFlight.size || !redirect?.transfer;
     this.#deferred = isDue ? undefined : redirect;
+    this.#reviewHold(now);
     return isDue ? redirect : undefined;
   }
 

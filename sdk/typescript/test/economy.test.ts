@@ -5,6 +5,7 @@ import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { connectTo, startCluster } from "./cluster.js";
+import { readText } from "./files.js";
 
 const PATIENCE = { timeout: 180_000 };
 const [ADA, BOB, SWORD, GOLD] = [1, 2, 10, 63];
@@ -168,6 +169,10 @@ test("a deal that is wrong is refused by name, and changes nothing", PATIENCE, a
       beside({ id: BOB, patch: { isForAvatar: true, properties: { 1: Uint8Array.of(1) } } }),
       refusal("BAD_DEAL"),
     ],
+    [
+      beside({ id: SWORD, patch: { data: new Uint8Array(1025) } }),
+      { ...refusal("DATA_TOO_LONG"), part: SWORD },
+    ],
     [beside({ id: SWORD, patch: { parent: ADA } }), refusal("BAD_DEAL")],
     [beside({ id: SWORD, patch: { place: HERE } }), /parts\[1\].patch has no field place/],
     [beside({ id: SWORD, expect: {} }), /parts\[1\] has no field expect/],
@@ -181,4 +186,25 @@ test("a deal that is wrong is refused by name, and changes nothing", PATIENCE, a
   }
   assert.deepEqual([await goldOf(ADA), await goldOf(BOB)], [10, 1]);
   await service.transact("theft", [pay]);
+});
+
+test("a condition means what it does in every other SDK", PATIENCE, async (t) => {
+  const { service } = await openGame(t, 1);
+  for (const [at, line] of readText("sdk/conditions.txt").match(/^\w.*/gm)!.entries()) {
+    const [kind, has, expects, outcome] = line
+      .split(" ")
+      .map((it) => (it === "-" ? undefined : it));
+    const [id, had] = [at + 1, has ? { 0: Buffer.from(has) } : undefined];
+    const values = had && { owner: has, properties: had, privateProperties: had };
+    await service.create({ id, place: HERE, sizeMm: 1, ...values });
+    const value = { 0: expects ? Buffer.from(expects) : undefined };
+    const expected = {
+      owner: { owner: expects },
+      property: { properties: value },
+      private: { privateProperties: value },
+    }[kind!];
+    const outcomeOf = (it: Promise<unknown>) => it.then(() => "OK").catch((it) => it.refusal ?? it);
+    assert.equal(await outcomeOf(service.update(id, {}, { expected })), outcome, line);
+    assert.equal(await outcomeOf(service.transact(line, [{ id, expected }])), outcome, line);
+  }
 });

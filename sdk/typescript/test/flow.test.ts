@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate as flushed } from "node:timers/promises";
 
-import { answer, credit, entering, REPORT, stage } from "./stage.js";
+import { answer, credit, entering, REPORT, stage, STOPPED } from "./stage.js";
 
 const to = (x: number) => ({ place: { x, y: 0, z: 0 } });
 
@@ -48,4 +48,19 @@ test("a merged move is sent again just as it was", async (t) => {
   wait(500);
   end("b").greet(2);
   assert.deepEqual(end("b").heard().slice(1), ["submit 2 at 1 resent for 1"]);
+});
+
+test("only a megabyte is sent beyond what the server is known to have read", async (t) => {
+  const { client, end } = stage(t);
+  end("a").admitWithFlow();
+  const patch = { data: new Uint8Array(1024), properties: { 0: new Uint8Array(4096) } };
+  for (let id = 1; id <= 290; id++) void client.update(id, patch);
+  await flushed();
+  const lastSent = () => Number(end("a").heard().at(-1)!.split(" ").at(-1));
+  assert.equal(lastSent(), 205);
+  // The earlier ones may be waiting for another region.
+  end("a").say(answer(50, 1));
+  assert.equal(lastSent(), 255);
+  end("a").say(STOPPED);
+  assert.equal(lastSent(), 290);
 });

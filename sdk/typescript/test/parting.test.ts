@@ -4,7 +4,19 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate as settled } from "node:timers/promises";
 
-import { called, close, MOVED, outcome, PROBE, redirect, stage } from "./stage.js";
+import {
+  called,
+  close,
+  entering,
+  MOVED,
+  outcome,
+  ping,
+  PROBE,
+  redirect,
+  REPORT,
+  scanned,
+  stage,
+} from "./stage.js";
 
 const NOTHING = new Uint8Array();
 
@@ -135,4 +147,44 @@ test("calls and messages of an outage wait for a welcome, so being turned away f
   assert.deepEqual(talk("a"), ["call 1", "send 2"]);
   for (const request of [1, 2]) end("a").say(outcome(request));
   await outcomes;
+});
+
+for (const url of ["a", "c"]) {
+  test(`a ${url === "a" ? "transfer" : "move"} holds a call behind a slow one for only five seconds`, (t) => {
+    const { client, end, wait } = stage(t);
+    void client.call(NOTHING);
+    end("a").admit();
+    end("a").say(url === "a" ? redirect(["c"], 70, true) : redirect(["c"]));
+    if (url === "c") end("c").admit();
+    void client.call(NOTHING);
+    const eachSecond = [1, 2, 3, 4, 5].map(() => {
+      wait(1000);
+      for (const it of ["a", url]) end(it).say([]);
+      return end(url).heard().join();
+    });
+    assert.deepEqual(eachSecond, ["", "", "", "", "call 2"]);
+  });
+}
+
+test("a connection that is kept for its calls goes on reporting frames, and answering pings", (t) => {
+  const { client, end } = stage(t);
+  client.answerCalls(() => NOTHING);
+  end("a").admitWithFlow();
+  end("a").say(redirect(["c"]));
+  end("c").admit();
+  end("a").heard();
+  end("a").say([...REPORT, ...ping(3)], entering(1));
+  assert.deepEqual(end("a").heard(), ["pong 3", "submit taken 1"]);
+});
+
+test("the end of a session reaches a journal's reader that has caught up", async (t) => {
+  const TOKEN_EXPIRED = 4;
+  const { client, end } = stage(t);
+  end("a").admit();
+  const next = client.journal(0).next();
+  await settled();
+  end("a").say(scanned(1));
+  await settled();
+  end("a").say(close(TOKEN_EXPIRED));
+  await assert.rejects(next, { reason: "TOKEN_EXPIRED" });
 });

@@ -17,6 +17,13 @@ export const part = (isLast: boolean) => number(18, isLast ? 2 : 1);
 /** A page of the answer to the first scan, which has this one id as away. */
 export const page = (away: number, moreFollow: boolean) =>
   field(8, [...number(1, 1), ...field(5, [away]), ...number(9, Number(moreFollow))]);
+/** An empty answer to a scan, or to a read of a journal. */
+export const scanned = (request: number) => field(8, number(1, request));
+export const STOPPED = field(10, [1]);
+export const UNKNOWN_KIND = field(6, [
+  ...number(1, 1),
+  ...field(2, [...Buffer.from("a request is empty, or of an unknown kind")]),
+]);
 export const floor = (byte: number) => field(1, [byte]);
 export const timestamp = (byte: number) => field(13, [byte]);
 export const REPORT = number(45, 1);
@@ -101,6 +108,7 @@ function describe(request: Uint8Array): string {
         4: kind("reply", { 1: (it) => it.varint() }),
       }),
     30: kind("rule", {}),
+    85: kind("journal", {}),
     15: kind("ask after", { 1: (it) => it.varint() }),
   });
   return words.join(" ");

@@ -119,6 +119,18 @@ fn csharp_refuses_an_oversized_request_by_name_and_goes_on() {
 }
 
 #[test]
+fn a_condition_in_c_means_what_it_does_in_every_other_sdk() {
+    let mut stage = Stage::open(1);
+    stage.pass(stage.c("tests/conditions.c").arg(sdk("conditions.txt")));
+}
+
+#[test]
+fn a_condition_in_csharp_means_what_it_does_in_every_other_sdk() {
+    let mut stage = Stage::open(1);
+    stage.pass(stage.csharp("Tests~").arg("conditions").arg(sdk("conditions.txt")));
+}
+
+#[test]
 fn a_csharp_logout_with_no_avatar_succeeds_and_ends_the_session() {
     let mut stage = Stage::open(1);
     stage.pass(stage.csharp("Tests~").arg("logout"));

@@ -125,3 +125,14 @@ async fn an_export_has_no_journal_and_a_cursor_from_its_world_finds_a_gap_before
         Vec::from_iter(entries.into_iter().map(|it| it.edit.map(|it| (it.kind, it.id, it.editor))));
     assert_eq!(told, [None, Some((EditKind::Created, other, Editor::Service))]);
 }
+
+#[tokio::test]
+async fn a_journal_is_turned_on_even_if_nobody_awaits_that() {
+    let town = Town::start(1);
+    let service = town.connect().await;
+    drop(service.keep_journal(AMPLE));
+    soon(async {
+        while service.read_journal(RegionId(0), None).await == Err(Refusal::NoJournal.into()) {}
+    })
+    .await;
+}

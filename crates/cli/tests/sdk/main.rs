@@ -3,6 +3,7 @@
 mod attachments;
 mod avatars;
 mod bad_input;
+mod conditions;
 mod economy;
 mod events;
 mod failures;

@@ -64,7 +64,10 @@ impl Client {
     ///
     /// One that is logged out has the version 0, and only what is saved for its next login, which may be nothing.
     pub fn read_avatar(&self, id: ObjectId) -> impl Future<Output = Result<Object, Error>> + use<> {
-        let answer = id.is_legal().then(|| self.reading(id));
+        let answer = id.is_legal().then(|| {
+            let asked = self.ask(|state| state.session.read_avatar(id), |state| &mut state.reads);
+            super::client::answer(std::sync::Arc::clone(&self.shared), asked)
+        });
         async move {
             let Reading { result, revoked, saved } = answer.ok_or(Refusal::BadId)?.await?;
             match result {

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
 use meridian_world::{JournalCursor, JournalEntry, JournalRequest, Refusal, RegionId};
 
 use super::{client::answer, driver::Shared};
@@ -10,7 +10,6 @@ use crate::{Client, Error};
 
 /// A reader that has caught up asks again after the first pause, and then ever later, up to the second.
 const PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(1)];
-const REGIONS_AT_ONCE: usize = 64;
 
 impl Client {
     /// For a service: has every region keep a journal of about so many bytes. 0 turns them off, and empties them.
@@ -20,14 +19,9 @@ impl Client {
         &self,
         bytes_per_region: u64,
     ) -> impl Future<Output = Result<(), Error>> + use<> {
-        let (shared, regions) =
-            (Arc::clone(&self.shared), 0..self.world().land.region_count() as u32);
-        let keep =
-            move |region| ask(&shared, RegionId(region), JournalRequest::Keep(bytes_per_region));
-        stream::iter(regions)
-            .map(keep)
-            .buffer_unordered(REGIONS_AT_ONCE)
-            .try_for_each(|_| async { Ok(()) })
+        let regions = (0..self.world().land.region_count() as u32).map(RegionId);
+        let keep = |region| ask(&self.shared, region, JournalRequest::Keep(bytes_per_region));
+        try_join_all(Vec::from_iter(regions.map(keep))).map_ok(drop)
     }
 
     /// For a service or an operator: the next entries of a region's journal `after` a cursor, or else its first. There

@@ -23,7 +23,7 @@ pub(super) struct Pipe(Mutex<Inner>);
 #[derive(Default)]
 struct Inner {
     socket: Option<WebSocket>,
-    /// The session's window bounds it.
+    /// The session's windows and backlogs bound it.
     unwritten: VecDeque<Message>,
     task: Option<Waker>,
 }

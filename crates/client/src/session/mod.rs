@@ -18,9 +18,19 @@ use prost::Message;
 use smallvec::SmallVec;
 
 use crate::{
-    Action, Config, ConnectionId, Error, Event, Holder, Status, dialer::Dialer, outbox::Outbox,
-    pieces::Pieces, private::OwnPrivate, pulse::Pulse, queue::Queue, reports::Reports,
-    roster::Roster, spare::Spare, talk::Talk, transfer::Transfer,
+    Action, Config, ConnectionId, Error, Event, Holder, Status,
+    dialer::Dialer,
+    guard::{Guard, needs_guard},
+    outbox::Outbox,
+    pieces::Pieces,
+    private::OwnPrivate,
+    pulse::Pulse,
+    queue::Queue,
+    reports::Reports,
+    roster::Roster,
+    spare::Spare,
+    talk::Talk,
+    transfer::Transfer,
 };
 
 /// A client's logic, with no sockets, clock or threads.
@@ -50,6 +60,7 @@ pub struct Session<S = Set> {
     transfer: Option<Transfer>,
     actions: VecDeque<Action>,
     outbox: Outbox,
+    guard: Guard,
     /// Made when first needed.
     talk: Option<Box<Talk>>,
     events: Queue<Event>,
@@ -95,6 +106,7 @@ impl<S: Holder> Session<S> {
             transfer: None,
             actions: VecDeque::new(),
             outbox: Outbox::default(),
+            guard: Guard::default(),
             talk: None,
             events: Queue::new(),
             untaken_frames: 0,
@@ -160,6 +172,9 @@ impl<S: Holder> Session<S> {
         {
             *near = place;
         }
+        if proviso.is_some() || needs_guard(&change.edit) {
+            self.guard.require();
+        }
         Ok(self.outbox.push_change(change, proviso))
     }
 
@@ -179,6 +194,12 @@ impl<S: Holder> Session<S> {
         Ok(self.outbox.push_query(|request| Kind::Read(wire::Read { request, id: id.0 })))
     }
 
+    /// The same for an avatar that may be logged out.
+    pub fn read_avatar(&mut self, id: ObjectId) -> Result<u64, Error> {
+        self.guard.require();
+        self.read(id)
+    }
+
     /// Queues a read of all that one region stores, and returns its request number.
     pub fn scan(&mut self, region: RegionId) -> Result<u64, Error> {
         self.ask_region(region, None)
@@ -188,6 +209,7 @@ impl<S: Holder> Session<S> {
     pub fn find(&mut self, filter: &Filter) -> Result<u64, Error> {
         self.check_room()?;
         filter.validate()?;
+        self.guard.require();
         let filter = Some(filter.into());
         Ok(self
             .outbox
@@ -215,6 +237,9 @@ impl<S: Holder> Session<S> {
     ) -> Result<u64, Error> {
         self.check_room()?;
         ruling.validate_length()?;
+        if matches!(&ruling, Ruling::Parcel(it) if it.only_layer.is_some()) {
+            self.guard.require();
+        }
         self.set_rule(&SavedRule::Ruling(ruling), ruled_after)
     }
 
@@ -409,6 +434,9 @@ impl<S: Holder> Session<S> {
     fn poll_request(&mut self) -> Option<Action> {
         let Current { id, reports, .. } = self.current.as_mut().filter(|it| !it.is_stale)?;
         let id = *id;
+        if let Some(guard) = self.guard.poll_request() {
+            return Some(request(id, guard));
+        }
         if let Some((writer, mut rest)) =
             self.outbox.poll_submit(reports.is_due(self.untaken_frames))
         {

@@ -10,8 +10,9 @@ use meridian_world::{Land, Moment, Refusal, RegionId};
 
 use super::{Current, Session, request};
 use crate::{
-    Action, CloseReason, ConnectionId, Error, Event, Holder, Status, merges::Rules, pieces::Pieces,
-    pulse::Pulse, reports::Reports, spare::Spare, transfer::Transfer,
+    Action, CloseReason, ConnectionId, Error, Event, Holder, Status, guard::GUARD_REQUEST,
+    merges::Rules, pieces::Pieces, pulse::Pulse, reports::Reports, spare::Spare,
+    transfer::Transfer,
 };
 
 /// Close codes from this one up are about one server. Those below it are final.
@@ -99,6 +100,7 @@ impl<S: Holder> Session<S> {
             }
         }
         self.outbox.rewind();
+        self.guard.rewind();
         self.repeat_offer();
         if self.config.budget_bytes_per_s > 0
             || self.config.spends_budget
@@ -145,12 +147,7 @@ impl<S: Holder> Session<S> {
         let (redirect, has_moved, close) =
             (notice.redirect.take(), notice.moved, notice.close.take());
         if let Some(Current { reports, .. }) = &mut self.current {
-            if !frame.is_empty() {
-                reports.note_frame();
-            }
-            if notice.report {
-                reports.handle_request();
-            }
+            reports.note_message(notice, frame);
         }
         self.take_news(now, notice)?;
         if !frame.is_empty() {
@@ -160,7 +157,8 @@ impl<S: Holder> Session<S> {
             self.take_close(now, close);
         } else if has_moved {
             self.complete_transfer(now, on_frame)?;
-        } else if let Some(redirect) = self.due_redirect(redirect).filter(|_| !self.is_stale()) {
+        } else if let Some(redirect) = self.due_redirect(now, redirect).filter(|_| !self.is_stale())
+        {
             self.follow(now, redirect);
         }
         Ok(())
@@ -217,9 +215,13 @@ impl<S: Holder> Session<S> {
         }
     }
 
-    fn due_redirect(&mut self, fresh: Option<wire::Redirect>) -> Option<wire::Redirect> {
+    fn due_redirect(
+        &mut self,
+        now: Moment,
+        fresh: Option<wire::Redirect>,
+    ) -> Option<wire::Redirect> {
         match &mut self.talk {
-            Some(talk) => talk.due_redirect(fresh),
+            Some(talk) => talk.due_redirect(now, fresh),
             None => fresh,
         }
     }
@@ -279,7 +281,7 @@ impl<S: Holder> Session<S> {
             self.outbox.answer_query(reading.request)?;
             self.events.push_back(reading.into());
         }
-        for page in notice.scans.drain(..) {
+        for page in notice.scans.drain(..).filter(|it| it.request != GUARD_REQUEST) {
             if let Some(scanned) = self.current.as_mut().and_then(|it| it.pieces.add_page(page)) {
                 let request = scanned.request;
                 self.events.push_back(match self.outbox.answer_query(request)? {
@@ -315,6 +317,7 @@ impl<S: Holder> Session<S> {
         }
         if !notice.stopped_regions.is_empty() {
             let regions = notice.stopped_regions.drain(..).map(RegionId).collect();
+            self.outbox.forget_backlogs();
             self.tell(Status::RegionsStopped(regions));
         }
         self.current.iter_mut().for_each(|it| it.pulse.allow_silence(notice.max_silence_ms));
@@ -339,7 +342,8 @@ impl<S: Holder> Session<S> {
         let has_newer_token = reason == CloseReason::TokenExpired
             && self.current.as_ref().is_some_and(|current| current.is_renewed);
         if close.reason < FIRST_PASSING_CODE && !has_newer_token {
-            return self.finish(Error::Closed { reason, message: close.message });
+            let error = self.guard.explain(&close);
+            return self.finish(error.unwrap_or(Error::Closed { reason, message: close.message }));
         }
         let retry_after = Duration::from_millis(close.retry_after_ms.into());
         self.tell(Status::TurnedAway { reason, retry_after });

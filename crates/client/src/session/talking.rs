@@ -82,13 +82,15 @@ impl<S: Holder> Session<S> {
     }
 
     /// Closes a connection that has been left on a Redirect, as soon as nothing is open on it.
-    pub(super) fn retire(&mut self, now: Moment, Current { id, pulse, pieces, .. }: Current) {
+    pub(super) fn retire(&mut self, now: Moment, old: Current) {
+        let Current { id, pulse, pieces, reports, .. } = old;
         let Some(talk) = &mut self.talk else { return self.actions.push_back(Action::Close(id)) };
-        let mut former = Former::new(now, id, pulse, pieces);
+        let mut former = Former::new(now, id, (pulse, pieces), reports, self.outbox.answers_read());
         former.dealings = talk.leave();
         if talk.offer().is_some() {
             former.await_last_calls();
         }
+        self.actions.extend(former.poll_report().map(|it| super::request(id, it)));
         talk.former.push(former);
         self.close_former(|it| it.deadline() <= now);
     }
@@ -107,6 +109,10 @@ impl<S: Holder> Session<S> {
         let mut all = self.talk.iter_mut().flat_map(|talk| &mut talk.former);
         let Some(former) = all.find(|it| it.id == id) else { return Ok(()) };
         let Some(notice) = former.read(now, message)? else { return Ok(()) };
+        let pong =
+            (notice.ping != 0).then_some(request::Kind::Pong(wire::Pong { ping: notice.ping }));
+        self.actions
+            .extend(pong.into_iter().chain(former.poll_report()).map(|it| super::request(id, it)));
         if let Some(kind) = notice.talk.and_then(|talk| talk.kind)
             && let Some(event) = former.dealings.hear(now, kind)?
         {

@@ -162,3 +162,36 @@ fn replaced_moves_count_against_the_window() {
     stage.say("a", answers(1..=257));
     assert_eq!(stage.sequences("a"), [401]);
 }
+
+#[test]
+fn a_connection_that_is_kept_for_its_calls_goes_on_reporting_frames() {
+    let mut stage = connected();
+    stage.session.set_takes_calls(true);
+    stage.say("a", transfer("d", "key"));
+    stage.welcome("d");
+    // These come in one read, so nothing is sent between them.
+    stage.show("a", Notice { moved: true, ..report() }, &[1]);
+    assert_eq!(heard(&mut stage, "a"), ["taken 1"]);
+    stage.show("a", report(), &[2]);
+    assert_eq!(heard(&mut stage, "a"), ["taken 2"]);
+}
+
+#[test]
+fn only_a_megabyte_is_sent_beyond_what_the_server_is_known_to_have_read() {
+    let mut stage = Stage::new(&["a"]);
+    stage.greet("a");
+    let mut notice = welcome();
+    notice.welcome.as_mut().unwrap().window = 32_768;
+    stage.say("a", notice);
+    let mut patch = Patch::of_properties([(0, [7; 3072])]);
+    patch.data = Some([7; 1024][..].into());
+    submit(&mut stage, vec![Change { edit: Edit::Update(patch), ..step_to(0) }; 1000]);
+    let is_a_megabyte = |sent: &[u64]| (250..270).contains(&sent.len());
+    let sent = stage.sequences("a");
+    assert!(is_a_megabyte(&sent), "{}", sent.len());
+    // The earlier ones may be waiting for another region.
+    stage.say("a", answers(sent.last().copied()));
+    assert!(is_a_megabyte(&stage.sequences("a")));
+    stage.say("a", Notice { stopped_regions: vec![1], ..Notice::default() });
+    assert!(is_a_megabyte(&stage.sequences("a")));
+}

@@ -3,6 +3,7 @@
 mod dialling;
 mod flow;
 mod moving;
+mod old_servers;
 mod parting;
 mod requests;
 mod sleeping;

@@ -114,3 +114,25 @@ fn calls_and_messages_of_an_outage_wait_for_a_welcome_so_being_turned_away_fails
     assert_eq!(said(&mut stage, "c"), "call 1, send 2");
     assert!(!stage.events().iter().any(|it| matches!(it, Event::Talked { .. })));
 }
+
+#[test]
+fn a_move_holds_a_call_behind_a_slow_one_for_only_five_seconds() {
+    let mut last_offer = transfer("d", "key");
+    last_offer.redirect.as_mut().unwrap().leaving = true;
+    for (notice, url) in [(last_offer, "a"), (redirect(&["d"]), "d")] {
+        let mut stage = Stage::connected();
+        stage.session.call(b"join").unwrap();
+        stage.inbox("a");
+        stage.say("a", notice);
+        if url == "d" {
+            stage.welcome("d");
+        }
+        stage.session.call(b"cancel").unwrap();
+        let each_second = [(); 5].map(|()| {
+            stage.wait_hearing(url, 1000);
+            stage.say("a", Notice::default());
+            said(&mut stage, url)
+        });
+        assert_eq!(each_second, ["", "", "", "", "call 2"]);
+    }
+}
