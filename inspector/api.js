@@ -5,6 +5,16 @@ const PATIENCE_MS = 3000;
 /** A server has turned the token down. */
 export class Refusal extends Error {}
 
+/**
+ * The token in what was pasted, which may be quoted, wrapped, or a whole header or address.
+ * @param {string} pasted
+ */
+export function tokenIn(pasted) {
+  const token = pasted.replace(/^.*(#|\bBearer\s)/is, "").replace(/[\s\u200b"'`‘’“”]/g, "");
+  if (/^[!-~]*$/.test(token)) return token;
+  throw new Refusal("that has characters which no token has; copy the whole token again");
+}
+
 export class Api {
   #token;
 
@@ -18,6 +28,8 @@ export class Api {
     const response = await fetch(`${origin}/inspector/api/${question}`, {
       headers: { authorization: `Bearer ${this.#token}` },
       signal: AbortSignal.timeout(PATIENCE_MS),
+    }).catch(() => {
+      throw new Error(`${origin} doesn't answer; check that its server is running`);
     });
     if (response.ok) return response;
     const Problem = response.status === 401 || response.status === 403 ? Refusal : Error;

@@ -1,6 +1,6 @@
 // Lets the operator in, and ties the parts together.
 
-import { Api, repeat } from "./api.js";
+import { Api, repeat, tokenIn } from "./api.js";
 import { Camera } from "./camera.js";
 import { Cluster } from "./cluster.js";
 import { Dots } from "./dots.js";
@@ -57,7 +57,14 @@ class Inspector {
     byId("zoom-in").onclick = () => this.#camera.zoom(2);
     byId("zoom-out").onclick = () => this.#camera.zoom(1 / 2);
     byId("fit").onclick = () => this.#camera.fit();
-    byId("walk").onclick = () => (this.#walker ? this.#stopWalking() : this.#startWalking());
+    byId("walk").onclick = () => {
+      try {
+        if (this.#walker) this.#stopWalking();
+        else this.#startWalking();
+      } catch (error) {
+        this.#cluster.tell("bad", `Your avatar: ${/** @type {Error} */ (error).message}`);
+      }
+    };
     addEventListener("pagehide", () => this.#stopWalking());
     for (const role of ["object", "viewer"]) {
       const field = byId(`${role}-id`);
@@ -86,9 +93,10 @@ class Inspector {
   #startWalking() {
     const [cluster, camera] = [this.#cluster, this.#camera];
     const urls = [...cluster.servers.values()].map(({ listing }) => listing.profile.client_url);
-    const walker = new Walker(urls, byId("player").value.trim(), camera, (error) => {
+    const walker = new Walker(urls, tokenIn(byId("player").value), camera, (error) => {
       if (this.#walker !== walker || error instanceof StoppedError) return;
-      cluster.tell("bad", `Your avatar: ${error.message}`);
+      // A server's own words follow the code, which is for programs.
+      cluster.tell("bad", `Your avatar: ${error.message.replace(/^.*?\([A-Z_]+\): /, "")}`);
       this.#stopWalking();
     });
     this.#walker = walker;
@@ -164,17 +172,18 @@ function penOf(id) {
   return /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
 }
 
-/** @param {string} token */
-async function enter(token) {
-  sessionStorage.setItem("token", token);
+/** @param {string} pasted */
+async function enter(pasted) {
   try {
+    const token = tokenIn(pasted);
+    sessionStorage.setItem("token", token);
     const api = new Api(token);
     const pulse = await (await api.ask(location.origin, "pulse")).json();
     [byId("gate").hidden, byId("app").hidden] = [true, false];
     new Inspector(api, pulse);
   } catch (error) {
     [byId("gate").hidden, byId("app").hidden] = [false, true];
-    byId("refusal").textContent = token
+    byId("refusal").textContent = pasted
       ? `Not opened: ${/** @type {Error} */ (error).message}.`
       : "";
   }
@@ -182,7 +191,7 @@ async function enter(token) {
 
 byId("gate").onsubmit = (event) => {
   event.preventDefault();
-  enter(byId("token").value.trim());
+  enter(byId("token").value);
 };
 // A new demo has a new token, at the same address.
 addEventListener("hashchange", () => location.reload());

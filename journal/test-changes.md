@@ -1477,3 +1477,4 @@ A model tester read these, and had written neither.
 | A sale ends a term, any lock forbids deletion, and a release leaves a locked thing on. A sale that takes a thing out of a hand may deliver it | The rules were changed on purpose ([S304](bugs/s304-a-seller-keeps-control-and-locks-are-passed.md)), and each is held both ways |
 | Two tests of `region` expected `FORBIDDEN` for a login as a camera with a gem in hand | They now demand that the gem stays behind, in public |
 | W235's expected failure asserted that control outlasts a login alone | It was replaced by two tests, of which one has the holder use the term. [No design gives the first](bugs/w235-a-logout-ends-control-late.md) |
+| `recipes.test.ts` expects a `RESERVED` from the trade's example, and runs the home twice | The seller now tries to swap the goods ([L303](bugs/l303-the-examples-lose-and-mint-gold.md)). All that it expected before is still expected |

@@ -7,7 +7,16 @@ import { inMetres, IS_OPEN, NAME, toText } from "./town.js";
 /** One thing of each of these kinds gets a label. */
 const EXPLAINED = ["cup", "bot", "tower"];
 const READING_MS = 6000;
+/** After this long, what has just happened is no longer news. */
+const STALE_MS = 20_000;
 const CHAT_LINES = 4;
+/** The SDK's messages are for a game's developer. These are for its player. */
+const PROBLEMS = {
+  ON_PARCEL: "That is another player's parcel, so you can't leave a cup there.",
+  NO_LISTENER: "Nobody keeps the shop just now, so nothing was bought. Try again in a moment.",
+  INTERRUPTED: "The shop's answer was lost. Your purse shows whether you paid.",
+  UNAVAILABLE: "The servers for this part of town are down. Try again in a moment.",
+};
 
 const element = (id) => document.getElementById(id);
 const metres = (m) =>
@@ -17,6 +26,9 @@ export class Captions {
   #player;
   #region;
   #busyUntil = 0;
+  #expiry;
+  #isLost = false;
+  #hasEnded = false;
   #speech = new Map();
   /** By kind, the id that has its label. It keeps that while it can, so that labels don't hop. */
   #labelled = new Map();
@@ -31,12 +43,42 @@ export class Captions {
       this.tell("The town's service saw a player coming, and opened the door.");
     });
     client.on("event", (id, payload) => this.#hear(id, toText(payload)));
+    client.on("lost", () => {
+      this.#isLost = true;
+      this.tell("Your server has gone, so what you see is frozen until another takes you.");
+    });
+    client.on("connected", () => {
+      if (this.#isLost) this.tell("A server has taken you again, and nothing was lost.");
+      this.#isLost = false;
+    });
+    client.on("error", (error) => this.tellOf(error));
+  }
+
+  /** Says what went wrong. The end of the session stays on the screen. */
+  tellOf(error) {
+    if (this.#hasEnded) return;
+    console.warn(error);
+    const isEnd = ["ClosedError", "UnreachableError", "MalformedError"].includes(error.name);
+    if (!isEnd)
+      return this.tell(PROBLEMS[error.refusal ?? error.failure] ?? "That didn't work. Try again.");
+    this.tell("You are no longer connected to the town. Reload to log in again.");
+    this.#hasEnded = true;
+    clearTimeout(this.#expiry);
   }
 
   /** Says what has just happened, and keeps the cups from interrupting for a while. */
   tell(text) {
     this.#busyUntil = Date.now() + READING_MS;
+    this.#show(text);
+  }
+
+  #show(text) {
+    if (this.#hasEnded) return;
     element("why").textContent = text;
+    clearTimeout(this.#expiry);
+    const expire = () =>
+      this.#isLost || (element("why").textContent = "Walk about, and see what comes and goes.");
+    this.#expiry = setTimeout(expire, STALE_MS);
   }
 
   draw(things, scene) {
@@ -90,7 +132,7 @@ export class Captions {
     } else if (kind === "cup" && !object.parent && !object.layer && Date.now() > this.#busyUntil) {
       const what = hasEntered ? "appeared, because it is within" : "vanished, because it is beyond";
       const why = `its size of ${metres(pose.size)} ÷ ${this.#player.client.world.threshold}`;
-      element("why").textContent = `A cup ${what} ${this.#range(pose)}, which is ${why}.`;
+      this.#show(`A cup ${what} ${this.#range(pose)}, which is ${why}.`);
     }
   }
 

@@ -1,5 +1,6 @@
 // Starts the service and the player, reads the keys, and draws a picture for each screen refresh.
 
+import { MeridianError } from "../../sdk/typescript/bundle/meridian.js";
 import { Captions } from "./captions.js";
 import { drawMap, spotOf } from "./map.js";
 import { chooseId, Player } from "./player.js";
@@ -7,6 +8,7 @@ import { Scene } from "./scene.js";
 import { DOORWAY, PLOT, SHOP, START, TRACK } from "./town.js";
 
 const [WALK_M_S, RUN_M_S, TURN_RADIANS_S] = [5, 25, 2];
+const DOUBLE_TAP_MS = 700;
 const NORTH = Math.PI / 2;
 /** Where the links in the list of things to try lead. */
 const SIGHTS = {
@@ -26,9 +28,12 @@ const servers = (
 export const player = new Player(servers, await chooseId());
 const { client } = player;
 const captions = new Captions(player);
-const complain = (error) => captions.tell(error.message);
-addEventListener("unhandledrejection", ({ reason }) => complain(reason));
-client.on("error", ({ message }) => captions.tell(`${message}. Reload to log in again.`));
+const complain = (error) => captions.tellOf(error);
+addEventListener("unhandledrejection", (event) => {
+  // Anything else is a bug in this page, and belongs in the console.
+  if (event.reason instanceof MeridianError) event.preventDefault();
+  complain(event.reason);
+});
 
 const service = new Worker("worker.js", { type: "module" });
 service.onerror = () =>
@@ -44,6 +49,10 @@ const scene = new Scene(element("view"), client.world);
 const pressed = new Set();
 let [pitch, choice] = [0, undefined];
 const underWay = new Set();
+let tappedAt = -Infinity;
+
+/** One order leads to the next, which a double tap must not pay for. */
+const mustWait = ({ isOrder }) => isOrder && performance.now() - tappedAt < DOUBLE_TAP_MS;
 
 /** A second press would only be refused, until the first has its answer. */
 async function act(chosen) {
@@ -58,7 +67,10 @@ async function act(chosen) {
 addEventListener("keydown", (event) => {
   if (event.target === element("chat")) return;
   pressed.add(event.code);
-  if (event.code === "KeyE" && !event.repeat && choice) act(choice);
+  if (event.code === "KeyE" && !event.repeat) {
+    if (choice && !mustWait(choice)) act(choice);
+    tappedAt = performance.now();
+  }
   if (event.code.startsWith("Arrow")) event.preventDefault();
   if (event.code === "Enter" && event.target === document.body) element("chat").focus();
 });
@@ -85,6 +97,13 @@ for (const button of document.querySelectorAll("[data-sight]")) {
 // Until now, a click or a line of chat would have been lost.
 for (const panel of document.querySelectorAll("[inert]")) panel.inert = false;
 
+function promptFor(choice) {
+  if (!choice || mustWait(choice)) return "";
+  return choice.isOrder && underWay.has(choice.text)
+    ? "Waiting for an answer…"
+    : `Press E to ${choice.text}`;
+}
+
 let drawnAt = performance.now();
 requestAnimationFrame(function draw(now) {
   const seconds = Math.min(Math.max(now - drawnAt, 0) / 1000, 0.5);
@@ -99,6 +118,6 @@ requestAnimationFrame(function draw(now) {
   captions.draw(things, scene);
   drawMap(element("map"), things, player.pose);
   choice = player.choice(things);
-  element("choice").textContent = choice ? `Press E to ${choice.text}` : "";
+  element("choice").textContent = promptFor(choice);
   requestAnimationFrame(draw);
 });

@@ -46,7 +46,7 @@ export class Player {
   #lastSent;
   /** While it rides: the tram's id, and where on it. */
   #seat;
-  /** While it carries a cup: the cup's id, and the term of its control. */
+  /** While it carries a cup: the cup's id, the term of its control, and where it stood. */
   #cup;
   /** While a claim is unanswered: the pose in which it was made, as JSON. */
   #claimedFrom;
@@ -80,14 +80,17 @@ export class Player {
 
   /**
    * Gives up its cup, and logs out. Control may outlast a logout that a login soon follows, as in a
-   * reload. A closing page can await nothing, so all three requests go together.
+   * reload. A closing page can await nothing, so all the requests go together.
    */
   leave() {
     this.#hasLeft = true;
     // A release needs the claim's answer. So the next login is there, where it sees that cup and frees it.
     if (this.#claimedFrom) sessionStorage.spot = this.#claimedFrom;
     const cup = this.#cup;
-    const requests = cup ? [this.#setDown(cup), this.client.release(cup.id, cup.term)] : [];
+    // The ground ahead may be another's plot, so the cup first goes back to where it stood.
+    const places = cup ? [cup.from, this.#groundAhead()].filter(Boolean) : [];
+    const requests = places.map((place) => this.#setDown(cup, place));
+    if (cup) requests.push(this.client.release(cup.id, cup.term));
     return Promise.allSettled([...requests, this.client.logOut()]);
   }
 
@@ -141,24 +144,32 @@ export class Player {
     const [cup, tram] = [nearest("cup"), nearest("tram")];
     if (this.#seat) return { text: "step off", act: () => this.#stepOff() };
     if (tram) return { text: "board the tram", act: () => this.#board(tram) };
+    if (nearest("shop")) return this.#shop();
     if (this.#cup) return { text: "put the cup down", act: () => this.#putDown() };
     if (cup) return { text: "pick up the cup", act: () => this.#pickUp(cup.object.id) };
-    const order = (word) => async () => toText(await this.client.call(toBytes(word)));
-    if (!nearest("shop")) return this.#trade(nearest("player")?.object, order);
-    return this.client.objects.get(this.id)?.outfit?.has(HEAD)
-      ? { text: `rent the plot for ${PRICES[LEASE]} gold`, act: order(LEASE) }
-      : { text: `get a hat for ${PRICES[HAT]} gold`, act: order(HAT) };
+    return this.#trade(nearest("player")?.object);
   }
 
-  #trade(other, order) {
+  /** A choice that calls the service. */
+  #order(text, word) {
+    return { text, isOrder: true, act: async () => toText(await this.client.call(toBytes(word))) };
+  }
+
+  #shop() {
+    return this.client.objects.get(this.id)?.outfit?.has(HEAD)
+      ? this.#order(`rent the plot for ${PRICES[LEASE]} gold`, LEASE)
+      : this.#order(`get a hat for ${PRICES[HAT]} gold`, HAT);
+  }
+
+  #trade(other) {
     if (!other) return;
     const [id, name] = [other.id, toText(other.properties.get(NAME))];
     if (this.#sellers.has(id)) {
-      const act = () => order(`${BUY} ${id}`)().finally(() => this.#sellers.delete(id));
-      return { text: `buy ${name}'s gem for ${GEM_PRICE} gold`, act };
+      const order = this.#order(`buy ${name}'s gem for ${GEM_PRICE} gold`, `${BUY} ${id}`);
+      return { ...order, act: () => order.act().finally(() => this.#sellers.delete(id)) };
     }
     if (countOf(GEMS, this.client.privateProperties) < 1) return;
-    return { text: `offer ${name} a gem for ${GEM_PRICE} gold`, act: order(`${OFFER} ${id}`) };
+    return this.#order(`offer ${name} a gem for ${GEM_PRICE} gold`, `${OFFER} ${id}`);
   }
 
   #walk(ahead, left, things) {
@@ -199,6 +210,7 @@ export class Player {
 
   /** If two players grab one cup, one claim succeeds, and the other is refused. */
   async #pickUp(id) {
+    const from = this.client.objects.get(id)?.place;
     this.#claimedFrom = JSON.stringify(this.pose);
     const claim = this.client.claim(id).finally(() => (this.#claimedFrom = undefined));
     const term = await claim.catch((error) => {
@@ -206,7 +218,7 @@ export class Player {
     });
     if (!term) return "Somebody else got to that cup first.";
     if (this.#hasLeft) return;
-    this.#cup = { id, term };
+    this.#cup = { id, term, from };
     const inHand = { parent: this.id, offset: toPlace(HAND), rotation: toRotation(1) };
     await this.client.update(id, inHand, { term });
   }
@@ -214,13 +226,16 @@ export class Player {
   async #putDown() {
     const cup = this.#cup;
     // On another player's plot this is refused, and the cup stays in hand.
-    await this.#setDown(cup);
+    await this.#setDown(cup, this.#groundAhead());
     this.#cup = undefined;
     await this.client.release(cup.id, cup.term);
   }
 
-  #setDown({ id, term }) {
-    const place = toPlace({ ...this.#onLand(beside(this.pose, { x: 3, y: 0 })), z: 0 });
+  #groundAhead() {
+    return toPlace({ ...this.#onLand(beside(this.pose, { x: 3, y: 0 })), z: 0 });
+  }
+
+  #setDown({ id, term }, place) {
     return this.client.update(id, { parent: null, place }, { term });
   }
 

@@ -1,11 +1,11 @@
 // What a player has. It is in private properties, which no other player is sent.
 
-/** @import { Avatar, Client, Patch, Properties } from "../../sdk/typescript/dist/index.js" */
+/** @import { Avatar, Properties } from "../../sdk/typescript/dist/index.js" */
 
 /** The numbers of private properties. */
-export const [GOLD, GEMS] = [0, 1];
+export const [GOLD, GEMS, HATS] = [0, 1, 2];
 /** What a player has until the service first writes it. @type {Record<number, number>} */
-const AT_FIRST = { [GOLD]: 100, [GEMS]: 3 };
+const AT_FIRST = { [GOLD]: 100, [GEMS]: 3, [HATS]: 0 };
 
 /** @param {number} what @param {Properties} values */
 export const countOf = (what, values) =>
@@ -18,23 +18,18 @@ export const countOf = (what, values) =>
 export function adding({ id, privateProperties: had }, amounts) {
   const kinds = Object.keys(amounts).map(Number);
   const before = Object.fromEntries(kinds.map((it) => [it, had.get(it)]));
+  const totals = kinds.map((it) => countOf(it, had) + amounts[it]);
+  if (
+    ![...Object.values(amounts), ...totals].every(Number.isSafeInteger) ||
+    Math.min(...totals) < 0
+  )
+    throw new Error(`avatar ${id} can't be given ${JSON.stringify(amounts)}`);
   const after = Object.fromEntries(
-    kinds.map((it) => [it, new TextEncoder().encode(`${countOf(it, had) + amounts[it]}`)]),
+    kinds.map((it, at) => [it, new TextEncoder().encode(`${totals[at]}`)]),
   );
   const patch = { isForAvatar: true, privateProperties: after };
   return { id, expected: { privateProperties: before }, patch };
 }
 
-/**
- * Takes the price and hands the goods over, in one write. Otherwise it resolves to why not.
- * @param {Client} service @param {Avatar} buyer @param {number} price @param {Patch} goods
- */
-export async function charge(service, buyer, price, goods = {}) {
-  if (countOf(GOLD, buyer.privateProperties) < price) return `You need ${price} gold for that.`;
-  const { expected, patch } = adding(buyer, { [GOLD]: -price });
-  return service.update(buyer.id, { ...patch, ...goods }, { expected }).then(
-    () => undefined,
-    (error) =>
-      error.refusal ? "Nothing was taken from your purse. Try again." : Promise.reject(error),
-  );
-}
+/** Whether a request surely changed nothing. @param {any} error */
+export const isRefusal = (error) => error.refusal && error.refusal !== "FORGOTTEN";

@@ -1,22 +1,18 @@
 // The town's service: it builds the town, drives the trams, keeps the shop, opens the door, and decides who sees
-// the garden. It is an ordinary client, which watches the door through a camera.
+// the garden. It is an ordinary client, which watches the garden through a camera.
 //
 // A real world would run this on a machine of its own. Here worker.js runs it in the browser.
 
 import { Client } from "../../sdk/typescript/bundle/meridian.js";
-import { charge } from "./purse.js";
-import { BUY, buyGem, OFFER, offerGem } from "./trade.js";
-import { DOORWAY, GARDEN, GARDEN_LAYER, IS_OPEN, NAME, START, TRACK } from "./town.js";
-import { HAT, HEAD, LEASE, PLOT, PRICES, SHOP } from "./town.js";
-import { distance, inMetres, toBytes, toPlace, toRotation, toText } from "./town.js";
+import { DEED, honourDeed, keepShop } from "./shop.js";
+import { DOORWAY, GARDEN, GARDEN_LAYER, IS_OPEN, NAME, SHOP, START, TRACK } from "./town.js";
+import { distance, inMetres, isInGarden, toBytes, toPlace, toRotation } from "./town.js";
 
 const [CAMERA, DOOR] = [8_000_000, 8_000_001];
 const TRAMS = [8_000_002, 8_000_003, 8_000_004];
 const FIRST_SCENERY = 8_000_100;
 const LAP_MS = 30_000;
 const STANDSTILL_MS = 2000;
-
-let lastLease = Promise.resolve();
 
 /** Serves the town. While another service has logged in with the same camera, it stands by. */
 export async function serve(servers) {
@@ -46,11 +42,12 @@ async function standBy(servers) {
 
 /** Serves until its session ends. */
 async function work(servers) {
-  const camera = { id: CAMERA, place: toPlace(DOORWAY), layers: [GARDEN_LAYER] };
+  const camera = { id: CAMERA, place: toPlace(GARDEN), layers: [GARDEN_LAYER] };
   const client = new Client({ servers, camera });
   const ended = new Promise((resolve) => client.on("error", resolve));
   await client.connect();
   await build(client);
+  await honourDeed(client);
   client.answerCalls(async (call) => toBytes(await keepShop(client, call)));
 
   const guests = new Set();
@@ -59,6 +56,7 @@ async function work(servers) {
     for (const [tram, id] of TRAMS.entries()) drive(client, id, tram / TRAMS.length);
     tendDoor(client, players);
     tendGarden(client, players, guests);
+    revealStrays(client);
   }, 100);
 
   const error = await ended;
@@ -74,47 +72,6 @@ function drive(client, id, lead) {
   client.moveLatest(id, place, toRotation(angle + Math.PI / 2)).catch(console.warn);
 }
 
-/** Answers a player's call, in words for that player. */
-async function keepShop(client, { account, avatar, payload }) {
-  const [word, other] = toText(payload).split(" ");
-  if (word === OFFER) return offerGem(client, avatar, Number(other));
-  if (word === BUY) return buyGem(client, avatar, Number(other));
-  if (word === HAT) {
-    const buyer = await client.readAvatar(avatar);
-    if (buyer.outfit?.has(HEAD)) return "You wear a hat already.";
-    const hat = { data: toBytes("hat"), sizeMm: 700, offset: toPlace({ x: 0, y: 0, z: 0.8 }) };
-    // From now on only the shop dresses this avatar, and each of its logins finds the hat on.
-    const goods = { outfit: { [HEAD]: hat }, reserved: { outfit: true } };
-    const problem = await charge(client, buyer, PRICES[HAT], goods);
-    return problem ?? "You wear a hat. It is a part of your avatar, so it comes and goes with you.";
-  }
-  if (word !== LEASE) return "The shop has no such thing.";
-  // Of two who ask at once, the second must find the plot let.
-  lastLease = lastLease.catch(() => {}).then(() => lease(client, account, avatar));
-  return lastLease;
-}
-
-/** The plot is let again only once its tenant has left town. */
-async function lease(client, account, buyer) {
-  const { x, y, reach } = PLOT;
-  const [min, max] = [-reach, reach].map((by) => toPlace({ x: x + by, y: y + by }));
-  const { columns, regionSideMm } = client.world;
-  const [column, row] = [min.x, min.y].map((mm) => Math.floor(mm / regionSideMm));
-  const { parcels } = await client.scan(row * columns + column);
-  const tenant = parcels.find(({ area }) => area.minX === min.x && area.minY === min.y)
-    ?.accounts[0];
-  if (tenant === account) return "The brown plot is yours already.";
-  // In this town, an account is named after its avatar's id.
-  const unlessGone = (error) =>
-    error.refusal === "UNKNOWN_ID" ? undefined : Promise.reject(error);
-  const avatar = tenant && (await client.read(Number(tenant)).catch(unlessGone));
-  if (avatar) return `${toText(avatar.properties.get(NAME))} has the plot, until they leave town.`;
-  const problem = await charge(client, await client.readAvatar(buyer), PRICES[LEASE]);
-  if (problem) return problem;
-  await client.setParcel({ minX: min.x, minY: min.y, maxX: max.x, maxY: max.y }, [account]);
-  return "The brown plot is yours. The servers let nobody else put a cup down there.";
-}
-
 function tendDoor(client, players) {
   const isCalled = players.some(({ id }) => distance(whereIs(client, id), DOORWAY) < 4);
   const door = client.objects.get(DOOR);
@@ -125,11 +82,7 @@ function tendDoor(client, players) {
 
 /** A guest sees the garden's layer, and is put on it, so that nobody outside sees the guest. */
 function tendGarden(client, players, guests) {
-  const isInside = (id) => {
-    if (!client.objects.has(id)) return false;
-    const { x, y } = whereIs(client, id);
-    return Math.max(Math.abs(x - GARDEN.x), Math.abs(y - GARDEN.y)) < GARDEN.reach;
-  };
+  const isInside = (id) => client.objects.has(id) && isInGarden(whereIs(client, id));
   for (const { id, layer } of players) {
     // A service that takes over finds the last one's guests by their layer.
     if (isInside(id) || layer === GARDEN_LAYER) guests.add(id);
@@ -142,6 +95,14 @@ function tendGarden(client, players, guests) {
     guests.delete(id);
     client.withdrawLayer(id, GARDEN_LAYER).catch(console.warn);
     client.update(id, { layer: 0 }).catch(console.warn);
+  }
+}
+
+/** A cup that a guest puts over the wall keeps the garden's layer, and only a service may change that. */
+function revealStrays(client) {
+  for (const { id, layer, parent, isAvatar, version } of client.objects.values()) {
+    if (layer !== GARDEN_LAYER || parent || isAvatar || isInGarden(whereIs(client, id))) continue;
+    client.update(id, { layer: 0 }, { expectedVersion: version }).catch(console.warn);
   }
 }
 
@@ -188,6 +149,7 @@ function build(client) {
   }
   add("door", 4, DOORWAY, { id: DOOR });
   add("shop", 3, SHOP);
+  add("deed", 0.001, { ...SHOP, z: 100 }, { id: DEED });
 
   const unlessThere = (error) => error.refusal === "DUPLICATE_ID" || Promise.reject(error);
   return Promise.all(made.map((creation) => creation.catch(unlessThere)));

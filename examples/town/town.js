@@ -19,17 +19,21 @@ export const PLOT = { x: 264, y: 218, reach: 6 };
 /** The slot of an outfit that has the hat. */
 export const HEAD = 0;
 
+/** @typedef {{ x: number, y: number, z?: number }} Spot */
+
 const TURN = 65_536;
+/** @param {Spot} spot */
 export const toPlace = ({ x, y, z = 0 }) => ({ x: x * 1000, y: y * 1000, z: z * 1000 });
+/** @param {number} yaw */
 export const toRotation = (yaw) => ({ yaw: (yaw / (2 * Math.PI)) * TURN, pitch: 0, roll: 0 });
 
-/** One of the SDK's poses, in metres and radians. */
+/** One of the SDK's poses, in metres and radians. @param {import("../../sdk/typescript/dist/index.js").Pose} pose */
 export function inMetres({ place: { x, y, z }, sizeMm, rotation }) {
   const yaw = (rotation.yaw / TURN) * 2 * Math.PI;
   return { x: x / 1000, y: y / 1000, z: z / 1000, size: sizeMm / 1000, yaw };
 }
 
-/** The spot that is so far ahead of a pose, to its left, and above it. */
+/** The spot that is so far ahead of a pose, to its left, and above it. @param {Spot & { yaw: number }} pose @param {Spot} offset */
 export function beside({ x, y, z = 0, yaw }, offset) {
   const [cos, sin] = [Math.cos(yaw), Math.sin(yaw)];
   return {
@@ -39,8 +43,14 @@ export function beside({ x, y, z = 0, yaw }, offset) {
   };
 }
 
+/** @param {Spot} a @param {Spot} b */
 export const distance = (a, b) => Math.hypot(a.x - b.x, a.y - b.y);
+/** @param {Spot} spot */
+export const isInGarden = ({ x, y }) =>
+  Math.max(Math.abs(x - GARDEN.x), Math.abs(y - GARDEN.y)) < GARDEN.reach;
 
 const [encoder, decoder] = [new TextEncoder(), new TextDecoder()];
+/** @param {string} text */
 export const toBytes = (text) => encoder.encode(text);
+/** @param {Uint8Array | undefined} bytes */
 export const toText = (bytes) => decoder.decode(bytes);

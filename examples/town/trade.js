@@ -1,7 +1,7 @@
 // A trade between two players: one offers a gem, and the other buys it. The service makes that one deal.
 
 /** @import { Client } from "../../sdk/typescript/dist/index.js" */
-import { adding, countOf, GEMS, GOLD } from "./purse.js";
+import { adding, countOf, GEMS, GOLD, isRefusal } from "./purse.js";
 
 /** A player calls the service with one of these words, and the other's avatar. */
 export const [OFFER, BUY] = ["offer", "buy"];
@@ -35,6 +35,6 @@ export async function buyGem(service, buyerId, sellerId) {
   return service.transact(offer.dealId, parts).then(
     () => "The gem and the gold changed hands in one deal. No failure could have parted them.",
     (error) =>
-      error.refusal ? "The deal fell through, and changed nothing." : Promise.reject(error),
+      isRefusal(error) ? "The deal fell through, and changed nothing." : Promise.reject(error),
   );
 }

@@ -91,6 +91,28 @@ test("only an operator's token gets an answer", PATIENCE, async (t) => {
   assert.deepEqual(errors, []);
 });
 
+test("a pasted token is found in its wrapping, or refused in plain words", PATIENCE, async (t) => {
+  const { admins, mint } = await startCluster(t, 1, "--tls");
+  const { page, errors } = await openPage(t);
+  const token = mint("operator", "olga");
+  await page.goto(`${admins[0]}/inspector/`);
+  await page.fill("#token", `${token.slice(0, 20)}…`);
+  await page.keyboard.press("Enter");
+  await says(page, "refusal", "copy the whole token again");
+  await page.fill("#token", `Authorization: Bearer “${token.slice(0, 20)} ${token.slice(20)}”`);
+  await page.keyboard.press("Enter");
+  await says(page, "servers", "16 regions");
+
+  await page.fill("#player", token.slice(0, -5));
+  await page.click("#walk");
+  await says(page, "events", /Your avatar: .*token/);
+  assert.doesNotMatch((await page.textContent("#events"))!, /UNAUTHENTICATED/);
+  await page.fill("#player", `"${mint("player", "ada", "--avatar", "7")}"`);
+  await page.click("#walk");
+  await says(page, "walker", /In its set1 object/);
+  assert.deepEqual(errors, []);
+});
+
 test("a crowd is sent whole, or thinned to the limit with its tower", PATIENCE, async (t) => {
   const { servers, admins, inspector } = await startCluster(t, 1);
   const builder = new Client({ servers });

@@ -52,8 +52,8 @@ function assertShown(name: string) {
 
 test("each recipe is in the guide, and runs", { timeout: 120_000 }, async (t) => {
   const { servers } = await startCluster(t, 3);
-  for (const name of ["cast", "reserve"]) assertShown(`rules/${name}`);
-  for (const name of ["purse", "orders", "market"]) assertShown(`economy/${name}`);
+  assertShown("rules/cast");
+  for (const name of ["purse", "orders"]) assertShown(`economy/${name}`);
   for (const [name, expected] of Object.entries({
     ...RECIPES,
     ...RULES,

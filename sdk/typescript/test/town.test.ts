@@ -281,7 +281,8 @@ test("no control can be used before the page listens to it", PATIENCE, async (t)
 /** A visitor stands by a cup, so far from the start that a login there doesn't see it. */
 async function reachForCup(t: TestContext) {
   const { servers, site } = await startDemo(t);
-  const world = new Client({ servers: servers.map(({ url }) => url) });
+  const urls = servers.map(({ url }) => url);
+  const world = new Client({ servers: urls });
   t.after(() => world.close());
   await world.connect();
   const { page, errors } = await openPage(t, { deviceScaleFactor: 0.25 });
@@ -292,7 +293,7 @@ async function reachForCup(t: TestContext) {
   const data = new TextEncoder().encode("cup");
   await world.create({ id, place, data, sizeMm: 300, isClaimable: true });
   await says(page, "choice", "pick up the cup");
-  return { page, errors, cup: () => world.read(id) };
+  return { page, errors, world, urls, cup: () => world.read(id) };
 }
 
 test("a reload leaves a held cup on the ground, free for all", PATIENCE, async (t) => {
@@ -361,4 +362,111 @@ test("the service passes to a second browser and back, with no complaint", PATIE
   await sleep(1000, 0, t);
   await untilChanged(TRAM, 10);
   assert.deepEqual([...first.errors, ...second.errors], []);
+});
+
+test("the town copes with hasty players, reloads and a dying service", PATIENCE, async (t) => {
+  const { page, errors, cup, world, urls } = await reachForCup(t);
+  const withPlayer = (code: string) =>
+    page.evaluate(`import("/examples/town/main.js").then(async ({ player }) => { ${code} })`);
+  const until = async (holds: () => Promise<unknown>) => {
+    while (!(await holds())) await sleep(50, 0, t);
+  };
+  const pressE = async (choice: string) => {
+    await says(page, "choice", choice);
+    await page.keyboard.press("e");
+  };
+  const id = Number(await withPlayer("return player.id"));
+  const tenants = async () => (await world.scan(1)).parcels.flatMap((it) => it.accounts);
+  const logInNeighbour = async () => {
+    const token = JSON.stringify({ sub: "6000077", role: "player", avatar: 6000077 });
+    const avatar = { id: 6000077, place: { x: 9000, y: 9000, z: 0 }, sizeMm: 1800 };
+    const client = new Client({ servers: urls, token, avatar });
+    t.after(() => client.close());
+    await client.connect();
+    return client;
+  };
+  await pressE("pick up the cup");
+
+  await t.test("a cup doesn't block the shop, and a double tap buys only the hat", async () => {
+    await until(async () => (await cup()).parent);
+    await page.getByRole("button", { name: "the shop" }).click();
+    await says(page, "choice", "get a hat");
+    // The clock stands still between the taps, however long the hat takes to come.
+    const calls = await withPlayer(`
+      const [{ client }, now] = [player, performance.now()];
+      const call = client.call.bind(client);
+      let calls = 0;
+      client.call = (payload) => ++calls && call(payload);
+      performance.now = () => now;
+      const tap = () => dispatchEvent(new KeyboardEvent("keydown", { code: "KeyE" }));
+      tap();
+      while (!client.objects.get(player.id).outfit) await new Promise(requestAnimationFrame);
+      await new Promise(requestAnimationFrame);
+      tap();
+      delete performance.now;
+      return calls;`);
+    assert.equal(calls, 1);
+    await says(page, "purse", /^70 gold/);
+  });
+
+  await t.test("a cup that is put over the garden's wall is seen outside", async () => {
+    await withPlayer("await player.teleport({ x: 243, y: 220, yaw: 0 })");
+    await until(async () => (await world.read(id)).layer === GARDEN_LAYER);
+    await pressE("put the cup down");
+    await until(async () => !(await cup()).parent);
+    await until(async () => !(await cup()).layer);
+    await until(async () => !(await cup()).control?.holder);
+  });
+
+  const neighbour = await logInNeighbour();
+  await t.test("a lease that is paid for is honoured, though its service dies", async () => {
+    await withPlayer(`
+      const { Client } = await import("/sdk/typescript/bundle/meridian.js");
+      const { keepShop } = await import("/examples/town/shop.js");
+      const service = new Client({ servers: ${JSON.stringify(urls)} });
+      await service.connect();
+      service.setParcel = () => service.close();
+      await keepShop(service, { account: "6000077", avatar: 6000077, payload: new TextEncoder().encode("lease") });`);
+    assert.deepEqual(await tenants(), []);
+    await page.reload();
+    await until(async () => (await tenants()).includes("6000077"));
+    assert.equal(text((await world.readAvatar(6000077)).privateProperties.get(0)), "50");
+  });
+
+  await t.test("a tenant keeps the plot through a reload", async () => {
+    await page.getByRole("button", { name: "the shop" }).click();
+    await says(page, "choice", "rent the plot");
+    await neighbour.logOut();
+    await page.keyboard.press("e");
+    await says(page, "choice", "Waiting for an answer");
+    await logInNeighbour();
+    await says(page, "why", "has the plot");
+    assert.deepEqual(await tenants(), ["6000077"]);
+  });
+
+  await t.test("a reload on another's plot leaves no cup in the air", async () => {
+    await withPlayer("await player.teleport({ x: 246, y: 220, yaw: 0 })");
+    await pressE("pick up the cup");
+    await until(async () => (await cup()).parent);
+    await withPlayer("await player.teleport({ x: 264, y: 218 })");
+    await page.reload();
+    await until(async () => !(await cup()).control?.holder);
+    assert.deepEqual((await cup()).place, { x: 246_000, y: 220_000, z: 0 });
+  });
+
+  await t.test(
+    "a player is told of a failure in plain words, and of the end for good",
+    async () => {
+      await page.getByRole("button", { name: "the shop" }).click();
+      await withPlayer(`player.client.call = () => Promise.reject({ failure: "INTERRUPTED" })`);
+      await pressE("rent the plot");
+      await says(page, "why", "Your purse shows whether you paid");
+      await world.delete(id);
+      await says(page, "why", "Reload to log in again");
+      await withPlayer("player.pose.x = 100; await player.sendPose().catch(() => {})");
+      await page.evaluate(() => new Promise(requestAnimationFrame));
+      assert.match((await page.textContent("#why"))!, /^You are no longer connected/);
+    },
+  );
+  assert.deepEqual(errors, []);
 });

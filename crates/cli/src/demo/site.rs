@@ -27,7 +27,7 @@ const FILES: &[(&str, &str)] = files! {
     "examples/town/captions.js", "examples/town/looks.js", "examples/town/main.js",
     "examples/town/map.js", "examples/town/player.js", "examples/town/scene.js",
     "examples/town/service.js", "examples/town/purse.js", "examples/town/trade.js",
-    "examples/town/style.css", "examples/town/town.js",
+    "examples/town/shop.js", "examples/town/style.css", "examples/town/town.js",
     "examples/town/worker.js", "examples/town/painter.js", "sdk/typescript/bundle/meridian.js"
 };
 const PAGE: &str =
