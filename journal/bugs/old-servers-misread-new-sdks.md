@@ -16,7 +16,7 @@
 | Ask, and wait for the answer | A round trip after every failover. A resent change can't be refused truthfully anyway |
 | **A request that an older server closes for** | No wait, and it holds if the servers are put back in the middle of a session |
 
-A server of 0.1.0 still skips owners, reserved fields and outfits, which came in 0.2.0. Guarding those in this way would lock 0.2.0's servers out of them.
+A server of 0.1.0 skips rules and outfits too. Its Welcome lacks `RULES`, so those need the guard only there. If one has gone before such a Welcome, the session ends with it in doubt.
 
 **Tests.** `crates/client/tests/session/old_servers.rs` and `sdk/typescript/test/old-servers.test.ts`. The tester's script was run against the programs of 0.2.0, c9aa2778 and 0.3.0.
 

@@ -6,7 +6,7 @@
 // just refuses it.
 
 import type { Connection } from "./connection.js";
-import { ClosedError } from "./errors.js";
+import { ClosedError, MalformedError } from "./errors.js";
 import * as requests from "./requests.js";
 import type { Change } from "./world.js";
 
@@ -18,9 +18,29 @@ export class Guard {
   /** Once it is, each connection needs one. */
   isRequired = false;
   #sentOn?: Connection;
+  /** Rules and outfits came with 0.2.0, whose Welcome says so. They need a guard only if it doesn't. */
+  #usesRules = false;
+  #lacksRules?: Connection;
+
+  note(change: Change): void {
+    const { privateProperties, expected, reserved, access, owner, movement, outfit } = change;
+    const hasLock = reserved?.deletion || reserved?.place || reserved?.layer;
+    this.isRequired ||= Boolean(privateProperties || expected || hasLock || access?.verb === "pin");
+    const ofRules = [owner, reserved, movement, outfit, change.isFeatured, change.isForAvatar];
+    this.#usesRules ||= ofRules.some((it) => it !== undefined);
+  }
+
+  /** Throws if the server may have misread what went right behind the Hello. */
+  takeFeatures(connection: Connection, features = 0): void {
+    if (features & requests.RULES) return;
+    this.#lacksRules = connection;
+    if (this.#usesRules)
+      throw new MalformedError("the server's release has no rules or outfits; upgrade the servers");
+  }
 
   sendOn(connection: Connection): void {
-    if (!this.isRequired || this.#sentOn === connection) return;
+    const isNeeded = this.isRequired || (this.#usesRules && this.#lacksRules === connection);
+    if (!isNeeded || this.#sentOn === connection) return;
     this.#sentOn = connection;
     connection.send(requests.journal(GUARD_REQUEST, OFF_LAND, ""));
   }
@@ -31,9 +51,4 @@ export class Guard {
     const why = "the server is older than 0.3.0, and would misread a request; upgrade the servers";
     return new ClosedError("WRONG_PROTOCOL", why);
   }
-}
-
-export function needsGuard({ privateProperties, expected, reserved, access }: Change): boolean {
-  const hasLock = reserved?.deletion || reserved?.place || reserved?.layer;
-  return Boolean(privateProperties || expected || hasLock || access?.verb === "pin");
 }

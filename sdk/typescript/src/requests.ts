@@ -16,8 +16,8 @@ const VERBS = { update: 0, create: 1, login: 2, delete: 3, deleteWithChildren: 4
 const ACCESS_VERBS = { grant: 0, revoke: 1, withdraw: 2, pin: 3 };
 const CONTROL_VERBS = { set: 0, claim: 1, use: 2, release: 3 };
 const [EXTRAS, EVENTS, PARTS] = [0x01, 0x20, 0x40];
-const [PACKED, RULES, TALK] = [0x80, 0x1000, 0x10000];
-export const [REPORTS, MERGES] = [0x200, 0x400];
+const [PACKED, TALK] = [0x80, 0x10000];
+export const [REPORTS, MERGES, RULES] = [0x200, 0x400, 0x1000];
 /** The optional parts of the protocol that this SDK understands. */
 export const FEATURES = EXTRAS | EVENTS | PARTS | PACKED | REPORTS | MERGES | RULES | TALK;
 

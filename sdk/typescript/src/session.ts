@@ -9,7 +9,7 @@ import {
   StoppedError,
 } from "./errors.js";
 import { Listeners, throwLater } from "./events.js";
-import { Guard, GUARD_REQUEST, needsGuard } from "./guard.js";
+import { Guard, GUARD_REQUEST } from "./guard.js";
 import { type Close, NO_BYTES, type Notice, readNotice, type Redirect } from "./notices.js";
 import type { Options } from "./options.js";
 import type { JournalEntry } from "./journal-entries.js";
@@ -170,7 +170,7 @@ export class Session {
 
   /** Queues a change. While the server is overloaded, a move may stand for the last one. */
   submit(change: Change): Promise<number> {
-    this.guard.isRequired ||= needsGuard(change);
+    this.guard.note(change);
     const answer = this.ask(this.changes, `object ${change.id}`, (n) => requests.change(n, change));
     const earlier = this.#current?.sender.merges.push(this.changes.lastNumber, change);
     if (earlier) this.changes.replace(earlier);
@@ -358,6 +358,7 @@ export class Session {
     if (notice.welcome) {
       ({ ticket: this.#ticket, world: this.world, window: sender.window } = notice.welcome);
       sender.takeFeatures(notice.welcome);
+      this.guard.takeFeatures(connection, notice.welcome.features);
       current.isWelcomed = true;
     }
     sender.merges.credit = notice.credit ?? sender.merges.credit;

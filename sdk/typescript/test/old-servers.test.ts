@@ -43,3 +43,20 @@ test("an old server still gets what it knows", async (t) => {
   await flushed();
   assert.deepEqual(end("a").heard(), ["submit 1 at 1"]);
 });
+
+for (const when of ["before", "after"]) {
+  test(`a server without rules acknowledges none that is sent ${when} its Welcome`, async (t) => {
+    const { client, connected, end } = stage(t);
+    connected.catch(() => {});
+    const sell = () => assert.rejects(client.update(1, { owner: "ada" }), /upgrade the servers/);
+    const early = when === "before" && sell();
+    end("a").greet();
+    end("a").welcome(undefined, 0);
+    if (early) return early;
+    const late = sell();
+    await flushed();
+    assert.deepEqual(end("a").heard().slice(1), ["journal", "submit 1 at 1"]);
+    end("a").say(UNKNOWN_KIND);
+    await late;
+  });
+}

@@ -11,6 +11,7 @@ const field = (at: number, bytes: number[]) => [...varint((at << 3) | 2), bytes.
 
 // Parts of a notice. Tickets, floors, timestamps and transfers are one byte long.
 export const WINDOW = 3;
+const RULES = 0x1000;
 export const RENUMBER = number(14, 1);
 export const MOVED = number(17, 1);
 export const part = (isLast: boolean) => number(18, isLast ? 2 : 1);
@@ -148,11 +149,18 @@ class End extends EventTarget implements Socket {
   }
 
   /** Sends a Welcome, with the ticket 42 and a land of 2 × 2 regions. */
-  welcome(server?: number): void {
+  welcome(server?: number, features = RULES): void {
     const world = field(2, [...number(2, 2), ...number(3, 2), ...number(4, 256_000)]);
     const id = server === undefined ? [] : number(15, server);
     this.say(
-      field(4, [...field(1, [42]), ...world, ...number(3, WINDOW), ...number(16, 1000), ...id]),
+      field(4, [
+        ...field(1, [42]),
+        ...world,
+        ...number(3, WINDOW),
+        ...number(5, features),
+        ...number(16, 1000),
+        ...id,
+      ]),
     );
   }
 

@@ -18,19 +18,9 @@ use prost::Message;
 use smallvec::SmallVec;
 
 use crate::{
-    Action, Config, ConnectionId, Error, Event, Holder, Status,
-    dialer::Dialer,
-    guard::{Guard, needs_guard},
-    outbox::Outbox,
-    pieces::Pieces,
-    private::OwnPrivate,
-    pulse::Pulse,
-    queue::Queue,
-    reports::Reports,
-    roster::Roster,
-    spare::Spare,
-    talk::Talk,
-    transfer::Transfer,
+    Action, Config, ConnectionId, Error, Event, Holder, Status, dialer::Dialer, guard::Guard,
+    outbox::Outbox, pieces::Pieces, private::OwnPrivate, pulse::Pulse, queue::Queue,
+    reports::Reports, roster::Roster, spare::Spare, talk::Talk, transfer::Transfer,
 };
 
 /// A client's logic, with no sockets, clock or threads.
@@ -172,7 +162,8 @@ impl<S: Holder> Session<S> {
         {
             *near = place;
         }
-        if proviso.is_some() || needs_guard(&change.edit) {
+        self.guard.note_edit(&change.edit);
+        if proviso.is_some() {
             self.guard.require();
         }
         Ok(self.outbox.push_change(change, proviso))

@@ -62,3 +62,20 @@ fn an_old_server_still_gets_what_it_knows() {
     stage.walk(1);
     assert!(!is_guarded(&mut stage, "a"));
 }
+
+#[test]
+fn a_server_without_rules_acknowledges_none_whether_it_is_sent_before_or_after_the_welcome() {
+    let rules = RulesPatch { owner: Some(None), ..RulesPatch::default() };
+    let change = update(ExtrasPatch { rules, ..ExtrasPatch::default() }.into());
+    let mut first_release = welcome();
+    first_release.welcome.as_mut().unwrap().features = 0;
+    let [mut early, mut late] = [(); 2].map(|()| Stage::new(&["a"]));
+    early.session.submit(change.clone()).unwrap();
+    for stage in [&mut early, &mut late] {
+        stage.greet("a");
+        stage.say("a", first_release.clone());
+    }
+    assert!(early.session.end().unwrap().to_string().contains("upgrade the servers"));
+    late.session.submit(change).unwrap();
+    assert!(is_guarded(&mut late, "a"));
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meridian_client::{Action, CloseReason, Config, ConnectionId, Event, Holder, Session};
 use meridian_protocol::{
-    PROTOCOL, join_notice,
+    Features, PROTOCOL, join_notice,
     wire::{self, Notice, request::Kind},
 };
 use meridian_world::{Change, Edit, Moment, ObjectId, Patch, Place, Version, World};
@@ -198,6 +198,7 @@ pub fn welcome() -> Notice {
         world,
         window: WINDOW,
         copies: 3,
+        features: Features::RULES.bits(),
         ..<_>::default()
     };
     Notice { welcome: Some(welcome), ..Notice::default() }
