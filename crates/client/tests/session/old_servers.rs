@@ -9,6 +9,8 @@ use meridian_world::{
 
 use crate::stage::*;
 
+type Request = fn(&mut Session<Ids>) -> Result<u64, Error>;
+
 fn update(patch: Patch) -> Change {
     Change { edit: Edit::Update(patch), ..step_to(0) }
 }
@@ -21,7 +23,7 @@ fn is_guarded(stage: &mut Stage, url: &str) -> bool {
 
 #[test]
 fn an_old_server_ends_the_session_before_it_can_misread_a_request() {
-    let requests: [fn(&mut Session<Ids>) -> Result<u64, Error>; 6] = [
+    let requests: [Request; 6] = [
         |it| it.submit(update(Patch::of_private([(0, b"100")]))),
         |it| it.submit_with(step_to(1), Proviso::Expected(Expected::default())),
         |it| it.find(&Filter { layer: Some(Layer(7)), ..Filter::default() }),
