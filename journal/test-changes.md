@@ -1516,3 +1516,4 @@ A model tester read these, and had written neither.
 | An acknowledgement of a move that has leapt counts for that move | It is the same move, under the number that the client was shown |
 | The journal's check took an update with an empty list of private properties for the author of a version | It makes none |
 | The unit tests of `pauses.rs` and `past.rs` went with the guess by clocks | `stints.rs`, `history.rs` and `handover.rs` test what replaced it. The five tests on real processes are unchanged |
+| `recipes.test.ts` expects a `RESERVED` from the trade's example, and runs the home twice | The seller now tries to swap the goods ([L303](bugs/l303-the-examples-lose-and-mint-gold.md)). All that it expected before is still expected |
