@@ -50,7 +50,7 @@ At loads of 60 to 128 the final build held the bystander of scattered creations 
 - The collapses were surveys. Mirrors read each object that a recovered region no longer lists, and gateways search for those while any region has no owner. A late host answered all the surveys that had piled up, so its turns grew to 30 s. Each gateway now has a share of each tick.
 - Resting every read that keeps missing failed a test of how promptly a client's read follows a handoff. Only the views' reads rest.
 
-**Not built.** A second lane for light handoffs would end [the walker's wait](bugs/d201-walker-waits-behind-heavy-handoffs.md), but tallies, cuts and mirrors count on one numbering. A census that went from server to server, and not from region to region, would need a thousandth of the commands. It is the way to a pause of under 1 s.
+**Not built.** A second lane for light handoffs would end [the walker's wait](bugs/d201-walker-behind-heavy-handoffs.md), but tallies, cuts and mirrors count on one numbering. A census that went from server to server, and not from region to region, would need a thousandth of the commands. It is the way to a pause of under 1 s.
 
 ## What one turn does
 

@@ -72,6 +72,15 @@ Before you change a crate, search this page for its name. The last column has th
 | [L202](l202-ready-lets-the-last-copies-go.md) | An orchestrator that trusts `/ready` deletes the last copies. | fixed | `cli` |
 | [L203](l203-compaction-of-a-shared-etcd.md) | The coordinator compacts the history of an etcd that others share. | fixed | `directory` |
 | [L305](l305-containers-with-their-own-boot-id.md) | Containers with a `boot_id` each count as separate failure domains. | fixed | `cli` |
+| | [After a second recovery, `salvage` can't read what the first one lost](a-second-recovery-hides-an-old-copy.md). | fixed | |
+| | [An import undoes a deletion or a change of access, and skips reserved values](an-import-undoes-or-skips-three-more-things.md). | fixed | `cli` |
+| [L300](l300-a-rollback-destroys-what-it-was-not-asked-to.md) | A rollback destroys things that it wasn't asked to. | fixed | `cli` |
+| [L301](l301-an-import-drops-gold-without-a-word.md) | An import drops a player's gold, and exits with 0. | fixed | |
+| [L302](l302-a-backup-can-be-useless.md) | A backup can be useless. | fixed | |
+| [L302](l302-saved-values-outgrow-their-limit.md) | One avatar's saved values make `import` refuse every export. | fixed | `region` |
+| [L303](l303-the-examples-lose-and-mint-gold.md) | Our own examples lose and mint gold. | fixed | |
+| [L304](l304-late-keep-journal.md) | A late copy of `keepJournal(0)` empties every journal. | fixed | `region` |
+| | [A folder with old copies is called free, and a damaged copy whole](old-copies-and-damaged-copies.md). | fixed | |
 | **Wrong answers** | | | |
 | [W1](w1-flipped-ledger-spreads.md) | One flipped bit in a ledger changes the world's threshold on every server. | fixed | `directory` |
 | [W2](w2-two-servers-one-id.md) | An old or stale directory gives two servers one id. | fixed | `directory` |
@@ -158,6 +167,21 @@ Before you change a crate, search this page for its name. The last column has th
 | [W233](w233-an-event-from-three-frames-ago.md) | An event came from out of range after a run of frames. | fixed | `view` |
 | [W234](w234-a-pin-is-one-layer-too-many.md) | A pinned player whose token names 64 layers can't log in. | fixed | `region`, `world` |
 | [W235](w235-a-logout-ends-control-late.md) | A logout ends control after its holder is back. | fixed | `region` |
+| | [Bulk writes on a slow link are forgotten](bulk-writes-are-forgotten.md). | fixed | |
+| | [Older servers misread the requests of 0.3.0](old-servers-misread-new-sdks.md). | fixed | `client` |
+| [W300](w300-csharp-drops-a-condition-on-no-owner.md) | C# drops a condition on no owner. | fixed | |
+| [W300](w300-outcomes-and-conditions.md) | A deal is made twice, and a condition passes on a sold value. | fixed | `region` |
+| [W301](w301-events-that-never-came.md) | Events silently never came. | fixed | `view` |
+| [W302](w302-child-on-a-parent-that-it-has-left.md) | A child is shown on a parent that it has left, or leaves for no cause. | fixed | `view` |
+| [W303](w303-counts-that-did-not-leap.md) | After a recovery a player is stuck, or keeps gold that is gone. | fixed | `region` |
+| [W304](w304-a-floor-does-not-name-its-history.md) | A session resumes with undone states, or is told falsely that the world was put back. | fixed | `feed`, `region`, `view-server` |
+| [W305](w305-legal-requests-are-refused-around-pins-and-locks.md) | Legal requests are refused around pins and locks. | fixed | `node`, `region` |
+| [W305](w305-login-during-a-deal.md) | A player's login is refused during a deal. | fixed | `region` |
+| [W306](w306-journal-authors.md) | The journal names the wrong deal, and omits a second login. | fixed | `region` |
+| [W308](w308-the-guides-promise-too-much.md) | The guides promise what the product doesn't do. | fixed | |
+| [W309](w309-the-town-and-the-inspector.md) | Faults of the town and the inspector. | fixed | |
+| [W320](w320-folders-of-different-moments.md) | Folders of different moments run as one world, with a deal half made. | open | `region` |
+| [W321](w321-deal-confirmed-after-its-pledge-was-lost.md) | A deal is answered as made after a recovery has lost its pledge. | fixed | `region` |
 | **Security** | | | |
 | [S1](s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed | `node`, `view`, `world` |
 | [S2](s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed | `node`, `view-server` |
@@ -187,6 +211,12 @@ Before you change a crate, search this page for its name. The last column has th
 | [S200](s200-proxy-on-loopback.md) | Behind a proxy, a server with no key lets anybody in. | fixed | `socket` |
 | [S201](s201-unsafe-defaults.md) | Five unsafe defaults. | fixed | `access`, `cli` |
 | [S202](s202-a-service-reveals-a-pinned-player.md) | A service takes a pinned player into public view. | fixed | `region` |
+| [S300](s300-superseded-session-makes-deals.md) | A superseded session goes on making deals. | fixed | |
+| [S301](s301-state-on-an-older-layer.md) | A state is shown on an ancestor's older layer. | fixed | `view` |
+| [S302](s302-a-weaker-token-builds-on-a-private-layer.md) | A token with no layers builds on a private layer. | fixed | |
+| [S303](s303-a-parcel-on-one-layer-keeps-nobody-out.md) | A parcel on one layer keeps nobody out. | fixed | `region` |
+| [S304](s304-a-seller-keeps-control-and-locks-are-passed.md) | A seller keeps control, and locks are got round. | fixed | `region` |
+| [S305](s305-an-empty-private-update-is-seen.md) | An empty update of private properties reaches bystanders. | fixed | |
 | **Crashes and hangs** | | | |
 | [H1](h1-large-entry-sets-off-elections.md) | One large entry sets off elections without end. | fixed | `gateway`, `host` |
 | [H2](h2-snapshot-is-one-packet.md) | A snapshot is one packet, and one write. | fixed | `replication` |
@@ -254,6 +284,14 @@ Before you change a crate, search this page for its name. The last column has th
 | [H205](h205-expired-certificate-is-all-well.md) | An expired certificate locks everybody out, and nothing says so. | fixed | |
 | [H206](h206-ordinary-credentials-are-misread.md) | Ordinary credentials are misread or refused. | fixed | |
 | [H207](h207-newcomer-takes-the-last-live-copies.md) | A newcomer's crash stops regions whose two old servers never failed. | fixed | `directory` |
+| | [A drain holds calls, and cuts slow ones off](a-drain-holds-and-cuts-calls.md). | fixed | |
+| [H300](h300-handoffs-stop-the-world.md) | On 1,024 regions, handoffs stopped the world. | partly fixed | `host` |
+| [H302](h302-a-service-gets-no-calls-after-a-stall.md) | A server blames a service for its own silence. | fixed | `talk` |
+| [H303](h303-bursts-of-deals.md) | A burst of deals stalls others, and a pledge outlasts an unrelated stop. | fixed | `region`, `session` |
+| [H307](h307-a-journals-reader-crashes.md) | The end of a session kills a journal's reader, and two small faults of the SDKs. | fixed | |
+| [H308](h308-a-find-begins-again-for-ever.md) | A large find on a slow link began again for ever. | fixed | `session` |
+| [H310](h310-a-frozen-client-stays-for-good.md) | A frozen or vanished client stays for good. | fixed | `node` |
+| [H306](h306-kubernetes.md) | The Kubernetes manifests are not safe. | open | |
 | **Deadlines, and other promises** | | | |
 | [D1](d1-attachments-wait-a-step-at-each-hop.md) | Attachments missed the 250 ms on an idle cluster. | partly fixed | `gateway`, `host`, `simulator` |
 | [D2](d2-mutual-attachments.md) | Roots that attach to each other passed on the way. | partly fixed | `checker`, `region`, `simulator` |
@@ -293,6 +331,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [D202](d202-four-leads-of-unbounded-work.md) | Handoffs to a stopped region, parcels' copies, a Watch and receipts grew without a bound. | partly fixed | `feed`, `session` |
 | [D203](d203-a-stand-in-gets-no-help.md) | A stand-in that had run out of time got no help. | fixed | `balancer` |
 | | [A teleport that closely followed another waited 100 ms more](dropped-question.md). | fixed | `feed` |
+| [D310](d310-a-backlog-counts-as-a-burst.md) | What a player queued in an outage counts as one burst. | open | `access` |
 | **Holes in the tests** | | | |
 | [T1](t1-failing-seeds-were-swapped.md) | Failing seeds were swapped, and not fixed. | partly fixed | `simulator` |
 | [T2](t2-checker-overlooks-a-lost-object.md) | The checker passed the loss of an object that it could not trace. | fixed | `checker` |
@@ -300,6 +339,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [T4](t4-faults-missed-old-maps.md) | Replication's random faults never had an old map or a failure domain. | fixed | `replication` |
 | [T5](t5-tests-that-can-fail-by-chance.md) | Some tests can fail by chance. | fixed | |
 | [T200](t200-checker-overlooks-a-moved-slow-part.md) | The checker overlooks that a service has moved a part with a movement rule. | fixed | `checker` |
+| [T3](t3-a-recovery-switched-checks-off.md) | One forced recovery switched off the checks on values for a whole run. | fixed | `checker` |
 | **What can't be fixed** | | | |
 | | [A forced recovery that can lose changes can lose a refusal too](lost-refusal.md). | impossible | `replication` |
 | | [A narrow link makes a viewer late, and a cluster with no CPU makes no progress](narrow-link-or-no-cpu.md). | impossible | |

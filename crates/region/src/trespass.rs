@@ -195,7 +195,7 @@ fn passage_from(
     player: &Player,
     parent: Option<ObjectId>,
     forest: &Forest,
-) -> Passage {
+) -> Box<Passage> {
     let mut above = parent.into_iter().flat_map(|parent| forest.upward(parent));
     match above.find(|it| it.record.is_avatar()).filter(|it| it.record.saved.account().is_some()) {
         Some(hand) => Passage::new(hand.record.saved.account(), Some(hand.id), origin),

@@ -116,3 +116,14 @@ fn a_ninth_connection_to_one_server_is_let_in_and_the_oldest_makes_room() {
     let closed = times.iter().filter(|&&it| accounts.check_connection(it, &ada).is_err());
     assert_eq!(Vec::from_iter(closed), [&START]);
 }
+
+#[test]
+#[should_panic(expected = "known issue D310")]
+fn a_player_who_kept_within_her_rate_in_an_outage_is_read_as_soon_as_she_is_back() {
+    let (mut accounts, ada) = (Accounts::new(Caps::default()), client("ada", Role::Player));
+    accounts.charge_message(START, &ada, 20).unwrap();
+    let back = START + Duration::from_secs(20);
+    accounts.charge_hello(back, &ada).unwrap();
+    accounts.charge(back, &ada, 20 * 60).unwrap();
+    assert!(!accounts.is_ahead_of_rate(back, &ada), "known issue D310");
+}
