@@ -15,6 +15,7 @@ use crate::{
     record::Record,
     repeals::Restriction,
     request::Attempt,
+    untraded,
 };
 
 /// Leaves `forest` as it was. A change that is refused in any case may pass.
@@ -29,46 +30,29 @@ pub(crate) fn check(
             plan::admits(record, attempt)?;
             return record.meets(expected).then_some(()).ok_or(Refusal::WrongValue);
         }
-        (&Proviso::Ungranted(read_at), edit) if let Some(layer) = edit.pin() => {
-            record.saved.pin().is_none()
-                && record.saved.after(Access::Pin(layer)).is_ok()
-                && !record.saved.has_repeal_since(Restriction::Pin, read_at)?
+        (&Proviso::Ungranted(read_at), edit) => is_ungranted(record, edit, read_at)?,
+        (Proviso::NeverPrivate, edit) => {
+            !edit.private().is_some_and(|it| record.saved.has_had_any_of(it))
         }
-        (Proviso::NeverPrivate, _) => record.saved.private_if_any().is_none(),
-        (&Proviso::MissingChild(.., life), edit) if record.body.is_none() => {
+        (&Proviso::MissingSince(life, .., read_at), _)
+            if record.body.is_none()
+                && record.life() == life
+                && record.retention.imported_at > read_at =>
+        {
+            return Err(Refusal::WrongValue);
+        }
+        (_, edit @ &Edit::Create(pose, ref data))
+            if let Some((life, _, parent_life)) = proviso.creation() =>
+        {
             let parent = edit.parent().and_then(|it| forest.get(it)).filter(|it| it.body.is_some());
-            if parent.is_some_and(|it| it.is_avatar() || it.life() != life) {
+            let is_another = |(it, life): (&Record, _)| it.is_avatar() || it.life() != life;
+            if record.body.is_none() && parent.zip(parent_life).is_some_and(is_another) {
                 return Err(Refusal::WrongParent);
             }
-            true
-        }
-        (
-            &(Proviso::Missing(life, _) | Proviso::MissingChild(life, ..)),
-            &Edit::Create(pose, ref data),
-        ) => {
             let new = Object { id, version: Version(0), pose, data: data.clone() };
             !is_like(id, record, &Likeness::of(&new, life))
         }
-        (&Proviso::Unruled(_, read_at), edit) => {
-            let reserved = edit.extras_patch().and_then(|it| it.rules.reserved);
-            let is_lifted = |kind| record.saved.has_repeal_since(kind, read_at);
-            if has_avatars_rules(record) {
-                false
-            } else if reserved.unwrap_or(Reserved::NONE) == Reserved::NONE {
-                !is_lifted(Restriction::Movement)?
-            } else {
-                // A release from a jail must not cost the player its reserved values. It is only trimmed from
-                // the update, for which it must be known.
-                is_lifted(Restriction::Movement)?;
-                !is_lifted(Restriction::Reserved)?
-            }
-        }
-        (&Proviso::Ungranted(read_at), edit) => match edit.lone_access() {
-            Some(it) => {
-                !record.saved.has_repeal_since(Restriction::Revocation(it.layer()), read_at)?
-            }
-            None => true,
-        },
+        (&Proviso::Unruled(_, read_at), edit) => is_unruled(record, edit, read_at)?,
         (Proviso::Alike(seen), _) => record.body.is_none() || is_like(id, record, seen),
         (
             Proviso::Unridden { vehicles, .. } | Proviso::UnriddenUnsold { vehicles, .. },
@@ -83,9 +67,51 @@ pub(crate) fn check(
             }
             absence::with_stand_ins(forest, &[id], |forest| is_unsold(id, proviso, forest))
         }
+        (Proviso::Untraded { stakes, likeness }, edit) if record.body.is_some() => {
+            let is_alike = likeness.as_ref().is_none_or(|it| is_like(id, record, it));
+            let has_left = matches!(edit, &Edit::DeleteInArea(area) if !forest.stands_in(id, area));
+            if is_alike && !has_left {
+                untraded::check(id, stakes, forest)?;
+            }
+            is_alike
+        }
         _ => true,
     };
     holds.then_some(()).ok_or(Refusal::WrongVersion)
+}
+
+fn is_unruled(record: &Record, edit: &Edit, read_at: Stamp) -> Result<bool, Refusal> {
+    let reserved = edit.extras_patch().and_then(|it| it.rules.reserved);
+    let is_lifted = |kind| record.saved.has_repeal_since(kind, read_at);
+    Ok(if avatars_rules(record).any(|it| it.0 != Reserved::NONE) {
+        false
+    } else if reserved.unwrap_or(Reserved::NONE) == Reserved::NONE {
+        !is_lifted(Restriction::Movement)?
+    } else {
+        // A release from a jail must not cost the player its reserved values. It is only trimmed from
+        // the update, for which it must be known.
+        is_lifted(Restriction::Movement)?;
+        !is_lifted(Restriction::Reserved)?
+    })
+}
+
+fn is_ungranted(
+    Record { saved, .. }: &Record,
+    edit: &Edit,
+    read_at: Stamp,
+) -> Result<bool, Refusal> {
+    let is_changed = |layer| saved.has_repeal_since(Restriction::Revocation(layer), read_at);
+    Ok(match (edit.pin(), edit.lone_access().map(|it| it.layer())) {
+        (Some(layer), _) => {
+            saved.pin().is_none()
+                && saved.after(Access::Pin(layer)).is_ok()
+                && !saved.has_repeal_since(Restriction::Pin, read_at)?
+                && !is_changed(layer)?
+        }
+        // A revocation would end a pin to that layer.
+        (None, Some(layer)) => saved.pin() != Some(layer) && !is_changed(layer)?,
+        (None, None) => true,
+    })
 }
 
 fn is_unsold(id: ObjectId, proviso: &Proviso, forest: &Forest) -> bool {
@@ -100,10 +126,10 @@ fn is_like(id: ObjectId, record: &Record, likeness: &Likeness) -> bool {
         && record.object(id).is_some_and(|it| Likeness::of(&it, record.life()) == *likeness)
 }
 
-fn has_avatars_rules(record: &Record) -> bool {
+fn avatars_rules(record: &Record) -> impl Iterator<Item = (Reserved, Movement)> {
     let live = (record.rules().reserved, record.rules().movement);
     let saved = saved_of(record).map(|it| (it.reserved, it.movement));
-    saved.into_iter().chain([live]).any(|it| it != (Reserved::NONE, Movement::NONE))
+    saved.into_iter().chain([live])
 }
 
 fn saved_of(record: &Record) -> Option<SavedAvatar> {
@@ -127,7 +153,10 @@ pub(crate) fn trimmed(submission: &Submission, forest: &Forest) -> Option<Box<Su
     patch.size_mm.take_if(|_| saved.size_mm.is_some());
     patch.data.take_if(|_| saved.data.is_some());
     let extras = patch.extras.as_mut()?;
-    if record.saved.has_repeal_since(Restriction::Movement, *read_at) == Ok(true)
+    if let Some(held) = avatars_rules(record).map(|it| it.1).find(|it| *it != Movement::NONE) {
+        let named = extras.rules.movement.take().unwrap_or(Movement::NONE);
+        patch.place.take_if(|_| !held.may_teleport() || !named.may_teleport());
+    } else if record.saved.has_repeal_since(Restriction::Movement, *read_at) == Ok(true)
         && extras.rules.movement.replace(Movement::NONE) != Some(Movement::NONE)
     {
         patch.place = None;
@@ -153,6 +182,9 @@ pub(crate) fn carry_out(
         (Some(Proviso::Unridden { parts, .. } | Proviso::UnriddenUnsold { parts, .. }), _) => {
             let_off_all_but(parts, id, forest, site)
         }
+        (Some(Proviso::Untraded { stakes, likeness: None }), _) => {
+            let_off_all_but(&Vec::from_iter(stakes.iter().map(|it| it.0)), id, forest, site)
+        }
         (Some(Proviso::Unruled(lasting, _)), Edit::Update(patch)) => {
             let earlier = Inheritance::of(&forest[id], None);
             let version = permit.carry_out(forest, site, now);
@@ -169,9 +201,10 @@ pub(crate) fn carry_out(
             }
             return version;
         }
-        (Some(Proviso::Missing(life, past) | Proviso::MissingChild(life, past, _)), _) => {
+        (Some(proviso), _) if let Some((life, past, _)) = proviso.creation() => {
             let version = permit.carry_out(forest, site, now);
-            forest[id].set_life(*life);
+            forest[id].set_life(life);
+            forest[id].retention.imported_at = site.stamp;
             if *past != Provenance::default() {
                 let links = forest[id].links_mut();
                 (links.fell_from, links.is_hung_by_player) =

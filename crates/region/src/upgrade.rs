@@ -11,7 +11,7 @@ mod tests;
 use std::collections::BTreeMap;
 
 use meridian_format13 as old;
-use meridian_world::{Layer, ObjectId, Proviso, Version};
+use meridian_world::{Layer, ObjectId, Proviso, Stamp, Version};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -25,6 +25,7 @@ use crate::{
     forest::Forest,
     group::Group,
     handoff::{Handoff, Note, Visit},
+    horizon::Horizon,
     journal::Journal,
     outbox::Outbox,
     recent_events::RecentEvents,
@@ -56,6 +57,8 @@ pub(crate) fn exchange(old: old::exchange::Exchange) -> Exchange {
         whereabouts,
         census,
         self::doubtful(doubtful),
+        // Each region announces its own in its first entry of this format.
+        crate::journal::Sizes::default(),
     ))
 }
 
@@ -68,6 +71,11 @@ pub(crate) fn journal(old: old::journal::Journal) -> Journal {
     let old::journal::Journal { max_bytes, asked_at: _, bursts, pages, author: _ } = old;
     let old::journal::pages::Pages { last, bytes, all } = pages;
     unchanged(&(max_bytes, BTreeMap::<(), ()>::new(), bursts, (last, bytes, all)))
+}
+
+/// It has heard of no loss.
+pub(crate) fn horizon(old: old::horizon::Horizon) -> Horizon {
+    unchanged(&(old, (0_u64, Stamp(0))))
 }
 
 fn outbox(old: old::outbox::Outbox) -> Outbox {
@@ -190,10 +198,12 @@ fn record(old: old::record::Record) -> Record {
         receipts: unchanged(&receipts),
         gait: unchanged(&gait),
         links: links.map(|it| Box::new(self::links(*it, version))),
+        // If it has had any private property, every number counts as one that has been set.
         saved: self::saved(saved),
         events: self::events(events),
         progress_on_arrival,
-        retention: unchanged(&retention),
+        // No import that is under way outlasts an upgrade, so none is noted.
+        retention: unchanged(&(retention, Stamp(0))),
         created,
         life_mark,
         superseded: unchanged(&superseded),
@@ -277,6 +287,7 @@ fn links(old: old::record::Links, version: Version) -> Links {
         sold_at: unchanged(&sold_at),
         hung_at: version,
         last_use: None,
+        leapt_move: None,
         cargo: Cargo::Unknown,
     }
 }

@@ -5,6 +5,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     iter::successors,
+    ops::RangeInclusive,
     time::Duration,
 };
 
@@ -72,11 +73,6 @@ impl Outages {
         let submitted =
             Submitted { sequence, change, at, answered_at: None, was_unavailable: false };
         self.submitted.entry(client).or_default().push(submitted);
-    }
-
-    /// Whether a region has just been stopped for the server that `client` uses.
-    pub fn has_lately_met_one(&self, client: usize, now: Moment) -> bool {
-        self.last_stopped.iter().any(|(&(it, _), &at)| it == client && at + GLANCE >= now)
     }
 
     pub fn note_answer(&mut self, client: usize, sequence: u64, now: Moment, outcome: Outcome) {
@@ -228,6 +224,17 @@ impl Simulation<'_> {
         let own = self.clients.outages.submitted.get(&client).map_or(&[][..], Vec::as_slice);
         let what = format!("a read of {id} by client {client}");
         self.complaints.extend(self.find_fault_with(client, &read, own, &what));
+    }
+
+    /// Whether any region has been stopped for `client`'s server `since` then, or may have waited for a census.
+    pub(super) fn has_lacked_a_region(&mut self, client: usize, since: Moment) -> bool {
+        self.note_outages();
+        let is_counted = |forced: &RangeInclusive<Moment>| {
+            self.commits.stock.censuses.have_settled_in(*forced.end()..since)
+        };
+        let mut stopped = self.clients.outages.last_stopped.iter();
+        !self.operator.forced.as_ref().is_none_or(is_counted)
+            || stopped.any(|(&(it, _), &at)| it == client && at + GLANCE >= since)
     }
 
     /// Says what is wrong with a refusal, unless the request needed a region that had stopped.
