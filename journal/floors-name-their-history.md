@@ -16,14 +16,14 @@ A mirror also trusts any stint that has fed it, since no site is put back under 
 | --- | --- | --- |
 | The guess by clocks | 26 bytes | Wrong both ways |
 | One milestone | about 30 | After a power cut that keeps two of six servers away, four regions in five wait. Their viewers' neighbours would wait too, or be closed |
-| Two milestones | about 37 | Built first. With both regions stopped, a viewer of a restored site got no frames, and no close either. Two tests on real processes hung, so the third part was added |
+| Two milestones | 38 | Built first. With both regions stopped, a viewer of a restored site got no frames, and no close either. Two tests on real processes hung, so the third part was added |
 | A milestone for each region | 8 for each | Exact, but a frame of a large world would be mostly floor |
 | One name for each run of the whole site | about 30 | Argued only. Servers that start apart must merge their names, and a region can still not vouch for a stopped one's last entry |
 | A new floor with each private notice, and no frame | | The protocol says that a floor belongs to a frame. An empty frame needs no change in any client, and replaces the polls' check for a lost notice |
 
 ## The cost
 
-FLOORBYTES
+A floor has 40 bytes, where 0.3.0's had 26, as a viewer on three real servers received them. That is 140 bytes a second more at ten frames a second. After an hour the third part takes one or two bytes more.
 A region's stints take up to 640 bytes, in its snapshot and once for each mirror at each change of owner. A change of private properties takes an empty frame if nothing else has changed. A quiet region with viewers makes at most one entry in 2 s, and none while the whole world is quiet.
 
 ## What is left
