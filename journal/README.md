@@ -28,6 +28,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The job](the-job.md) | The number to watch is sight lag, at its worst. | argued |
 | **Keeping the world** | | |
 | [Handoff](handoff.md) | One record for each id, which moves through an outbox with its receipts. | argued; the choice is model-checked |
+| [Handoff windows](handoff-windows.md) | Each pair of servers has a window, and nothing walks all lanes. | measured on a busy machine |
 | [Parents and children](parents-and-children.md) | A view places a child only when both agree, and a lost child leaves with its parent. | simulated |
 | [Respawns](respawns.md) | Each state names the version of its creation, so a new life is a leave and an enter. | simulated |
 | [Attachments](attachments.md) | A group travels to its new parent with the request, and only views compose places. | argued; the choice is model-checked and measured |
@@ -42,6 +43,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [A fair rollback](fair-rollback.md) | What has changed owner is spared, and a filter goes by the file and the world. | argued |
 | [A faster tick](faster-tick.md) | A viewer's wish is one more bound on the tick that distance already shortened. | argued |
 | [Deals](deals.md) | A trade is pledged in each record, and decided in one. The servers run it, and no SDK does. | measured; the rivals were argued |
+| [One gate](one-gate.md) | The one way for writes, deals that wait their turn, and where outcomes live. |
 | [A journal of edits](edits.md) | A region lists what each step has done to its records, in its own state. A cursor is a stamp and a number. | measured; the rivals were argued |
 | [Stored formats](stored-formats.md) | Old log entries are replayed by a frozen copy of the old rules. | argued |
 | [An export of one instant](one-instant.md) | Owners pause for one round trip, and mark their regions. | three rivals argued; the choice is tested |
@@ -53,6 +55,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Rejoining](rejoining.md) | No replica outlives its process, since a disk may lie. | model-checked |
 | [Seats](seats.md) | After an orderly stop, the directory hands a server's votes to its next process, once. | three rivals argued; the choice is tested with random faults |
 | [Damaged logs](damaged-logs.md) | Each copy is judged by itself, and kept only if it has provably lost nothing. | argued; the choice is tested with random damage |
+| [Room for the log](room-for-the-log.md) | Regions that need the oldest file save themselves afresh. A full volume's log is packed before a start. | measured; the rivals were argued |
 | [Trying to break logs, upgrades and exports](breaking-logs-upgrades-and-exports.md) | The margin of a cut grows on an uneven cluster, and both kinds of formats 4 and 5 open. | tested on real processes |
 | [Upgrades](upgrades.md) | A server converts nothing until no older one runs, and most run its release. | argued |
 | [Fitting into etcd](etcd-capacity.md) | Long lists leave the reports, and history lasts a minute. | measured |
@@ -140,6 +143,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | **What a world is made of** | | |
 | [Extras](extras.md) | All the new state is behind one pointer in an object's data. | argued; the choice is measured |
 | [Properties](properties.md) | The view finds what changed, by comparing. | argued; the choice is measured |
+| [Replayed moments](replayed-moments.md) | Extra frames replay the commits behind events, and each child in them needs proof of its tie. | simulated, two rivals argued |
 | [Events](events.md) | An event is a change that takes no version, and a handoff repeats the last few. | two rivals simulated, the rest argued |
 | [Layers](layers.md) | A viewer's threshold and layers are saved on its avatar, and a camera is an avatar that nobody sees. | measured for the index, argued for the rest |
 | [Feed leases](feed-leases.md) | A mirror asks a region whether it has missed anything, and trusts the answer for 300 ms from the asking. | simulated; three rivals argued |
@@ -220,6 +224,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The independent check of 0.2.0](check-of-0.2.md) | Every run from outside, and a verdict for each new or changed promise. |
 | [A check of 157 promises](check-after-0.2.md) | A verdict for each, after the first fixes since 0.2.0. |
 | [The check of 0.3.0](the-check-of-0-3.md) | A verdict for each promise, and the result of each script that once showed a bug. |
+| [One plan for a rollback](one-plan-for-a-rollback.md) | What `--replace` spares, where its plan is kept, and how a repeat finishes it. |
 | [Full windows](full-windows.md) | Each kind of request at its largest, against a region of 70,000 objects. |
 | [Narrower excuses](narrower-excuses.md) | What the checker no longer lets through, and where it accepts more. |
 | [Breaking the fixes](breaking-the-fixes.md) | New cases that were aimed at each fix. |

@@ -258,8 +258,7 @@ impl MirrorState {
             return;
         };
         tracing::debug!(%id, is_found = found.is_some(), "has read an object by id");
-        let reading = Reading { found: Observation::of_read(found), asked, clock };
-        self.view.handle_reading(id, reading);
+        self.view.handle_reading(id, Reading::of(found, asked, clock));
         // A viewer may be told of that reading, which no feed has brought. Its next milestone then covers it.
         self.mirror.await_stamp_at_home(id, clock);
         if let Some(orphan) = orphan {

@@ -11,12 +11,20 @@ const field = (at: number, bytes: number[]) => [...varint((at << 3) | 2), bytes.
 
 // Parts of a notice. Tickets, floors, timestamps and transfers are one byte long.
 export const WINDOW = 3;
+const RULES = 0x1000;
 export const RENUMBER = number(14, 1);
 export const MOVED = number(17, 1);
 export const part = (isLast: boolean) => number(18, isLast ? 2 : 1);
 /** A page of the answer to the first scan, which has this one id as away. */
 export const page = (away: number, moreFollow: boolean) =>
   field(8, [...number(1, 1), ...field(5, [away]), ...number(9, Number(moreFollow))]);
+/** An empty answer to a scan, or to a read of a journal. */
+export const scanned = (request: number) => field(8, number(1, request));
+export const STOPPED = field(10, [1]);
+export const UNKNOWN_KIND = field(6, [
+  ...number(1, 1),
+  ...field(2, [...Buffer.from("a request is empty, or of an unknown kind")]),
+]);
 export const floor = (byte: number) => field(1, [byte]);
 export const timestamp = (byte: number) => field(13, [byte]);
 export const REPORT = number(45, 1);
@@ -101,6 +109,7 @@ function describe(request: Uint8Array): string {
         4: kind("reply", { 1: (it) => it.varint() }),
       }),
     30: kind("rule", {}),
+    85: kind("journal", {}),
     15: kind("ask after", { 1: (it) => it.varint() }),
   });
   return words.join(" ");
@@ -140,11 +149,18 @@ class End extends EventTarget implements Socket {
   }
 
   /** Sends a Welcome, with the ticket 42 and a land of 2 × 2 regions. */
-  welcome(server?: number): void {
+  welcome(server?: number, features = RULES): void {
     const world = field(2, [...number(2, 2), ...number(3, 2), ...number(4, 256_000)]);
     const id = server === undefined ? [] : number(15, server);
     this.say(
-      field(4, [...field(1, [42]), ...world, ...number(3, WINDOW), ...number(16, 1000), ...id]),
+      field(4, [
+        ...field(1, [42]),
+        ...world,
+        ...number(3, WINDOW),
+        ...number(5, features),
+        ...number(16, 1000),
+        ...id,
+      ]),
     );
   }
 
