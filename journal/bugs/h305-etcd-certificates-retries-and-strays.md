@@ -12,6 +12,6 @@
 
 **Strays.** etcd doesn't say who may read its history, so no rule is exact. Up to eight keys and eight changes count as *strays*. Their history goes only once they have lain still for four rounds, which is two minutes, and a quarter of the quota is used. Anything more is a program, whose history is never compacted. A time alone was turned down: a queue's consumer may be away for longer than any.
 
-**Tests.** Three in `directory/src/member/tests/etcd.rs`, on a real etcd, and two more cases in `cli/tests/operating/credentials.rs`.
+**Tests.** Three in `directory/src/member/tests/etcd.rs`, on a real etcd, `the_directory_counts_as_down_only_once_reports_have_failed_for_seconds`, and two more cases in `cli/tests/operating/credentials.rs`.
 
 **Cost.** A server that is stopped just as the directory fails waits up to 3 s longer. A program that makes at most eight changes while a quarter of the quota fills may find its old revision compacted.

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, fs, path::Path};
 
 use meridian_placement::{Contact, Halt};
+use meridian_world::Moment;
 use rand::{RngExt, seq::IndexedRandom};
 
 use super::{
@@ -46,6 +47,22 @@ fn drill_of(live: &mut Cluster, servers: &[usize], has_directory: bool) -> Clust
     }
     drill.run(10);
     drill
+}
+
+#[test]
+fn the_directory_counts_as_down_only_once_reports_have_failed_for_seconds() {
+    in_any_order(|cluster| {
+        cluster.set_directory_down(true);
+        for (seconds, is_down) in [(2, false), (4, true)] {
+            cluster.run(seconds);
+            let (now, process) = (cluster.now, cluster.process(0));
+            assert!(!process.member.is_directory_reachable());
+            assert_eq!(
+                process.member.is_directory_down(Moment(0) + (now - process.started)),
+                is_down
+            );
+        }
+    });
 }
 
 #[test]
