@@ -95,8 +95,8 @@ fn servers_that_have_been_drained_are_not_waited_for() {
         cluster.ledger.empty.insert(id);
     }
     cluster.put(LEDGER.to_owned(), Some(document::encode_in(OLDER, &cluster.ledger)));
-    let mut upgraded = [0, 2, 1].map(|server| cluster.upgrade(server));
-    assert_eq!(cluster.run(&mut upgraded[..2], false), Some(Wait::ForMajority(1)));
+    let mut upgraded = [0, 1].map(|server| cluster.upgrade(server));
+    assert_eq!(cluster.run(&mut upgraded[..1], false), Some(Wait::ForMajority(1)));
     assert_eq!(cluster.run(&mut upgraded, false), None);
 }
 
