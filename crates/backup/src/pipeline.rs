@@ -29,8 +29,8 @@ pub(crate) struct Pipeline<'a> {
 /// The changes that were not made as they were pushed.
 #[derive(Default)]
 pub(crate) struct Outcome {
-    /// How many were made by their fallbacks.
-    pub fallbacks: usize,
+    /// The objects whose changes were made by their fallbacks.
+    pub fallbacks: Vec<ObjectId>,
     /// How many objects another run of the import had created.
     pub present: usize,
     /// The objects that somebody else changed or created first.
@@ -39,6 +39,8 @@ pub(crate) struct Outcome {
     pub ridden: Vec<ObjectId>,
     /// The parents whose ids somebody else has used again. Their children were made by their fallbacks.
     pub lost_parents: Vec<ObjectId>,
+    /// The changes that would have undone somebody else's, or had no room beside those.
+    pub outranked: Vec<Write>,
     /// The avatars whose own properties or garments left no room.
     pub crowded: Vec<ObjectId>,
 }
@@ -116,13 +118,13 @@ impl<'a> Pipeline<'a> {
             (Ok(_), _) => {}
             (Err(Error::Refused(Refusal::UnknownId)), _) if change.edit.is_deletion() => {}
             (Err(Error::Refused(Refusal::WrongVersion)), _)
-                if matches!(proviso, Some(Proviso::Missing(..) | Proviso::MissingChild(..))) =>
+                if proviso.as_ref().is_some_and(|it| it.creation().is_some()) =>
             {
                 self.outcome.present += 1
             }
-            // The avatar's rules have been set or lifted meanwhile, and that stays.
-            (Err(Error::Refused(Refusal::WrongVersion)), _)
-                if matches!(proviso, Some(Proviso::Unruled(..) | Proviso::NeverPrivate)) => {}
+            (Err(Error::Refused(why)), _) if is_outranked(why, proviso.as_ref()) => {
+                self.outcome.outranked.push(change)
+            }
             (
                 Err(Error::Refused(
                     why @ (Refusal::WrongVersion | Refusal::DuplicateId | Refusal::WrongKind),
@@ -141,7 +143,7 @@ impl<'a> Pipeline<'a> {
             ) => {
                 let parent = change.edit.parent().filter(|_| why == Refusal::WrongParent);
                 self.outcome.lost_parents.extend(parent);
-                self.outcome.fallbacks += 1;
+                self.outcome.fallbacks.push(change.id);
                 self.send(Step { change: *fallback, fallback: None }, None);
             }
             (Err(Error::Refused(Refusal::Unavailable | Refusal::InDeal)), fallback)
@@ -170,6 +172,16 @@ impl<'a> Pipeline<'a> {
         }
         Ok(())
     }
+}
+
+/// Whether a refusal means that the world has had a change which the import must leave as it is.
+fn is_outranked(why: Refusal, proviso: Option<&Proviso>) -> bool {
+    matches!(
+        (why, proviso),
+        (Refusal::WrongValue, Some(Proviso::MissingSince(..)))
+            | (Refusal::WrongVersion, Some(Proviso::Unruled(..) | Proviso::Ungranted(_)))
+            | (Refusal::WrongVersion | Refusal::PropertiesTooLong, Some(Proviso::NeverPrivate))
+    )
 }
 
 /// Makes one request with a pipeline's patience for a region that is stopped.

@@ -90,7 +90,8 @@ impl<E: Effects> Arrivals<'_, '_, E> {
             Handoff::Group { group, .. } => self.take_group(group),
             Handoff::Note(note) => steps::heeding_first_parcel(self.commit, |commit| {
                 let Commit { exchange, forest, rulebook, .. } = commit;
-                exchange.hear(source, note, forest, rulebook, stamp)
+                exchange.hear(source, note, forest, rulebook, stamp);
+                commit.regain_journal_size();
             }),
         }
     }
@@ -106,6 +107,7 @@ impl<E: Effects> Arrivals<'_, '_, E> {
             self.commit.journal.note_gap(self.commit.stamp);
         }
         for mut group in parents_first(restored) {
+            self.commit.forest.table().effort().add_visits(group.0.len());
             for (_, record) in &mut group.0 {
                 record.retention.spare(self.commit.stamp);
                 if let Some(login) = record.login_mut() {

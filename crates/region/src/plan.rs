@@ -8,6 +8,7 @@ use meridian_world::{
 use crate::{
     forest::Forest,
     inheritance::{Inheritance, pinned_place},
+    leap,
     passage::Passage,
     permit::Site,
     pins,
@@ -215,6 +216,9 @@ impl State {
             let control = change.applied_to(data.extras().control, version);
             data.edit_extras(|extras| extras.control = control);
         }
+        if let Some(data) = self.data.as_mut().filter(|_| leap::acknowledges(edit, record)) {
+            data.edit_extras(|it| it.rules.edit(|rules| rules.unacknowledged_move = None));
+        }
         if let Some(data) = self.data.as_mut().filter(|_| attempt.displaces(record)) {
             data.edit_extras(|it| it.rules.edit(|rules| rules.unacknowledged_move = Some(version)));
         }
@@ -322,9 +326,9 @@ pub(crate) fn admits(record: &Record, attempt: Attempt) -> Result<(), Refusal> {
             return Err(Refusal::Superseded);
         }
         if submission.as_avatar
-            && let moved @ Some(_) = body.data.extras().rules.unacknowledged_move
+            && body.data.extras().rules.unacknowledged_move.is_some()
             && edit.is_a_move()
-            && edit.extras_patch().and_then(|it| it.acknowledged_move) != moved
+            && !leap::acknowledges(edit, record)
         {
             return Err(Refusal::Moved);
         }

@@ -5,7 +5,8 @@
 //! states were once true together if **both agree**: the child names the parent, and the parent lists the child.
 //!
 //! A child that sets out for another parent is told of alone, by each region that it passes through. It keeps the
-//! place that it had, if any, until it or one of its ancestors is at another version.
+//! place that it had, if any, until it, one of its ancestors or anything that it carries is at another version. Its
+//! ancestors' news may be late, and a newer state must not be shown at their older place, or on their older layer.
 //!
 //! Any other child is *unplaced*: it is left out of the index. Whoever holds it keeps it as it is, and nobody else is sent it.
 
@@ -13,8 +14,8 @@ use std::collections::VecDeque;
 
 use meridian_index::{Index, prefetch};
 use meridian_world::{
-    HashMap, Land, Layer, MAX_GROUP_DEPTH, Object, ObjectId, Offset, Place, Pose, Threshold,
-    Transform, Version, Viewpoint,
+    Area, Bounds, HashMap, Land, Layer, MAX_GROUP_DEPTH, Object, ObjectId, Offset, Place, Pose,
+    Threshold, Transform, Version, Viewpoint,
 };
 
 use crate::{
@@ -65,6 +66,16 @@ struct Child {
     cover_mm: u32,
     has_children: bool,
     is_avatar: bool,
+}
+
+/// Whether anything of a group with these bounds may be in sight, on a layer that the viewer may see.
+pub(crate) fn may_be_in_sight(group: Bounds, from: &Viewpoint) -> bool {
+    let gap_squared = match from.area {
+        Some(area) => area.gap_squared(Area::under(group.place)),
+        None => group.place.distance_squared(from.place),
+    };
+    let sight_mm = from.threshold.sight(group.size_mm).radius_mm();
+    gap_squared <= u64::from(sight_mm.saturating_add(group.radius_mm)).pow(2)
 }
 
 impl Groups {
@@ -129,7 +140,7 @@ impl Groups {
     }
 
     /// Whether the last list of a `parent` has this `child`.
-    pub fn lists(&self, parent: ObjectId, child: ObjectId) -> bool {
+    fn lists(&self, parent: ObjectId, child: ObjectId) -> bool {
         self.listed.get(&parent).is_some_and(|all| all.binary_search(&child).is_ok())
     }
 
@@ -152,18 +163,6 @@ impl Groups {
     /// Since when a child has been away, if it is.
     pub fn awaited_since(&self, key: Key) -> Option<Step> {
         self.trips.get(&key).map(|trip| trip.began)
-    }
-
-    /// Of the objects that name this parent: those that a new list of its children takes off, and those that it adds.
-    pub fn changes_of_list(&self, id: ObjectId, listed: &[ObjectId]) -> [Vec<Key>; 2] {
-        let mut changes = [Vec::new(), Vec::new()];
-        for child in self.children.get(&id).into_iter().flatten() {
-            let is_listed = listed.binary_search(&child.id).is_ok();
-            if is_listed != self.lists(id, child.id) {
-                changes[usize::from(is_listed)].push(child.key);
-            }
-        }
-        changes
     }
 
     /// Takes the list of an object's children.
@@ -203,9 +202,9 @@ impl Groups {
         let Some(parent) = data.parent() else { return };
         let mut siblings = self.children.get_mut(&parent).into_iter().flatten();
         let Some(child) = siblings.find(|child| child.key == key) else { return };
-        let was_tied = child.is_tied;
+        let (was_tied, is_new) = (child.is_tied, child.told_with_parent != Some(version));
         if is_away {
-            let keeps_its_place = was_tied && child.told_with_parent == Some(version);
+            let keeps_its_place = was_tied && !is_new;
             let began = self.trips.get(&key).map_or(now, |trip| trip.began);
             self.trips.insert(key, Trip { began, keeps_its_place });
         } else {
@@ -214,6 +213,10 @@ impl Groups {
         }
         if was_tied != self.is_tied(key, id, parent) {
             self.place_again(key, now, objects, index);
+        }
+        if is_new && !self.trips.is_empty() {
+            let bearers = Vec::from_iter(index.upward(key).skip(1).take(MAX_GROUP_DEPTH));
+            bearers.into_iter().for_each(|it| self.untie_if_away(it, now, objects, index));
         }
     }
 
@@ -231,15 +234,13 @@ impl Groups {
         }
         let mut absent = Vec::new();
         self.visit_descendants(id, MAX_GROUP_DEPTH, &mut |key| {
-            absent.extend(
-                self.trips
-                    .get(&key)
-                    .filter(|trip| trip.keeps_its_place)
-                    .map(|trip| (key, trip.began)),
-            );
+            absent.extend(self.trips.contains_key(&key).then_some(key));
         });
-        for (key, began) in absent {
-            self.trips.insert(key, Trip { began, keeps_its_place: false });
+        absent.into_iter().for_each(|key| self.untie_if_away(key, now, objects, index));
+    }
+
+    fn untie_if_away(&mut self, key: Key, now: Step, objects: &Objects, index: &mut Index) {
+        if self.trips.get_mut(&key).is_some_and(|it| std::mem::take(&mut it.keeps_its_place)) {
             self.place_again(key, now, objects, index);
         }
     }

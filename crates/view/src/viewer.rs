@@ -2,7 +2,7 @@
 
 use meridian_index::{Eye, Mask, SEATS, Slot, Square};
 use meridian_protocol::frame::Values;
-use meridian_world::{Layers, ObjectId, Stamp};
+use meridian_world::{Layers, ObjectId, Pose, Stamp, Version, ViewSettings};
 
 use crate::{
     Beats, Key, Standpoint, Step,
@@ -25,8 +25,10 @@ pub struct Viewer {
     pub(crate) ration: Ration,
     pub(crate) hearing: Hearing,
     pub(crate) sent_versions: SentVersions,
-    /// The private layers in the settings of its last frame.
-    pub(crate) layers: Layers,
+    /// The settings of its last frame.
+    pub(crate) settings: ViewSettings,
+    /// The version and the pose that its avatar had at its last look.
+    pub(crate) last_seen: (Version, Pose),
     pub(crate) clearance: Clearance,
     pub(crate) reveals: Reveals,
     /// Of the set that the client holds.
@@ -61,6 +63,8 @@ pub struct Viewer {
     /// Whether its last turn had only a [portion](crate::portions) of what was to enter.
     pub(crate) has_more_to_enter: bool,
     pub(crate) is_short_of_memory: bool,
+    /// Its next turn writes a frame, even with nothing to say.
+    pub(crate) is_owed_a_frame: bool,
     /// Whether its client reads packed frames.
     pub(crate) packs: bool,
 }
@@ -165,7 +169,7 @@ impl Viewer {
 
     /// The private layers that it may see, as of its last frame.
     pub fn layers(&self) -> &Layers {
-        &self.layers
+        &self.settings.layers
     }
 
     /// Gives it a frame once in so many steps, from 1 to the view's own `steps_per_tick`.
@@ -186,6 +190,16 @@ impl Viewer {
     /// Makes it due in the coming step, whenever its turn is.
     pub fn hurry(&mut self) {
         self.due = 0;
+    }
+
+    /// Says whether its next turn must write a frame, even with nothing to say.
+    pub fn set_owed_a_frame(&mut self, is_owed: bool) {
+        self.is_owed_a_frame = is_owed;
+    }
+
+    /// Whether it must.
+    pub fn is_owed_a_frame(&self) -> bool {
+        self.is_owed_a_frame
     }
 
     /// Has its view end in the coming step, so that a new one can take over the set.

@@ -7,12 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_checker::StateLog;
 use meridian_region::{
-    Admission, Affected, Answer, Effects, Emitted, Emitter, Entry, PledgeEvent, Region, Stretch,
-    Transition, Unheard,
+    Admission, Affected, Answer, Effects, Emitted, Emitter, Entry, PledgeEvent, Region, Stint,
+    Stretch, Transition, Unheard,
 };
 use meridian_replication::{Event, Risk};
 use meridian_world::{
-    HashMap, Hashing, Land, Moment, Object, ObjectId, Pledge, RegionId, ServerId, Version,
+    HashMap, Hashing, Land, Moment, Object, ObjectId, Pledge, RegionId, ServerId, Stamp, Version,
 };
 
 use super::{censuses::Censuses, excursions::Excursions, pledges::Pledges, visits::Visits};
@@ -26,6 +26,8 @@ pub(super) struct Commits {
     pub stock: Stock,
     /// A recovery has been forced.
     is_recovering: bool,
+    /// The stamp of the last entry that each owner of each region has committed.
+    stint_ends: BTreeMap<(RegionId, u32), Stamp>,
     /// The regions that are committing what their chosen copies had, in a recovery that can lose
     /// entries. Each has the time of its order.
     reviving: BTreeMap<RegionId, Moment>,
@@ -57,6 +59,7 @@ impl Commits {
         Self {
             shadows: BTreeMap::new(),
             is_recovering: false,
+            stint_ends: BTreeMap::new(),
             reviving: BTreeMap::new(),
             stock: Stock {
                 log,
@@ -81,11 +84,22 @@ impl Commits {
         }
     }
 
-    /// The regions that a follower would have in another state than an owner, after the same entries.
-    pub fn has_recovered(&self) -> bool {
-        self.is_recovering
+    /// That of each copy of each region.
+    pub fn lineages(&self) -> impl Iterator<Item = (RegionId, u64)> {
+        self.shadows.values().map(|[it, _]| (it.id(), it.lineage()))
     }
 
+    /// Whether a forced recovery has left some region without an entry that it had committed.
+    pub fn have_lost_any(&self) -> bool {
+        let is_lost = |(&(region, stint), &end): (&(RegionId, u32), &Stamp)| {
+            let copies = self.shadows.values().map(|[it, _]| it).filter(|it| it.id() == region);
+            let newest = copies.max_by_key(|it| (it.lineage(), it.stamp()));
+            newest.is_some_and(|it| it.lineage() > 0 && it.stints().at(end) != Some(Stint(stint)))
+        };
+        self.stint_ends.iter().any(is_lost)
+    }
+
+    /// The regions that a follower would have in another state than an owner, after the same entries.
     pub fn divergent_regions(&self) -> BTreeSet<RegionId> {
         let divergent = self.shadows.iter().filter(|(_, [owner, follower])| owner != follower);
         divergent.map(|(&(_, region), _)| region).collect()
@@ -124,13 +138,18 @@ impl Commits {
                     revived_at,
                     is_repeat,
                     has_ended_census: false,
+                    used_again: BTreeSet::new(),
                 };
                 owner.apply(&entry, &mut listener);
+                if let Some(Stint(stint)) = owner.stints().current() {
+                    let end = self.stint_ends.entry((region, stint)).or_default();
+                    *end = owner.stamp().max(*end);
+                }
                 if !is_repeat {
                     owner.check_invariants();
                 }
-                if listener.has_ended_census {
-                    stock.note_census(now, owner);
+                if let Listener { has_ended_census: true, used_again, .. } = listener {
+                    stock.note_census(now, owner, &used_again);
                 }
                 stock.censuses.note_entry(now, owner);
                 stock.excursions.end_entry(now, owner);
@@ -167,7 +186,7 @@ impl Stock {
     }
 
     /// Records the ids that are lost, as a census ends in their `home`.
-    fn note_census(&mut self, now: Moment, home: &Region) {
+    fn note_census(&mut self, now: Moment, home: &Region, used_again: &BTreeSet<ObjectId>) {
         if !self.censuses.note_end(now, home) {
             return;
         }
@@ -177,8 +196,11 @@ impl Stock {
         let is_known = |it: &Transition| self.versions.contains_key(&(it.id, it.version));
         let owned = home.owned().filter(is_known).map(|it| it.id);
         let kept = BTreeSet::from_iter(owned.chain(home.affected().restored.iter().copied()));
-        for id in BTreeSet::from_iter(self.newest.keys().copied()).difference(&kept) {
-            if self.censuses.land.home_of(*id) == home.id() && home.trail(*id).is_none() {
+        let is_lost = |id: &ObjectId| {
+            used_again.contains(id) || !kept.contains(id) && home.trail(*id).is_none()
+        };
+        for id in &BTreeSet::from_iter(self.newest.keys().copied()) {
+            if self.censuses.land.home_of(*id) == home.id() && is_lost(id) {
                 self.log.lost(since, *id);
             }
         }
@@ -222,6 +244,8 @@ struct Listener<'a> {
     /// A replica that lags may repeat an object's newest version from before the object left with it.
     is_repeat: bool,
     has_ended_census: bool,
+    /// The ids that its census has found lost, and that the same entry has created again.
+    used_again: BTreeSet<ObjectId>,
 }
 
 impl Effects for Listener<'_> {
@@ -236,6 +260,9 @@ impl Effects for Listener<'_> {
         if version == Version(0) {
             return;
         }
+        let has_leapt = stock.newest.get(&id).is_some_and(|it| it.0.0 >> 32 < version.0 >> 32);
+        let is_creation = after.is_some() && step.created == version;
+        self.used_again.extend((self.has_ended_census && has_leapt && is_creation).then_some(id));
         // A replica that lags only repeats what is known.
         let is_behind = stock.newest.get(&id).is_some_and(|newest| version < newest.0);
         let is_new = !stock.versions.contains_key(&(id, version));
