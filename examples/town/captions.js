@@ -10,6 +10,8 @@ const READING_MS = 6000;
 /** After this long, what has just happened is no longer news. */
 const STALE_MS = 20_000;
 const CHAT_LINES = 4;
+const LOST = "Your server has gone, so what you see is frozen until another takes you.";
+const IDLE = "Walk about, and see what comes and goes.";
 /** The SDK's messages are for a game's developer. These are for its player. */
 const PROBLEMS = {
   ON_PARCEL: "That is another player's parcel, so you can't leave a cup there.",
@@ -27,7 +29,6 @@ export class Captions {
   #region;
   #busyUntil = 0;
   #expiry;
-  #isLost = false;
   #hasEnded = false;
   #speech = new Map();
   /** By kind, the id that has its label. It keeps that while it can, so that labels don't hop. */
@@ -43,13 +44,9 @@ export class Captions {
       this.tell("The town's service saw a player coming, and opened the door.");
     });
     client.on("event", (id, payload) => this.#hear(id, toText(payload)));
-    client.on("lost", () => {
-      this.#isLost = true;
-      this.tell("Your server has gone, so what you see is frozen until another takes you.");
-    });
+    client.on("lost", () => this.tell(LOST));
     client.on("connected", () => {
-      if (this.#isLost) this.tell("A server has taken you again, and nothing was lost.");
-      this.#isLost = false;
+      if (element("why").textContent === LOST) this.tell("Another server has taken you over.");
     });
     client.on("error", (error) => this.tellOf(error));
   }
@@ -76,9 +73,8 @@ export class Captions {
     if (this.#hasEnded) return;
     element("why").textContent = text;
     clearTimeout(this.#expiry);
-    const expire = () =>
-      this.#isLost || (element("why").textContent = "Walk about, and see what comes and goes.");
-    this.#expiry = setTimeout(expire, STALE_MS);
+    if (text !== LOST)
+      this.#expiry = setTimeout(() => (element("why").textContent = IDLE), STALE_MS);
   }
 
   draw(things, scene) {
