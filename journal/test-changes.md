@@ -1456,6 +1456,18 @@ A model tester read these, and had written neither.
 | A logged-out player may use the layer of its pin (1d708abf) | The old checker was wrong. It needs both that the avatar is logged out and that it is pinned to that very layer |
 | A pinned rider may come off before its vehicle is made public ([S202](bugs/s202-a-service-reveals-a-pinned-player.md)) | It follows a rule that was changed on purpose, and only for a pinned avatar. The checker also gained the rule's other side, so it is stricter |
 
+## A rollback's one plan
+
+| change | verdict |
+| --- | --- |
+| A ridden group of the file's, and what a ridden vehicle is parked on, stay as they are (`area_groups.rs`) | The old tests asserted the opposite of the guide. They now assert that nothing changes, and the house's test that all comes back once its guest has left |
+| Junk that hangs from what was brought in is spared with it (`rollback.rs`) | The same. The test also asserts that it is named, and still attached |
+| `--owner ada` puts no part of her house down (`rollback.rs`) | Stricter: the house must be back, and whole |
+| Tests of rollbacks compare every spared id with its reason, and not one list | Stricter |
+| An import that has skipped spent gold or lifted rules must fail, and name them (`private_properties.rs`, `slow_imports.rs`) | Stricter. What they assert of the world is unchanged |
+| A salvaged file is compared with an export without its `newest_created`, and one from a damaged log without its `lacks_regions` (`stored_rules.rs`) | An export of the whole world has neither field, and the damaged region must now be listed. All else is compared as before |
+| The first of two overlapping imports loads only the roots, where it had loaded all and had the parts deleted (`area_groups.rs`) | The deletion stood for a run that hadn't got so far, and must now stay. The assertions are unchanged |
+| What is salvaged from an earlier release's folder is compared with that release's file without outcomes and `newest_created` (`upgrade.rs`) | Those releases wrote neither. The test also asserts that format 13's outcomes are now there |
 ## One gate, and deals
 
 | test | change |
@@ -1477,4 +1489,31 @@ A model tester read these, and had written neither.
 | A sale ends a term, any lock forbids deletion, and a release leaves a locked thing on. A sale that takes a thing out of a hand may deliver it | The rules were changed on purpose ([S304](bugs/s304-a-seller-keeps-control-and-locks-are-passed.md)), and each is held both ways |
 | Two tests of `region` expected `FORBIDDEN` for a login as a camera with a gem in hand | They now demand that the gem stays behind, in public |
 | W235's expected failure asserted that control outlasts a login alone | It was replaced by two tests, of which one has the holder use the term. [No design gives the first](bugs/w235-a-logout-ends-control-late.md) |
+| The checker and the audit owe an event by the state that it came from, and no longer only if its object had been in sight for 250 ms | Stricter: short lives and passers-by had been excused ([W301](bugs/w301-events-that-never-came.md)) |
+| A lost child must have parted 3 s ago on both paths. In the simulator a failure must have hit the owner of one of its regions. In the audit a single machine's must have hit a server that the viewer has used | Stricter. The checker's and the audit's tests of this now part 3 s before the leave, and have more cases that must fail. The bench can't tell who owned what, so there any failure still counts |
+| Three tests in `view/tests/view/lives.rs` expected a player to miss a life that never enters, or a life's last words after its leave | They now demand every life's events, in order |
+| `view/tests/view/rows.rs` lets a frame before a turn's last have a state that an event or a landing came from | Players now get such frames. Any other state must still be the newest, and so must the avatar's in the last frame |
+
+## Handoffs and finds
+
+| change | why it is as strict |
+| --- | --- |
+| The courier's three tests moved to `courier/tests.rs`, for one courier a host | The two of bytes keep their numbers. That of a census demanded eight targets each 15 ms, which was the bug; it now demands a window, and that every note arrives once |
+| A mirror's test of lanes asks which are overdue at two moments, and not for their ages | It pins the same ages |
+| A conversion's comparison leaves out the outbox's `digest` | That is not stored, like `cargo` |
+| The simulator excuses a refused find only if a region had stopped for that client's server, or a census was open. It judges attached objects by their ancestors, and holds each find to 1 s once faults have healed | Stricter. Any fault in the run used to excuse it |
+
+## Floors, and runs with a forced recovery
+
+| change | why it is as strict |
+| --- | --- |
+| The simulator excused a `BAD_TICKET` after any forced recovery, or beside any stopped region | Stricter. It now takes one only if a committed entry really is gone from its region's log, and a server has started since the client's first frame. The close is then true ([why](floors-name-their-history.md)) |
+| One forced recovery made every write unsure, for all ids and all time | Stricter. A write is sure if no recovery touched its id, if it was sent after the last recovery, or for whatever finds it before the first |
+| Conditions on an avatar's public and reserved properties were believed | Stricter. Each is held to the properties of the avatar's track, live or saved |
+| Pins, parcels, bans, finds and the journal's entries went unjudged after a recovery | Stricter. A creation's pin is in doubt only if the creation was under way then, and its avatar was restored. A ruling that is set afterwards stands. A find that is asked after the census must have each object that has leapt since. Entries after a journal's last gap must be true, though they are still not held to be complete |
+| Any journal could be off after a recovery | Stricter. Only if all three keepers have had a recovery that can lose entries |
+| The simulator reports the loss of an id that the census's last entry creates again | That loss was dated by the new creation, and all others by the census's first end. `8810677 --rules --economy --instances` fails at 532cbe38, and passes there with this change alone |
+| An acknowledgement of a move that has leapt counts for that move | It is the same move, under the number that the client was shown |
+| The journal's check took an update with an empty list of private properties for the author of a version | It makes none |
+| The unit tests of `pauses.rs` and `past.rs` went with the guess by clocks | `stints.rs`, `history.rs` and `handover.rs` test what replaced it. The five tests on real processes are unchanged |
 | `recipes.test.ts` expects a `RESERVED` from the trade's example, and runs the home twice | The seller now tries to swap the goods ([L303](bugs/l303-the-examples-lose-and-mint-gold.md)). All that it expected before is still expected |

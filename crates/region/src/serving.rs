@@ -185,7 +185,9 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             Operation::StepRuling(step) => {
                 steps::heeding_first_parcel(self.commit, |commit| steps::take(commit, writer, step))
             }
-            Operation::ReadBans(_) if !E::HEARD || exchange.may_lack_bans() => Answer::Unavailable,
+            Operation::ReadBans(_) if !E::HEARD || exchange.awaits_its_keepers() => {
+                Answer::Unavailable
+            }
             Operation::ReadBans(cursor) => Answer::Bans(Box::new(rulebook.bans_after(*cursor))),
         }
     }
@@ -341,8 +343,10 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
     }
 
     fn emit(&mut self, id: ObjectId, emission: &Emission) {
-        let Commit { forest, effects, land, stamp, .. } = &mut *self.commit;
-        let Some(event) = Emitted::new(id, emission, *stamp, forest, land) else { return };
+        let order = self.commit.next_order();
+        let Commit { forest, effects, land, event_count, .. } = &mut *self.commit;
+        let Some(event) = Emitted::new(id, emission, order, forest, land) else { return };
+        **event_count += 1;
         let Some(bounds) = forest.root_of(id).record.bounds() else { return };
         let record = &mut forest[id];
         let run = self.unpublished.as_ref().filter(|_| record.parent().is_none());

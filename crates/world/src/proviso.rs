@@ -6,8 +6,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Blob, Edit, Expected, Lasting, MAX_DATA_BYTES, MAX_GROUP_OBJECTS, Object, ObjectId,
-    Provenance, Refusal, SavedAvatar, Stamp, Version,
+    Account, Blob, Edit, Expected, Lasting, MAX_DATA_BYTES, MAX_GROUP_OBJECTS, MAX_PROPERTIES,
+    Object, ObjectId, Provenance, Refusal, SavedAvatar, Stamp, Version,
 };
 
 /// What must hold for a service's change to be made.
@@ -15,11 +15,11 @@ use crate::{
 pub enum Proviso {
     /// A creation goes on with a life from a backup, unless another import has done that.
     Missing(Version, Provenance),
-    /// An avatar's update is made only if that has no rules, and none have been lifted since the world was read at this
-    /// stamp. It leaves the values that are saved for the next login. Of the values that it protects, only these outlast their rules.
+    /// An avatar's update is made only if that has nothing reserved, and none of its rules have been lifted since the world was read
+    /// at this stamp. It leaves any limit on its movement, and the values that are saved for the next login. Of the values that it protects, only these outlast their rules.
     Unruled(Lasting, Stamp),
-    /// A layer is revoked only if it hasn't been granted or withdrawn since the world was read at this stamp.
-    /// An avatar is pinned only if it has no pin, and has had none ended since then.
+    /// A layer is revoked only if it hasn't been granted or withdrawn since the world was read at this stamp, and has no pin.
+    /// An avatar is pinned only on the same condition, if it has no pin, and has had none ended since then.
     Ungranted(Stamp),
     /// A deletion in an area is made only if nobody rides any of some objects.
     Unridden {
@@ -34,7 +34,7 @@ pub enum Proviso {
     MissingChild(Version, Provenance, Version),
     /// A game's own update or deletion is made only if the object has these values. Otherwise it is refused as `WrongValue`.
     Expected(Expected),
-    /// An avatar's private properties are set only if it has never had any.
+    /// An avatar's private properties are set only if none of those numbers has ever been set or cleared.
     NeverPrivate,
     /// Only format 13 has this, for the creations of pinned players.
     Hidden,
@@ -47,6 +47,49 @@ pub enum Proviso {
         /// Those of them all that had one.
         owners: Vec<(ObjectId, Account)>,
     },
+    /// A deletion is made only if nobody rides the object, and it and its parts are as the game had left them.
+    Untraded {
+        /// The object's, and some of its parts'. A deletion in an area takes just those parts along.
+        stakes: Vec<(ObjectId, Stake)>,
+        /// Any other deletion has this too, as in `Alike`.
+        likeness: Option<Likeness>,
+    },
+    /// The same as `Missing`, or with a parent's life as `MissingChild`. It is refused as `WrongValue` if another import
+    /// has created the object since its home was read at this stamp, and it has been deleted.
+    MissingSince(Version, Provenance, Option<Version>, Stamp),
+}
+
+/// A checksum of an object's life, and of all about it that only the game can set: its owner, its private properties,
+/// what is reserved, and the reserved values. Regions' logs have it, so it must not change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Stake(pub u32);
+
+impl Stake {
+    /// That of an object in this `life`, which comes with its private properties.
+    pub fn of(Object { pose, data, .. }: &Object, life: Version) -> Self {
+        let (extras, mut sum) = (data.extras(), crc32fast::Hasher::new());
+        let mut add = |tag: u8, bytes: &[u8]| {
+            sum.update(&[tag]);
+            sum.update(&(bytes.len() as u32).to_le_bytes());
+            sum.update(bytes);
+        };
+        let it = extras.rules.reserved;
+        add(0, &life.0.to_le_bytes());
+        add(0, extras.rules.owner.as_ref().map_or("", Account::as_str).as_bytes());
+        add(0, &[it.data, it.size, it.outfit, it.deletion, it.place, it.layer].map(u8::from));
+        add(0, &it.properties.to_le_bytes());
+        add(0, if it.data { data } else { &[] });
+        add(0, &(u32::from(it.size) * pose.size_mm).to_le_bytes());
+        for (number, value) in
+            extras.properties.iter().filter(|&(number, _)| it.has_property(number))
+        {
+            add(number, value);
+        }
+        for (number, value) in extras.rules.private.iter() {
+            add(MAX_PROPERTIES + number, value);
+        }
+        Self(sum.finalize())
+    }
 }
 
 /// What makes an object the same thing, wherever it has been taken.
@@ -66,15 +109,19 @@ impl Likeness {
         let (data, owner) = (object.data.bytes().clone(), object.data.extras().rules.owner.clone());
         Self { life, size_mm: object.pose.size_mm, data, owner }
     }
+
+    fn size_bytes(&self) -> usize {
+        self.data.len() + self.owner.as_ref().map_or(0, |it| it.as_str().len())
+    }
 }
 
 impl Proviso {
     /// Whether it is within the limits, and can go with `edit`.
     pub fn suits(&self, edit: &Edit) -> bool {
         match (self, edit) {
-            (Self::MissingChild(..), _) if edit.parent().is_none() => false,
-            (Self::Missing(_, it) | Self::MissingChild(_, it, _), Edit::Create(..)) => {
-                it.fell_from.iter().all(|it| it.validate().is_ok())
+            (_, Edit::Create(..)) if let Some((_, past, parent_life)) = self.creation() => {
+                (parent_life.is_none() || edit.parent().is_some())
+                    && past.fell_from.iter().all(|it| it.validate().is_ok())
             }
             (Self::Ungranted(_), _) => edit.lone_access().is_some() || edit.pin().is_some(),
             (Self::Unruled(..), Edit::Update(patch)) => SavedAvatar::takes(patch),
@@ -86,12 +133,24 @@ impl Proviso {
                     && parts.len() < MAX_GROUP_OBJECTS
                     && owners.iter().all(|(_, it)| it.validate().is_ok())
             }
-            (Self::Alike(it), Edit::Delete) => {
+            (Self::Untraded { stakes, .. }, _) if stakes.len() > MAX_GROUP_OBJECTS => false,
+            (Self::Untraded { likeness: None, .. }, Edit::DeleteInArea(_)) => true,
+            (Self::Alike(it) | Self::Untraded { likeness: Some(it), .. }, Edit::Delete) => {
                 it.data.len() <= MAX_DATA_BYTES && it.owner.iter().all(|it| it.validate().is_ok())
             }
             (Self::Expected(_), _) => matches!(edit, Edit::Update(_)) || edit.is_deletion(),
             (Self::NeverPrivate, Edit::Update(patch)) => patch.is_private(),
             _ => false,
+        }
+    }
+
+    /// For an import's creation: the object's life and its past, and the life that any parent must be in.
+    pub fn creation(&self) -> Option<(Version, &Provenance, Option<Version>)> {
+        match *self {
+            Self::Missing(life, ref past) => Some((life, past, None)),
+            Self::MissingChild(life, ref past, parent) => Some((life, past, Some(parent))),
+            Self::MissingSince(life, ref past, parent, _) => Some((life, past, parent)),
+            _ => None,
         }
     }
 
@@ -108,7 +167,7 @@ impl Proviso {
     /// About what it adds to a change on the wire.
     pub fn size_bytes(&self) -> usize {
         match self {
-            Self::Missing(_, it) | Self::MissingChild(_, it, _) => {
+            Self::Missing(_, it) | Self::MissingChild(_, it, _) | Self::MissingSince(_, it, ..) => {
                 it.fell_from.as_ref().map_or(0, |it| it.as_str().len())
             }
             Self::Unruled(it, _) => it.carried_bytes(),
@@ -122,7 +181,10 @@ impl Proviso {
                     owners.iter().map(|(id, it)| size_of_val(id) + it.as_str().len()).sum();
                 size_of_val(&parts[..]) + size_of_val(&vehicles[..]) + names
             }
-            Self::Alike(it) => it.data.len() + it.owner.as_ref().map_or(0, |it| it.as_str().len()),
+            Self::Alike(it) => it.size_bytes(),
+            Self::Untraded { stakes, likeness } => {
+                size_of_val(&stakes[..]) + likeness.as_ref().map_or(0, Likeness::size_bytes)
+            }
         }
     }
 }

@@ -456,15 +456,26 @@ impl OldWorld {
     }
 
     fn check_kept_copies_and_a_new_folder(self) {
-        let Self { mut stage, fixture } = self;
+        let (Self { mut stage, fixture }, mut has_outcomes) = (self, false);
         for server in [2, 3] {
             stage.cluster.kill(server);
             let data = stage.cluster.data_dir(server);
             stage.run(&format!("salvage {} old.jsonl", data.display())).unwrap();
             let salvaged = fs::read_to_string(stage.folder.path().join("old.jsonl")).unwrap();
             let expected = fixture.read(&format!("salvaged-{server}.jsonl"));
-            assert_eq!(fixture.as_in_its_day(fixture.parse(&salvaged)), fixture.parse(&expected));
+            // Up to 0.3.0, a salvaged file had no outcomes of deals, and didn't say how new it is.
+            let (salvaged, mut rules) =
+                (fixture.parse(&salvaged), meridian_backup::Rules::default());
+            let older = salvaged
+                .rules
+                .iter()
+                .filter(|it| !matches!(it, meridian_world::SavedRule::Verdict(_)));
+            older.for_each(|it| _ = rules.insert(it.clone()));
+            has_outcomes |= rules != salvaged.rules;
+            let salvaged = Backup { rules, newest_life: None, ..salvaged };
+            assert_eq!(fixture.as_in_its_day(salvaged), fixture.parse(&expected));
         }
+        assert_eq!(has_outcomes, fixture.format >= 13);
 
         // A new folder is given copies that have been through that recovery, and can start with them.
         stage.destroy(3);

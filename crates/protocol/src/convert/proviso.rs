@@ -1,7 +1,7 @@
 //! Between the world's types and the schema's, for the conditions of a service's changes.
 
 use meridian_world::{
-    Account, Edit, Expected, Likeness, ObjectId, Provenance, Proviso, Stamp, Version,
+    Account, Edit, Expected, Likeness, ObjectId, Provenance, Proviso, Stake, Stamp, Version,
 };
 
 use super::{gather, list};
@@ -12,11 +12,12 @@ use crate::{
 
 impl From<&Proviso> for wire::Proviso {
     fn from(proviso: &Proviso) -> Self {
-        let missing = |life: &Version, past: &Provenance, parent_life| {
+        let missing = |life: &Version, past: &Provenance, parent_life, read_at| {
             Kind::Missing(proviso::Missing {
                 life: life.0,
                 provenance: Some(past.into()),
                 parent_life,
+                read_at,
             })
         };
         let unridden = |parts: &Vec<ObjectId>, vehicles| {
@@ -24,8 +25,11 @@ impl From<&Proviso> for wire::Proviso {
             proviso::Unridden { parts, vehicles, ..Default::default() }
         };
         let kind = match proviso {
-            Proviso::Missing(life, past) => missing(life, past, None),
-            Proviso::MissingChild(life, past, parent) => missing(life, past, Some(parent.0)),
+            Proviso::Missing(life, past) => missing(life, past, None, None),
+            Proviso::MissingChild(life, past, parent) => missing(life, past, Some(parent.0), None),
+            Proviso::MissingSince(life, past, parent, read_at) => {
+                missing(life, past, parent.map(|it| it.0), Some(read_at.0))
+            }
             &Proviso::Unruled(ref lasting, Stamp(read_at)) => {
                 Kind::Unruled(proviso::Unruled { lasting: Some(lasting.clone().into()), read_at })
             }
@@ -46,12 +50,13 @@ impl From<&Proviso> for wire::Proviso {
                     ..unridden(parts, vehicles)
                 })
             }
-            Proviso::Alike(it) => Kind::Alike(proviso::Likeness {
-                life: it.life.0,
-                size_mm: it.size_mm,
-                data: it.data.to_vec(),
-                owner: it.owner.as_ref().map(Account::to_string),
-            }),
+            Proviso::Alike(it) => Kind::Alike(it.into()),
+            Proviso::Untraded { stakes, likeness } => {
+                let stake = |&(ObjectId(id), Stake(checksum))| proviso::Stake { id, checksum };
+                let (stakes, alike) =
+                    (stakes.iter().map(stake).collect(), likeness.as_ref().map(Into::into));
+                Kind::Untraded(proviso::Untraded { stakes, alike })
+            }
         };
         Self { kind: Some(kind) }
     }
@@ -63,9 +68,12 @@ impl wire::Proviso {
         let proviso = match self.kind.ok_or("a proviso is empty, or of an unknown kind")? {
             Kind::Missing(it) => {
                 let (life, past) = (Version(it.life), it.provenance.unwrap_or_default().into());
-                match it.parent_life {
-                    Some(parent_life) => Proviso::MissingChild(life, past, Version(parent_life)),
-                    None => Proviso::Missing(life, past),
+                match (it.parent_life.map(Version), it.read_at) {
+                    (parent, Some(read_at)) => {
+                        Proviso::MissingSince(life, past, parent, Stamp(read_at))
+                    }
+                    (Some(parent), None) => Proviso::MissingChild(life, past, parent),
+                    (None, None) => Proviso::Missing(life, past),
                 }
             }
             Kind::Unruled(it) => {
@@ -84,15 +92,32 @@ impl wire::Proviso {
                     false => Proviso::Unridden { parts, vehicles },
                 }
             }
-            Kind::Alike(it) => Proviso::Alike(Likeness {
-                life: Version(it.life),
-                size_mm: it.size_mm,
-                data: it.data[..].into(),
-                owner: it.owner.map(|it| it[..].into()),
-            }),
+            Kind::Alike(it) => Proviso::Alike(it.into()),
+            Kind::Untraded(it) => Proviso::Untraded {
+                stakes: it.stakes.iter().map(|it| (ObjectId(it.id), Stake(it.checksum))).collect(),
+                likeness: it.alike.map(Into::into),
+            },
         };
         let problem = "a proviso is too long, or is for another kind of change";
         Ok(Some(proviso).filter(|it| it.suits(edit)).ok_or(problem)?)
+    }
+}
+
+impl From<&Likeness> for proviso::Likeness {
+    fn from(Likeness { life, size_mm, data, owner }: &Likeness) -> Self {
+        let owner = owner.as_ref().map(Account::to_string);
+        Self { life: life.0, size_mm: *size_mm, data: data.to_vec(), owner }
+    }
+}
+
+impl From<proviso::Likeness> for Likeness {
+    fn from(proviso::Likeness { life, size_mm, data, owner }: proviso::Likeness) -> Self {
+        Self {
+            life: Version(life),
+            size_mm,
+            data: data[..].into(),
+            owner: owner.map(|it| it[..].into()),
+        }
     }
 }
 
