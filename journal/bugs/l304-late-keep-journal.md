@@ -6,7 +6,7 @@ State: fixed. It was found by `clients`, a model-run check of 0.3.0.
 
 **The cause.** A region told a late copy by when its *gateway* had sent it. A copy that is read late has the newest such stamp.
 
-**The fix.** Each region keeps the number of each session's last such request, and obeys no lower or equal one. 0.3.0's SDKs already keep that number on a resend. One that may have a copy elsewhere is no longer refused for a stopped region, since that copy could be obeyed afterwards. The request doesn't say whether it is resent, so any in the first 2 s of a resumed connection counts as such.
+**The fix.** Each region keeps the number of each session's last such request, and obeys no lower or equal one. 0.3.0's SDKs already keep that number on a resend. One that may have a copy elsewhere is no longer refused for a stopped region, since that copy could be obeyed afterwards. The request doesn't say whether it is resent, so any on a resumed connection counts as such. A first fix went by that connection's first 2 s, and a model tester's client resent after 2.3 s.
 
 **The tests.** `a_late_copy_of_a_request_for_a_size_undoes_no_later_one_of_any_session`, in `region/tests/journal.rs`.
 

@@ -139,7 +139,12 @@ impl HolderCheck {
                 Self { held: vec![(id, term)], ..self }.pass_on(next, commit.effects);
             } else if is_held {
                 let before = Before::of(commit.forest, id);
-                if commit.forest.comes_off_for(id, None, &commit.forest[id].rules().owner) {
+                let rules = commit.forest[id].rules();
+                let comes_off = commit.forest.comes_off_for(id, None, &rules.owner);
+                if comes_off && rules.reserved.place {
+                    // As at a release, the lock keeps it on.
+                    commit.forest[id].links_mut().is_hung_by_player = false;
+                } else if comes_off {
                     let (forest, site) = commit.site();
                     absence::with_stand_ins(forest, &[id], |it| it.detach(id, site.ground()));
                 }

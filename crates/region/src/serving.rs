@@ -158,13 +158,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
                 Answer::Read(forest.read(*id, land).map(Box::new))
             }
             Operation::ReadWithRevocations(id) => {
-                let dossier = forest.get(*id).map(|record| Dossier {
-                    object: record.object_with_private(*id),
-                    revoked: record.saved.layers().cloned().unwrap_or_default(),
-                    pin: record.saved.pin(),
-                    is_readers_avatar: record.login().is_some_and(|it| it.writer == writer),
-                    saved: record.saved_rules(*id).filter(|_| record.body.is_none()).collect(),
-                });
+                let dossier = forest.get(*id).map(|record| dossier(*id, record, writer));
                 Answer::ReadWithRevocations(Box::new(dossier.unwrap_or_default()))
             }
             // A follower's answer goes nowhere, and this one would be costly.
@@ -357,5 +351,15 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
         let (is_published, earlier) = (run.is_none(), record.events.all());
         effects.emitted(Emitter { id, is_published, published, bounds, earlier }, &event);
         record.events.push(event);
+    }
+}
+
+fn dossier(id: ObjectId, record: &Record, reader: WriterId) -> Dossier {
+    Dossier {
+        object: record.object_with_private(id),
+        revoked: record.saved.layers().cloned().unwrap_or_default(),
+        pin: record.saved.pin(),
+        is_readers_avatar: record.login().is_some_and(|it| it.writer == reader),
+        saved: record.saved_rules(id).filter(|_| record.body.is_none()).collect(),
     }
 }

@@ -151,9 +151,8 @@ pub(crate) fn check(
         is_clear.then(|| origin.on(layer)).ok_or(Refusal::OnParcel)
     };
     if is_in_place && !is_newly_closed(&after) {
-        if let Some(passage) = record.passage() {
-            state.passage = Some(Some(passage.begun_at(earlier_origin(state)?)));
-        }
+        let renewed = record.passage().map(|it| earlier_origin(state).map(|at| it.begun_at(at)));
+        state.passage = renewed.transpose()?.map(Some).or(state.passage.take());
         return Ok(());
     }
     let is_known = state.parent.is_some()
@@ -179,7 +178,7 @@ pub(crate) fn check(
     let origin = match (is_taken_along, is_clear) {
         (false, false) => return Err(Refusal::OnParcel),
         (false, true) => match state.parent {
-            Some(parent) => new_origin(player, (id, state.pose), parent, forest, site)?,
+            Some(parent) => new_origin((player, attempt), (id, state.pose), parent, forest, site)?,
             None => None,
         },
         (true, true) => Some(Origin::of(&after, layer, site.ground())),
@@ -217,7 +216,7 @@ fn is_left_behind(player: &Player, state: &State, forest: &Forest) -> bool {
 
 /// Where the thing that `parent` is a part of must go back to, if the old place won't do with this child on it.
 fn new_origin(
-    player: &Player,
+    (player, attempt): (&Player, Attempt),
     (child, pose): (ObjectId, Pose),
     parent: ObjectId,
     forest: &Forest,
@@ -236,7 +235,12 @@ fn new_origin(
             let there = above.of_child(&pose);
             let passage = forest.passage_bearer(parent).and_then(|it| forest[it].passage());
             let layer = passage.and_then(Passage::layer).unwrap_or(forest.group_layer(parent));
-            knows(site, reach(child, there.place(site.land), forest))
+            // Going back must add nothing to a layer that the player may no longer see.
+            let is_lost = layer.is_private()
+                && layer != forest.group_layer(parent)
+                && !crate::rights::layers_of(attempt, forest, site).contains(layer);
+            !is_lost
+                && knows(site, reach(child, there.place(site.land), forest))
                 && !trespasses_without(&[], (child, layer), &there, account, forest, site)
         }
         None => forest[whole].parent().is_none(),

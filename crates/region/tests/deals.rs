@@ -431,3 +431,11 @@ fn a_region_that_is_put_back_to_before_its_part_of_a_deal_is_found_at_odds() {
         .any(|it| it.id() != apart && old_copy.is_at_odds_with(&it.tally_for(apart)));
     assert!(is_at_odds, "known issue W320");
 }
+
+#[test]
+fn a_part_may_have_an_empty_list_of_private_properties() {
+    let empty = Patch::of_private::<[u8; 0]>([]);
+    for patch in [empty.clone(), Patch { data: Some([1][..].into()), ..empty }] {
+        assert_eq!(part(SWORD, Edit::Update(patch)).validate(), Ok(()));
+    }
+}

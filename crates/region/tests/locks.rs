@@ -2,7 +2,8 @@
 
 mod kit;
 
-use kit::{stage::*, town::*};
+use kit::{GRACE_MS, commit, stage::*, town::*};
+use meridian_region::{Command, Roll};
 use meridian_world::{
     ControlChange, Edit, Extras, Layer, ObjectId, Patch, Refusal, Reserved, Tenure, ViewSettings,
 };
@@ -204,4 +205,20 @@ fn a_login_on_another_layer_leaves_behind_whatever_may_not_follow() {
         [Layer::PUBLIC, Layer::PUBLIC, CELLAR].map(|it| (None, it))
     );
     assert_eq!(state(CART).0, Some(ObjectId(ADA)));
+}
+
+#[test]
+fn a_holders_logout_leaves_a_locked_thing_on_its_parent() {
+    let town = &mut town_with(Reserved::NONE, None);
+    town.service(GEM, lend_to(ADA));
+    town.as_holder(GEM, Patch::attach(ObjectId(CART))).unwrap();
+    town.service(GEM, lock(PLACE));
+    town.by(ADA, ADA, Edit::Delete).unwrap();
+    let call = Command::RollCall { roll: Roll::new(Vec::new(), GRACE_MS), checks_holders: true };
+    let mut due = Vec::from_iter(town.stage.regions.iter().map(|it| (it.id(), call.clone())));
+    while let Some((to, command)) = due.pop() {
+        due.extend(commit(&mut town.stage.regions[to.index()], &command).passed_on);
+    }
+    let gem = town.read(GEM).data;
+    assert_eq!((gem.extras().control.holder, gem.parent()), (None, Some(ObjectId(CART))));
 }

@@ -157,3 +157,29 @@ fn a_part_that_keeps_its_layer_is_not_left_where_the_crate_was() {
     town.by(ADA, ADA, go(105)).and(town.by(ADA, ADA, Edit::Delete)).unwrap();
     assert_eq!([CRATE, GEM].map(|it| rest_of(town, it)), [(101, Layer::PUBLIC), (102, HOME)]);
 }
+
+#[test]
+fn a_hat_of_her_own_that_a_service_has_handed_her_goes_back_to_its_layer() {
+    let town = &mut town_with_a_parcel_on(HOME);
+    town.service(CRATE, create(100));
+    town.service(CRATE, hang(ADA, 1));
+    town.by(ADA, STOOL, create(100)).and(town.by(ADA, STOOL, hang(CRATE, 0))).unwrap();
+    town.by(ADA, ADA, put_on(HOME)).and(town.by(ADA, ADA, Edit::Delete)).unwrap();
+    assert_eq!(rest_of(town, CRATE).1, Layer::PUBLIC);
+    assert_eq!(town.read(STOOL).data.parent(), Some(ObjectId(CRATE)));
+}
+
+#[test]
+fn nothing_is_added_to_a_thing_that_would_go_back_to_a_layer_which_its_player_has_lost() {
+    let town = &mut town_with_a_parcel_on(Layer::PUBLIC);
+    town.by(ADA, ADA, go(200)).unwrap();
+    town.by(ADA, STOOL, create(200)).and(town.by(ADA, CRATE, create(200))).unwrap();
+    town.by(ADA, CRATE, put_on(HOME)).and(town.by(ADA, CRATE, go(100))).unwrap();
+    town.by(ADA, ADA, put_on(HOME)).and(town.by(ADA, ADA, go(100))).unwrap();
+    town.by(ADA, CRATE, hang(ADA, 1)).unwrap();
+    town.by(ADA, ADA, login(100)).unwrap();
+    assert_eq!(town.by(ADA, STOOL, hang(CRATE, 0)), Err(Refusal::OnParcel));
+    town.by(ADA, ADA, go(300)).and(town.by(ADA, STOOL, hang(CRATE, 0))).unwrap();
+    town.by(ADA, ADA, go(100)).and(town.by(ADA, ADA, Edit::Delete)).unwrap();
+    assert_eq!(rest_of(town, CRATE), (301, Layer::PUBLIC));
+}

@@ -46,8 +46,8 @@ impl Fence {
 
 /// One connection's.
 pub(crate) struct Gate {
-    /// When the connection began, if its session has had an earlier one.
-    resumed_at: Option<Moment>,
+    /// Whether its session has had an earlier one.
+    is_resumed: bool,
     changes: HeldChanges,
     /// Few connections write anything else.
     others: Option<Box<Others>>,
@@ -66,8 +66,8 @@ struct Others {
 }
 
 impl Gate {
-    pub fn new(resumed_at: Option<Moment>) -> Self {
-        Self { resumed_at, changes: HeldChanges::default(), others: None }
+    pub fn new(is_resumed: bool) -> Self {
+        Self { is_resumed, changes: HeldChanges::default(), others: None }
     }
 
     /// Takes a write that is legal, and that the client may make.

@@ -25,7 +25,7 @@ pub(crate) struct RoundTrip {
     /// When the last ping was sent, until it is answered.
     sent_at: Option<Moment>,
     next_ping: Moment,
-    /// The pings that were sent by themselves since it last said anything. It is absent until it has answered any ping.
+    /// The pings that were sent by themselves since it last said anything. It is absent until it is known to answer.
     unanswered_probes: Option<u8>,
 }
 
@@ -79,13 +79,18 @@ impl RoundTrip {
         is_due
     }
 
+    /// The client is of a kind that answers pings.
+    pub fn expect_answers(&mut self) {
+        self.unanswered_probes = Some(0);
+    }
+
     /// The client has said something.
     #[inline]
     pub fn note_life(&mut self) {
         self.unanswered_probes.iter_mut().for_each(|it| *it = 0);
     }
 
-    /// Whether it used to answer pings, and has stopped.
+    /// Whether it should answer pings, and doesn't.
     pub fn is_dead(&self) -> bool {
         self.unanswered_probes >= Some(MOST_UNANSWERED_PROBES)
     }
@@ -95,7 +100,6 @@ impl RoundTrip {
     /// A server that `is_late` would measure its own delay. It would then take its clients to be far
     /// away, write them more frames, and stay late for that reason alone.
     pub fn handle_pong(&mut self, now: Moment, ping: u32, is_late: bool) -> Option<Duration> {
-        self.unanswered_probes = Some(0);
         let then = self.sent_at.take_if(|_| ping == self.last_ping)?;
         if !is_late {
             self.samples = Some([self.samples.map_or(now - then, |[_, newer]| newer), now - then]);

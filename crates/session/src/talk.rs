@@ -56,6 +56,9 @@ pub(crate) fn serve(
     Ok(())
 }
 
+/// A client that has read anything in this time is not stuck.
+const READING_WITHIN: std::time::Duration = std::time::Duration::from_millis(400);
+
 /// A server's clients as its exchange sees them, at one moment.
 pub struct TalkLines<'a, O>(pub &'a mut Sessions<O>, pub Moment);
 
@@ -73,6 +76,11 @@ impl<O: Outlet> Lines for TalkLines<'_, O> {
             Some(_) => LineState::Open,
             None => LineState::Gone,
         }
+    }
+
+    fn is_catching_up(&mut self, id: ConnectionId) -> bool {
+        let now = self.1;
+        self.line(id).and_then(|it| it.stalled_for(now)).is_some_and(|it| it < READING_WITHIN)
     }
 
     fn defers_message(&mut self, id: ConnectionId) -> bool {

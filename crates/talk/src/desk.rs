@@ -170,7 +170,7 @@ impl Desk {
             if lines.state(id) == LineState::Open {
                 lines.tell(id, Kind::Probe(true));
             }
-            if !service.is_silent() {
+            if !service.is_silent() && !lines.is_catching_up(id) {
                 service.silent_rounds += 1;
                 fallen_silent.extend(service.is_silent().then_some(id));
             }

@@ -26,6 +26,8 @@ pub enum LineState {
 pub trait Lines {
     /// How a connection stands.
     fn state(&mut self, id: ConnectionId) -> LineState;
+    /// Whether a client that is backed up is working that off.
+    fn is_catching_up(&mut self, id: ConnectionId) -> bool;
     /// Whether a message must wait, since the client may drop this connection unread for another.
     fn defers_message(&mut self, id: ConnectionId) -> bool;
     /// Tells a client at once, unless it is gone.

@@ -21,9 +21,9 @@ const STEP: Duration = Duration::from_millis(20);
 /// A server, and one of its connections.
 type End = (usize, ConnectionId);
 
-/// What each open connection has yet to read.
+/// What each open connection has yet to read, and whether those that are backed up are reading.
 #[derive(Default)]
-struct Clients(BTreeMap<ConnectionId, Vec<Kind>>);
+struct Clients(BTreeMap<ConnectionId, Vec<Kind>>, bool);
 
 impl Lines for Clients {
     fn state(&mut self, id: ConnectionId) -> LineState {
@@ -32,6 +32,10 @@ impl Lines for Clients {
             Some(_) => LineState::Open,
             None => LineState::Gone,
         }
+    }
+
+    fn is_catching_up(&mut self, id: ConnectionId) -> bool {
+        self.0.get(&id).is_some_and(|unread| unread.len() > 5000 && self.1)
     }
 
     fn defers_message(&mut self, _: ConnectionId) -> bool {
@@ -237,6 +241,21 @@ fn a_service_whose_offers_are_queued_behind_its_writes_keeps_its_calls() {
         cluster.run(25);
         cluster.servers[1].0.note_life(service.1);
     }
+    cluster.serve(service);
+    cluster.run(5);
+    assert_eq!(cluster.failures(ada), [Failure::Delivered]);
+}
+
+#[test]
+fn a_service_that_is_working_off_a_long_answer_keeps_its_calls() {
+    let mut cluster = calm();
+    let (ada, service) = (cluster.connect(0, "ada"), cluster.hire(1));
+    cluster.call(ada, "ada");
+    cluster.run(5);
+    let clients = &mut cluster.servers[1].1;
+    clients.0.get_mut(&service.1).unwrap().extend(vec![Kind::Probe(true); 6000]);
+    clients.1 = true;
+    cluster.run(250);
     cluster.serve(service);
     cluster.run(5);
     assert_eq!(cluster.failures(ada), [Failure::Delivered]);

@@ -96,17 +96,20 @@ impl DealPart {
     pub fn validate(&self) -> Result<(), Refusal> {
         let extras = self.patch.extras.as_deref().cloned().unwrap_or_default();
         extras.validate().and(self.expected.validate())?;
+        let extras_asked = extras.clone().boxed();
         let promised = ExtrasPatch {
             attachment: Attachment { parent: self.detaches().then_some(None), offset: None },
             properties: extras.properties,
             rules: RulesPatch { reserved: None, movement: None, ..extras.rules },
             ..ExtrasPatch::default()
         };
+        // An empty list of private properties has extras that name nothing.
+        let asked = Patch { extras: extras_asked, ..self.patch.clone() };
         if !self.id.is_legal() {
             Err(Refusal::BadId)
         } else if self.patch.data.as_ref().is_some_and(|it| it.len() > MAX_DATA_BYTES) {
             Err(Refusal::DataTooLong)
-        } else if self.patch != (Patch { data: self.patch.data.clone(), ..promised.into() }) {
+        } else if asked != (Patch { data: self.patch.data.clone(), ..promised.into() }) {
             Err(Refusal::BadDeal)
         } else {
             Ok(())

@@ -248,3 +248,16 @@ fn a_frozen_service_holds_up_no_drain() {
     town.run(1500);
     assert!(!is_connected(&mut town, service));
 }
+
+#[test]
+fn a_viewer_that_stops_answering_before_its_first_ping_is_closed_too() {
+    let mut town = Town::quiet();
+    let ada = town.invite(grant_of(ADA));
+    town.guests[ada].stays_on = Some(0);
+    town.submit(ada, ADA, Edit::Login(pose(50, 50, 1000), Data::default()));
+    town.run(25);
+    assert!(is_connected(&mut town, ada));
+    town.guests[ada].is_asleep = true;
+    town.run(1500);
+    assert!(!is_connected(&mut town, ada));
+}

@@ -27,7 +27,8 @@ impl TryFrom<wire::Change> for DealPart {
             Some(_) => return Err("a deal's part has a proviso that is not `expected`".into()),
         };
         match change.try_into()? {
-            Change { id, edit: Edit::Update(patch), expected: None } => {
+            Change { id, edit: Edit::Update(mut patch), expected: None } => {
+                patch.extras = patch.extras.and_then(|it| it.boxed());
                 Ok(Self { id, expected, patch })
             }
             _ => Err("a deal's part is an UPDATE with no `expected_version`".into()),

@@ -1,7 +1,5 @@
 //! The writes that are no changes, and the checks that they pass before the fence.
 
-use std::time::Duration;
-
 use meridian_access::{Grant, Role};
 use meridian_protocol::wire::{self, close::Reason};
 use meridian_world::{
@@ -12,9 +10,6 @@ use super::{Gate, rulings::Asked};
 use crate::{
     Context, client::Client, context::Shared, farewell::Farewell, queries::journal_request,
 };
-
-/// A Journal doesn't say whether it is resent, but a client sends such requests right behind its Hello.
-const RESENDING_TIME: Duration = timing::LOGIN_TIME_WITH_A_SET;
 
 /// Each has its client's number for the `request`.
 pub(super) enum Write {
@@ -123,8 +118,8 @@ impl Gate {
         client.requests.begin_read(client.notice)?;
         match journal_size(asked, client.who.grant(), &cx.map.world.land) {
             Ok(bytes) => {
-                let may_be_resent =
-                    self.resumed_at.is_some_and(|then| cx.now - then < RESENDING_TIME);
+                // A Journal doesn't say whether it is resent.
+                let may_be_resent = self.is_resumed;
                 let write = Write::JournalSize { request, region, bytes, may_be_resent };
                 self.admit(write, client, cx, shared);
             }

@@ -38,7 +38,7 @@ pub(super) struct Commits {
 /// Every version that has been committed so far.
 pub(super) struct Stock {
     log: StateLog,
-    versions: HashMap<(ObjectId, Version), Option<Object>>,
+    versions: BTreeMap<(ObjectId, Version), Option<Object>>,
     /// Each id's highest version, and the region that has it or is about to.
     newest: HashMap<ObjectId, (Version, RegionId)>,
     /// When the last of them was.
@@ -220,8 +220,9 @@ impl Stock {
         id: ObjectId,
         first: Version,
     ) -> impl Iterator<Item = Option<&Object>> {
-        let versions = (first.0..=self.newest[&id].0.0).map(Version);
-        versions.filter_map(move |version| self.versions.get(&(id, version))).map(Option::as_ref)
+        let newest = self.newest[&id].0;
+        let states = self.versions.range((id, first)..).take_while(move |it| *it.0 <= (id, newest));
+        states.map(|(_, state)| state.as_ref())
     }
 
     pub fn states(&self) -> impl Iterator<Item = (&(ObjectId, Version), &Option<Object>)> {
