@@ -166,7 +166,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [W232](w232-a-failed-condition-waits-for-a-child.md) | A change whose condition had failed was refused as `UNAVAILABLE`. | fixed | `region` |
 | [W233](w233-an-event-from-three-frames-ago.md) | An event came from out of range after a run of frames. | fixed | `view` |
 | [W234](w234-a-pin-is-one-layer-too-many.md) | A pinned player whose token names 64 layers can't log in. | fixed | `region`, `world` |
-| [W235](w235-a-logout-ends-control-late.md) | A logout ends control after its holder is back. | fixed | `region` |
+| [W235](w235-a-logout-ends-control-late.md) | A logout ends control after its holder is back. | partly fixed | `region` |
 | | [Bulk writes on a slow link are forgotten](bulk-writes-are-forgotten.md). | fixed | |
 | | [Older servers misread the requests of 0.3.0](old-servers-misread-new-sdks.md). | fixed | `client` |
 | [W300](w300-csharp-drops-a-condition-on-no-owner.md) | C# drops a condition on no owner. | fixed | |

@@ -1,6 +1,6 @@
 # W235. A logout ends control after its holder is back
 
-**State:** fixed. c9aa2778 has the same rule.
+**State:** partly fixed. c9aa2778 has the same rule.
 
 **How it showed.** In [the check of 0.3.0](../the-check-of-0-3.md#alarms-that-were-traced), on an overloaded machine, a holder logged out and was back within 4 s. It went on in its old term, which ended about 10 s after the logout.
 The promise is that control doesn't end by itself while its holder is logged in. Nothing was lost, and no two players held the object.
@@ -20,7 +20,7 @@ A change that follows a new login has a higher stamp than any moment before that
 
 A player could go on using the object without logging in, and so outdate every answer. So the answer also names the avatar's version. If that is still the same after such a use, the term ends.
 
-**What the promise now says.** A holder who is back, and hasn't used the term yet, can still see it end. That is so under any of these designs, since the region learns of the logout late. The guarantee says so.
+**What is still open.** A holder who is back, and hasn't used the term yet, can still see it end. `control_does_not_end_once_its_holder_has_logged_in_again` is expected to fail. The guarantee was at first reworded to allow that. A model reader objected, and its wording is back.
 
 **Tests.** `control_does_not_end_once_its_holder_has_logged_in_again_and_used_it` and `a_holder_that_stays_logged_out_does_not_keep_its_term_by_using_it`.
 

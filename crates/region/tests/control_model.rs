@@ -278,6 +278,19 @@ fn control_does_not_end_once_its_holder_has_logged_in_again_and_used_it() {
 }
 
 #[test]
+#[should_panic(expected = "known issue W235")]
+fn control_does_not_end_once_its_holder_has_logged_in_again() {
+    let home = LAND.home_of(BOB);
+    let regions = &mut after([create_in(away_from_bob()), give(BOB, away_from_bob())]);
+    let holds = holds_after_a_late_answer(regions, |regions| {
+        let login = Edit::Login(pose_in(home), Data::default());
+        let login = change_to(BOB, 1, login, Default::default());
+        assert!(serve_now(&mut regions[home.index()], 6, login).outcome().unwrap().0.is_ok());
+    });
+    assert!(holds, "known issue W235");
+}
+
+#[test]
 fn a_holder_that_stays_logged_out_does_not_keep_its_term_by_using_it() {
     let regions = &mut after([create_in(away_from_bob()), give(BOB, away_from_bob())]);
     let holds =

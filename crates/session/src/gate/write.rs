@@ -2,9 +2,7 @@
 
 use meridian_access::{Grant, Role};
 use meridian_protocol::wire::{self, close::Reason};
-use meridian_world::{
-    Deal, JournalRequest, Land, Refusal, RegionId, SavedRule, Stamp, Verdict, timing,
-};
+use meridian_world::{Deal, JournalRequest, Land, Refusal, RegionId, SavedRule, Stamp, Verdict};
 
 use super::{Gate, rulings::Asked};
 use crate::{

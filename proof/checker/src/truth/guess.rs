@@ -314,6 +314,10 @@ impl Guess {
             Self { scheduled: earliest, allowance: Allowance::default(), ..self.clone() };
         (released.is_unasked, released.step) = (true, None);
         released.rights.release(version);
+        if released.rules.reserved.place {
+            // The lock keeps it on any parent, which may then be by no player's consent.
+            return vec![Self { hung_by: None, ..released.clone() }, released];
+        }
         released.changed_hands(false)
     }
 

@@ -73,7 +73,7 @@ impl Guess {
         let stayed = Self { step: Some(Step::StayedOn), ..self };
         // What only a lock keeps on is no longer there by any player's consent.
         let is_locked =
-            stayed.rules.reserved.place && (stayed.is_unasked || stayed.author.is_some());
+            stayed.rules.reserved.place && !stayed.is_unasked && stayed.author.is_some();
         let kept = is_locked.then(|| Self { hung_by: None, ..stayed.clone() });
         [detached, stayed].into_iter().chain(kept).collect()
     }
