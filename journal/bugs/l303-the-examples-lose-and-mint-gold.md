@@ -20,6 +20,8 @@ The hard case is a worker that objects, as to an empty purse. It can't tell whet
 
 An order can be run again only while its outcomes are kept, which is an hour. A deal still can't expect an item's children, or sell more than 16 things.
 
+A tester of this fix then found that `once` took a read's passing `UNAVAILABLE` for an objection, so an outage of 11 s called 26 of 60 payments off for good. It now throws that, or a `FullError`, before it saves anything. An outage could also have used up all 50 ids of an order, so now only lost races count, and `once` waits out the rest.
+
 **Tests.** `sdk/typescript/test/market.test.ts`, which kills a worker after each of its requests, and "the town copes with hasty players, reloads and a dying service".
 
 **Cost.** A sale takes two more writes, and a refused order one deal.

@@ -9,7 +9,7 @@ import { SDK } from "./files.js";
 
 const example = (name: string) => import(`${SDK}/examples/${name}.mjs`);
 const { offer, termsOf, trade, withdraw } = await example("economy/market");
-const { pay } = await example("economy/orders");
+const { once, pay } = await example("economy/orders");
 const { goldIn } = await example("economy/purse");
 const { reserve } = await example("rules/reserve");
 
@@ -97,6 +97,28 @@ test("the guide's economy neither loses nor mints gold", { timeout: 180_000 }, a
     await pay(service, "wages", ada.id, 10);
     await assert.rejects(pay(service, "fine", ada.id, -10), /called off/);
     assert.deepEqual(await purses(ada), [10]);
+  });
+
+  await t.test("an order whose read has failed can be run again", async () => {
+    const ada = await newPlayer(0);
+    for (const error of [refusal("UNAVAILABLE"), { name: "FullError" }]) {
+      const order = JSON.stringify(error);
+      const unread = once(service, order, () => Promise.reject(error));
+      await assert.rejects(unread, error);
+      await pay(service, order, ada.id, 10);
+    }
+    assert.deepEqual(await purses(ada), [20]);
+  });
+
+  await t.test("an outage doesn't use up an order's attempts, but lost races do", async (t) => {
+    t.mock.method(Math, "random", () => 0);
+    const payAfter = (name: string, refusals = 60) => {
+      const transact = async () => (refusals-- > 0 ? Promise.reject(refusal(name)) : undefined);
+      return once({ transact }, "order", async () => []);
+    };
+    await payAfter("UNAVAILABLE");
+    await payAfter("IN_DEAL");
+    await assert.rejects(payAfter("WRONG_VALUE"), refusal("WRONG_VALUE"));
   });
 
   await t.test("a seller can't alter, hide or delete what is on offer", async () => {
