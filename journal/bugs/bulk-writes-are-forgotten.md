@@ -8,7 +8,7 @@
 
 **Cause.** The window counted changes, and not bytes. A change was dated as it went onto the socket, and aged there.
 
-**Fix.** The SDKs send at most 1 MiB of changes, and 1 MiB of deals and rules, beyond the newest one that has been answered. A server reads in order, so that answer shows that all before it have been read. News of a stopped region clears the count, since what waits for that may get no answer.
+**Fix.** The SDKs send at most 1 MiB of changes, and 1 MiB of deals and rules, beyond the newest one that has been answered. A server reads in order, so that answer shows that all before it have been read. News of a stopped region clears the count, since what waits for that may get no answer. That news comes only once, and a tester of this fix found that 2.9 MB for a stopped region then blocked a service's writes to all regions. So from then on a full count sends a read behind it, whose answer clears it again.
 
 | option | verdict, on paper |
 | --- | --- |

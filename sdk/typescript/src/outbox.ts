@@ -52,6 +52,11 @@ export class Outbox<T> {
     return this.#inFlight.size + this.#unsent.size + this.#replaced.size;
   }
 
+  /** Whether a request waits for a sign that the earlier ones have been read. */
+  get isHeldUp(): boolean {
+    return this.#unsent.size > 0 && this.#sentBytes - this.#readBytes >= MAX_UNREAD_BYTES;
+  }
+
   get hasReplaced(): boolean {
     return this.#replaced.size > 0;
   }
@@ -99,7 +104,7 @@ export class Outbox<T> {
   *take(window: number): Generator<Omit<Waiting<T>, "resolve" | "reject">> {
     for (const [number, waiting] of this.#unsent) {
       if (this.#inFlight.size + this.#replacedInFlight + waiting.replaced.length >= window) return;
-      if (this.#sentBytes - this.#readBytes >= MAX_UNREAD_BYTES) return;
+      if (this.isHeldUp) return;
       waiting.sentThrough = this.#sentBytes += sizeOf(waiting.encoded);
       this.#replacedInFlight += waiting.replaced.length;
       this.#unsent.delete(number);

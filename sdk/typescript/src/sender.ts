@@ -1,5 +1,6 @@
 import type { Connection } from "./connection.js";
 import { MalformedError } from "./errors.js";
+import { GUARD_REQUEST } from "./guard.js";
 import { Merges } from "./merges.js";
 import type { Welcome } from "./notices.js";
 import type { Outbox } from "./outbox.js";
@@ -31,6 +32,8 @@ export class Sender {
   #queries: Outbox<unknown>;
   #rulings: Outbox<unknown>;
   #rulingWindow = LEAST_RULING_WINDOW;
+  /** Once a region has stopped, only a read's answer may show that the backlog has been read. */
+  #mayProbe = false;
 
   constructor(
     connection: Connection,
@@ -81,6 +84,16 @@ export class Sender {
       );
     }
     for (const { encoded } of this.#queries.take(QUERY_WINDOW)) this.#connection.send(encoded);
+    if (this.#mayProbe && (this.#changes.isHeldUp || this.#rulings.isHeldUp)) {
+      this.#mayProbe = false;
+      this.#connection.send(requests.read(GUARD_REQUEST, 0));
+    }
+  }
+
+  /** A region has stopped, or the probe was answered. */
+  forgetUnread(): void {
+    this.#mayProbe = true;
+    for (const outbox of [this.#changes, this.#rulings]) outbox.forgetUnread();
   }
 
   /** All that is sent on a connection that the session has left. Its server would close it for want of reports. */

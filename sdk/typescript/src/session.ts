@@ -372,6 +372,7 @@ export class Session {
       if (answer.number === GUARD_REQUEST) continue;
       (this.rulings.isInFlight(answer.number) ? this.rulings : this.queries).answer(answer);
     }
+    if (notice.readings.some((it) => it.number === GUARD_REQUEST)) sender.forgetUnread();
     sender.answersRead += notice.answers.length;
     if (notice.ping) connection.send(requests.pong(notice.ping));
     if (notice.servers.length > 0) this.#roster.learn(notice.servers);
@@ -382,7 +383,7 @@ export class Session {
     const isServed = notice.welcome ? !isStale : wasSilent && !notice.close;
     if (isServed) this.#tellConnected(connection.url);
     if (notice.stoppedRegions) {
-      for (const outbox of [this.changes, this.rulings]) outbox.forgetUnread();
+      sender.forgetUnread();
       this.listeners.tell("regionsStopped", notice.stoppedRegions);
     }
     this.#takeFlags(notice);

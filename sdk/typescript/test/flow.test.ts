@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate as flushed } from "node:timers/promises";
 
-import { answer, credit, entering, REPORT, stage, STOPPED } from "./stage.js";
+import { answer, credit, entering, PROBED, REPORT, stage, STOPPED } from "./stage.js";
 
 const to = (x: number) => ({ place: { x, y: 0, z: 0 } });
 
@@ -63,4 +63,18 @@ test("only a megabyte is sent beyond what the server is known to have read", asy
   assert.equal(lastSent(), 255);
   end("a").say(STOPPED);
   assert.equal(lastSent(), 290);
+});
+
+test("any number of megabytes for a stopped region go as the server reads them", async (t) => {
+  const { client, end } = stage(t);
+  end("a").admitWithFlow(1000);
+  const patch = { data: new Uint8Array(1024), properties: { 0: new Uint8Array(4096) } };
+  for (let id = 1; id <= 800; id++) void client.update(id, patch);
+  await flushed();
+  for (const notice of [STOPPED, PROBED]) {
+    end("a").say(notice);
+    assert.equal(end("a").heard().at(-1), "read");
+  }
+  end("a").say(PROBED);
+  assert.match(end("a").heard().at(-1)!, / 800$/);
 });

@@ -20,6 +20,8 @@ export const page = (away: number, moreFollow: boolean) =>
   field(8, [...number(1, 1), ...field(5, [away]), ...number(9, Number(moreFollow))]);
 /** An empty answer to a scan, or to a read of a journal. */
 export const scanned = (request: number) => field(8, number(1, request));
+/** The refusal of a read that has no number. */
+export const PROBED = field(7, number(2, 5));
 export const STOPPED = field(10, [1]);
 export const UNKNOWN_KIND = field(6, [
   ...number(1, 1),
@@ -165,10 +167,10 @@ class End extends EventTarget implements Socket {
   }
 
   /** Greets and welcomes the client with reports, merges, a wide window and a stride of 100 mm. */
-  admitWithFlow(): void {
+  admitWithFlow(window = 300): void {
     const world = field(2, [...number(2, 2), ...number(3, 2), ...number(4, 256_000)]);
     this.greet();
-    this.say(field(4, [...world, ...number(3, 300), ...number(5, 0x600), ...number(10, 100)]));
+    this.say(field(4, [...world, ...number(3, window), ...number(5, 0x600), ...number(10, 100)]));
     this.heard();
   }
 

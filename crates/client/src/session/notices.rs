@@ -279,6 +279,10 @@ impl<S: Holder> Session<S> {
             self.events.push_back(Event::Answered { sequence, id, outcome });
         }
         for reading in notice.readings.drain(..) {
+            if reading.request == GUARD_REQUEST {
+                self.outbox.forget_backlogs();
+                continue;
+            }
             self.outbox.answer_query(reading.request)?;
             self.events.push_back(reading.into());
         }

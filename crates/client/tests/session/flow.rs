@@ -3,7 +3,7 @@
 use meridian_client::{Event, ObjectId};
 use meridian_protocol::{
     Features,
-    wire::{Notice, request::Kind},
+    wire::{Notice, Reading, Refusal, request::Kind},
 };
 use meridian_world::{Change, Edit, Expected, Patch, Place, Proviso, Rotation};
 
@@ -194,4 +194,24 @@ fn only_a_megabyte_is_sent_beyond_what_the_server_is_known_to_have_read() {
     assert!(is_a_megabyte(&stage.sequences("a")));
     stage.say("a", Notice { stopped_regions: vec![1], ..Notice::default() });
     assert!(is_a_megabyte(&stage.sequences("a")));
+}
+
+#[test]
+fn any_number_of_megabytes_for_a_stopped_region_go_as_the_server_reads_them() {
+    let mut stage = Stage::new(&["a"]);
+    stage.greet("a");
+    let mut notice = welcome();
+    notice.welcome.as_mut().unwrap().window = 32_768;
+    stage.say("a", notice);
+    let patch = Patch::of_properties([(0, [7; 4096])]);
+    submit(&mut stage, vec![Change { edit: Edit::Update(patch), ..step_to(0) }; 1000]);
+    stage.inbox("a");
+    stage.say("a", Notice { stopped_regions: vec![1], ..Notice::default() });
+    for _ in 0..2 {
+        assert!(matches!(stage.inbox("a").last(), Some(Kind::Read(it)) if it.request == 0));
+        assert!(stage.inbox("a").is_empty());
+        let readings = vec![Reading { refusal: Refusal::UnknownId.into(), ..Reading::default() }];
+        stage.say("a", Notice { readings, ..Notice::default() });
+    }
+    assert_eq!(stage.sequences("a").last(), Some(&1000));
 }
