@@ -277,7 +277,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [H201](h201-etcd-behind-one-address.md) | With etcd behind one address, a death during an orderly restart stops every region. | fixed | `launcher` |
 | [H202](h202-garbage-fills-a-small-volume.md) | A world of 0.2 MB fills a volume of 100 MB, and its server then fails at every start. | fixed | `replication` |
 | [H203](h203-a-name-has-several-addresses.md) | With a name as `--host`, healthy servers are taken for dead. | fixed | `server` |
-| [H301](h301-the-log-fills-its-volume.md) | The log fills a volume of the advised size, and the server never starts again. | fixed | `replication` |
+| [H301](h301-the-log-fills-its-volume.md) | The log fills a volume of the advised size, and the server never starts again. | partly fixed | `replication` |
 | [H304](h304-fewer-domains-never-ready.md) | When domains are lost, servers never become ready. An upgrade waits for drained servers. | fixed | `replication`, `directory` |
 | [H305](h305-etcd-certificates-retries-and-strays.md) | etcd's certificates abort commands or are never renewed, one failed request cancels a hand-over, and a stray key fills etcd. | fixed | `directory` |
 | [H204](h204-first-process-ignores-sigterm.md) | As a container's first process, a command ignores SIGTERM. | fixed | |

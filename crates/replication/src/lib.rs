@@ -52,6 +52,7 @@ mod past;
 mod record;
 mod replica;
 mod replicas;
+mod reserve;
 mod roster;
 mod status;
 mod survey;

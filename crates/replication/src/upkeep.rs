@@ -19,6 +19,7 @@ use raft_engine::{
 
 use crate::{
     record::Room,
+    reserve,
     usage::{FileNumber, REWRITTEN, Usage},
 };
 
@@ -169,7 +170,8 @@ impl Log {
         gauge.usage.plan(&files, gauge.free_bytes);
         if gauge.free_bytes < AMPLE_FREE_BYTES {
             self.purge(gauge.chores())?;
-            self.measure(gauge)?;
+            let used_bytes = self.measure(gauge)?.values().sum();
+            reserve::keep(&self.path, gauge.usage.snapshot_bytes(), used_bytes, gauge.free_bytes);
         }
         if gauge.last_file.1 >= (room_bytes / FILES_TO_FILL).max(MIN_FILE_BYTES) {
             self.begin_file();
@@ -185,7 +187,8 @@ impl Log {
         gauge.free_bytes = free_bytes(&self.path)?;
         #[cfg(test)]
         if let Some(volume_bytes) = gauge.volume_bytes {
-            gauge.free_bytes = volume_bytes.saturating_sub(files.values().sum());
+            let used_bytes = files.values().sum::<u64>() + reserve::size_bytes(&self.path);
+            gauge.free_bytes = volume_bytes.saturating_sub(used_bytes);
         }
         Ok(files)
     }

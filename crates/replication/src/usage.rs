@@ -63,6 +63,10 @@ impl Usage {
         }
     }
 
+    pub fn snapshot_bytes(&self) -> u64 {
+        self.regions.values().map(|need| need.snapshot_bytes).sum()
+    }
+
     pub fn live_bytes(&self) -> u64 {
         self.regions.values().map(|need| need.live_bytes).sum()
     }
@@ -90,7 +94,7 @@ impl Usage {
 
     /// Finds the `files` that are beyond the log's share of its room, which is those and what is free.
     pub fn plan(&mut self, files: &BTreeMap<FileNumber, u64>, free_bytes: u64) {
-        let snapshot_bytes: u64 = self.regions.values().map(|need| need.snapshot_bytes).sum();
+        let snapshot_bytes = self.snapshot_bytes();
         let room_bytes = files.values().sum::<u64>().saturating_add(free_bytes);
         // The other half is for the snapshots that must be written before a file can go.
         let share_bytes = (SNAPSHOTS_PER_LOG * snapshot_bytes)

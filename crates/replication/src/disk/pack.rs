@@ -28,7 +28,7 @@ use super::{
     span::SoundRecord,
     tally::Tally,
 };
-use crate::upkeep::{file_sizes, free_bytes};
+use crate::{reserve, upkeep::file_sizes};
 
 /// The new log's folder, inside the old one's.
 pub(super) const PACKED: &str = "packed";
@@ -42,17 +42,28 @@ const MIN_FREE_BYTES: u64 = 8 << 20;
 const SLACK_BYTES: u64 = 256 << 10;
 const BATCH_BYTES: usize = 1 << 20;
 
-/// Packs the log if its volume is all but full, or if a power cut has interrupted that.
-pub(super) fn make_room(log: &Path) -> Result<(), DiskError> {
+/// Gives up the reserve and packs the log if its volume is all but full, or if a power cut has interrupted that.
+pub(crate) fn make_room(
+    log: &Path,
+    measure_free: impl Fn() -> io::Result<u64>,
+) -> Result<(), DiskError> {
     let io_failed = |error: io::Error| failed(log, error);
     resume(log).map_err(io_failed)?;
     if !log.is_dir() {
         return Ok(());
     }
     let used_bytes: u64 = file_sizes(log).map_err(io_failed)?.values().sum();
-    let free_bytes = free_bytes(log).map_err(io_failed)?;
-    let is_full = free_bytes < MIN_FREE_BYTES.max(used_bytes / FULL_FROM_FREE_SHARE);
-    if (is_full || log.join(PACKED).exists()) && pack(log, || Ok(()))? {
+    let free_bytes = measure_free().map_err(io_failed)?;
+    let wanted_bytes = MIN_FREE_BYTES.max(used_bytes / FULL_FROM_FREE_SHARE);
+    if free_bytes >= wanted_bytes && !log.join(PACKED).exists() {
+        return Ok(());
+    }
+    reserve::release(log).map_err(io_failed)?;
+    let packed = pack(log, measure_free, || Ok(()));
+    if log.is_dir() && reserve::is_volume_full(log).map_err(io_failed)? {
+        return Err(DiskError::Full { path: log.into(), wanted_bytes });
+    }
+    if packed? {
         tracing::warn!(
             used_bytes,
             free_bytes,
@@ -65,6 +76,7 @@ pub(super) fn make_room(log: &Path) -> Result<(), DiskError> {
 /// Says whether it could. A log that may have lost anything is left as it was found.
 pub(crate) fn pack(
     log: &Path,
+    measure_free: impl Fn() -> io::Result<u64>,
     mut after_each_step: impl FnMut() -> io::Result<()>,
 ) -> Result<bool, DiskError> {
     let io_failed = |error: io::Error| failed(log, error);
@@ -87,7 +99,7 @@ pub(crate) fn pack(
         discard(log).map_err(io_failed)?;
     }
     let mut packing = Packing::plan(log, scan, records, &mut after_each_step);
-    if scope == Scope::InUse && !packing.fits(free_bytes(log).map_err(io_failed)?) {
+    if scope == Scope::InUse && !packing.fits(measure_free().map_err(io_failed)?) {
         return Ok(false);
     }
     // With the full count, no hole can pass for a torn end.

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     Config, Disk, Event, OnDamage, Replicas, Write,
-    disk::pack::pack,
+    disk::pack::{make_room, pack},
     entry::Snapshot,
     record::{Base, Header, Record, WriteId},
 };
@@ -184,7 +184,7 @@ fn packing_frees_a_logs_garbage_and_never_takes_more_room_than_the_log_had() {
         assert!(taken_bytes(folder.path()) <= before_bytes);
         Ok(())
     };
-    assert!(pack(&folder.path().join("log"), check).unwrap());
+    assert!(pack(&folder.path().join("log"), || Ok(1 << 30), check).unwrap());
     assert!(taken_bytes(folder.path()) < before_bytes / 4);
     assert_eq!(OnDamage::choose(folder.path(), 3), OnDamage::Refuse);
     assert!(Disk::read(folder.path()).unwrap().1.is_none());
@@ -199,7 +199,7 @@ fn a_power_cut_at_any_step_of_packing_loses_nothing() {
         copy(original.path(), folder.path());
         let mut left = 0..steps;
         let cut = || left.next().map(drop).ok_or(io::Error::other("a power cut"));
-        if pack(&folder.path().join("log"), cut).is_ok() {
+        if pack(&folder.path().join("log"), || Ok(1 << 30), cut).is_ok() {
             return assert!(steps > 8);
         }
         // The next write to the new log has begun.
@@ -215,11 +215,37 @@ fn a_power_cut_at_any_step_of_packing_loses_nothing() {
     }
 }
 
+/// What a start has to write in, if another program fills the volume while every region needs the oldest file.
+fn room_after_an_even_load(volume_bytes: u64) -> usize {
+    let (folder, state_bytes) = (scratch_folder(), 6 * MB / 16);
+    let mut world = World::start(folder.path(), 16, state_bytes);
+    world.disk.pretend_volume(volume_bytes);
+    (0..60).for_each(|_| world.commit(16, MB / 64));
+    let (states, full_bytes) = (world.stop(), taken_bytes(folder.path()));
+    let free_bytes = || full_bytes.saturating_sub(taken_bytes(folder.path()));
+    make_room(&folder.path().join("log"), || Ok(free_bytes() as u64)).unwrap();
+    let room_bytes = free_bytes();
+    assert_eq!(World::start(folder.path(), 16, state_bytes).states, states);
+    room_bytes
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_log_with_no_garbage_finds_room_for_all_its_snapshots_once_a_small_volume_is_full() {
+    assert!(room_after_an_even_load(100 * MB as u64) > 6 * MB);
+}
+
+#[test]
+#[should_panic(expected = "known issue H301")]
+fn a_log_with_no_garbage_finds_room_for_all_its_snapshots_once_an_ample_volume_is_full() {
+    assert!(room_after_an_even_load(100 << 30) > 6 * MB, "known issue H301");
+}
+
 #[test]
 fn a_log_that_has_lost_something_is_not_packed() {
     let (folder, _) = littered_folder();
     fs::remove_file(&files(folder.path(), "rewrite")[0]).unwrap();
     let before_bytes = taken_bytes(folder.path());
-    assert!(!pack(&folder.path().join("log"), || Ok(())).unwrap());
+    assert!(!pack(&folder.path().join("log"), || Ok(1 << 30), || Ok(())).unwrap());
     assert_eq!(taken_bytes(folder.path()), before_bytes);
 }
