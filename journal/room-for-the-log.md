@@ -27,7 +27,7 @@ Worlds of 6 MB in one region, 65 MB of journals, and 997 MB each peaked at 51 or
 A ballast file can't help a volume that 0.3.0 has filled. Deleting whole files doesn't either, since one idle region holds the oldest. So before it writes anything, a server punches the dead batches out of its files, and moves the rest to a new log file by file (`disk/pack.rs`). A power cut leaves a log that our own reader finds damaged but whole, so no new rule of recovery was needed.
 With no free byte, and an idle region, logs of 0.3.0 that filled 65 and 325 MB started in 20 and 160 MB.
 
-That counted on garbage, which was a wrong guess for an even load: 41 MB of log, for 6.8 MB of objects, had no room to move its first file. Finer holes can't free entries that are still needed. Only new snapshots can, and they need room first. So a volume with under 1 GiB free gets a ballast after all (`reserve.rs`): 8 MiB and one and a half times the snapshots, but at most an eighth of the room. A start on a full volume deletes it. Ample volumes get none, since every server would pay that much all the time.
+That counted on dead batches, which was a wrong guess for an even load: 41 MB of log, for 6.8 MB of objects, had no room to move its first file. Finer holes would help only if the records were large and dead. Moving the live ones, or taking new snapshots, needs room first. So a volume with under 1 GiB free gets a ballast after all (`reserve.rs`): 8 MiB and one and a half times the snapshots, but at most an eighth of the room. A start on a full volume deletes it. Ample volumes get none, since every server would pay that much all the time.
 
 ## Journals
 

@@ -8,10 +8,10 @@
 
 **Fix, and its cost.** See [room for the log](../room-for-the-log.md).
 
-A tester of that fix found that under an even load a log has next to no garbage, so a server whose volume another program had filled still never started, and said only `nospace`. With under 1 GiB free, a log now holds back a [reserve](../room-for-the-log.md#a-full-volume), and a server that still has no room says how much to free.
+A tester of that fix found that under an even load hardly a batch is all garbage, so a server whose volume another program had filled still never started, and said only `nospace`. With under 1 GiB free, a log now holds back a [reserve](../room-for-the-log.md#a-full-volume), and a server that still has no room says how much to free.
 
 **Tests.** `replication/src/tests/room.rs`.
 
-**Left.** A volume that goes from over 1 GiB free to full between two looks has no reserve, and a program that keeps writing takes that room too. The first has a test that is expected to fail.
+**Left.** A volume that goes from over 1 GiB free to full between two looks has no reserve, nor has a log that only older releases have written, and a program that keeps writing takes that room too. The first has a test that is expected to fail.
 
 A journal still takes over three times its size in memory: the region has it, so does the last snapshot, and there is a new one while that is replaced.

@@ -52,6 +52,7 @@ mod past;
 mod record;
 mod replica;
 mod replicas;
+#[expect(clippy::disallowed_types, reason = "the shell")]
 mod reserve;
 mod roster;
 mod status;

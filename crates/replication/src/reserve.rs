@@ -1,7 +1,7 @@
 //! Room that a log holds back on a tight volume, for a start after another program has filled that.
 //!
-//! A log may have no garbage at all, since each region needs every entry since its snapshot. Only
-//! new snapshots free those, and they need room first. (`journal/room-for-the-log.md`)
+//! Under an even load every batch holds a record that is needed. Packing or new snapshots free
+//! those batches, but both need room first. (`journal/room-for-the-log.md`)
 
 use std::{
     fs::{self, File},
