@@ -1517,3 +1517,13 @@ A model tester read these, and had written neither.
 | The journal's check took an update with an empty list of private properties for the author of a version | It makes none |
 | The unit tests of `pauses.rs` and `past.rs` went with the guess by clocks | `stints.rs`, `history.rs` and `handover.rs` test what replaced it. The five tests on real processes are unchanged |
 | `recipes.test.ts` expects a `RESERVED` from the trade's example, and runs the home twice | The seller now tries to swap the goods ([L303](bugs/l303-the-examples-lose-and-mint-gold.md)). All that it expected before is still expected |
+| The guarantee holds a deal whole across an import "that succeeds" | An import that can't load a part now names it and fails, where it was silent (L301). This promises less in words, and is listed after a second reading |
+| `accounts/tests.rs` expects a refusal at 16 connections of one instant, and not 8 | The ninth now closes the oldest (H310). A new test holds the 8 |
+| `bench --script` widens three more caps, and drops the rate cap for more scripts | K23. The built-in workloads must still fit the defaults |
+| Formats 12 and 13 are no longer compared field by field | That conversion is frozen in `format13` |
+| The checker lets a camera be pinned, and takes no version for an empty private update. An import's test expects the numbers that were never set | W305, S305 and L301 |
+| The checker accepts `ON_PARCEL` for a ridden vehicle's change of layer on a parcel that is closed to its driver | It replaces an excuse that an earlier row calls gone. No history shows where the vehicle would go back to |
+| The checker still excuses an attached emitter's short life, for a viewer that ever has a parent or a child | An earlier row says that the excuse is gone. That is true only of roots |
+| The checker demands that a `place` lock keeps a thing on its parent at a logout | Stricter (S304) |
+| The checker doesn't judge the layer of a thing that goes back, if the change that let it go named one | `8901756 --rules --economy --instances --journal` was a false alarm |
+| The simulator excuses "put back" for any client once any entry is lost, and takes each region's word for its stretch of time | Both are wider than they should be, as a second reader found. They are not yet narrowed |

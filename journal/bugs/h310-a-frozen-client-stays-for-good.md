@@ -13,3 +13,5 @@
 **Tests.** The last two in `node/src/front/talk_tests.rs`, and `a_ninth_connection_to_one_server_is_let_in_and_the_oldest_makes_room`. An older test of the cap now needs 16 connections of one instant for its refusal.
 
 **Cost.** A ping and a pong every 6 s for an idle viewer, as a busy one has every 5.
+
+**What a tester of the fix found.** A client that vanished before its first pong still stayed, and so did a paced one whose frames had all been reported. Both are now probed. A healthy client on a link of 20 kbit/s was closed, so the narrowest link is now taken to be 8 kbit/s. Only the first has a test in the project.

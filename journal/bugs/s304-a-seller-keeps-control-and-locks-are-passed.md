@@ -15,3 +15,5 @@ An old test showed a trap. If the buyer is the holder, and has hung the thing on
 **Tests.** `a_change_of_owner_ends_the_holders_term_unless_it_names_control`, and three in `region/tests/locks.rs`.
 
 **Cost.** Two upgrade steps for games.
+
+**What a tester of the fix found.** A logout still took a locked thing off its parent. It now leaves it there, as a release does: `a_holders_logout_leaves_a_locked_thing_on_its_parent`.

@@ -15,3 +15,5 @@ We first let every service's update that names nothing take no version. Several 
 **Tests.** `an_empty_list_of_private_properties_takes_no_version`.
 
 **Cost.** None.
+
+**What a tester of the fix found.** The fix had a deal refused as `BAD_DEAL` if a part had an empty list. Such a part is now taken as if it had none: `a_part_may_have_an_empty_list_of_private_properties`. An empty list with an expected version still takes one.

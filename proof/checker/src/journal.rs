@@ -101,8 +101,9 @@ impl JournalRecord {
             // A login that was never answered is known only by its entry.
             let is_avatar = it.after.as_ref().is_some_and(|it| it.data.extras().is_avatar);
             let key = (it.id, it.version);
-            let may_be_login =
-                is_avatar && (self.logins.contains(&key) || !self.authors.contains_key(&key));
+            let may_be_login = is_avatar
+                && it.editor != Editor::World
+                && (self.logins.contains(&key) || !self.authors.contains_key(&key));
             match it.kind {
                 EditKind::Saved => false,
                 EditKind::Moved => !is_mere_move(it) || is_avatar,

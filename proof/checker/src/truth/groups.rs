@@ -10,7 +10,7 @@ use meridian_world::{Land, ObjectId, Place, Refusal, Rotation};
 
 pub(super) use self::{
     in_world::place_groups,
-    leaving::{check_parking, may_be_astray},
+    leaving::{check_parking, may_be_astray_for},
     steps::{Cause, Loss, Step, check_steps, date_orphans},
 };
 pub(crate) use self::{

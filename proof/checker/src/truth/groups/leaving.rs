@@ -21,6 +21,8 @@ pub(super) struct Rest<'a> {
     pub track: &'a Track,
     pub version: u64,
     pub after: &'a State,
+    /// Whether the change that lets it go also says which layer it is to be on.
+    pub is_layer_named: bool,
 }
 
 impl<'a> Rest<'a> {
@@ -115,6 +117,7 @@ impl<'a> Rest<'a> {
         let must_relayer = may_relayer && !things.iter().any(is_in_a_services_care);
         let closed =
             hand.filter(|_| must_relayer).map(|it| Closed::surely(truth, it, self.commit(truth)));
+        let is_layer_named = self.is_layer_named;
         move |origin| {
             let is_foreign = origin.layer != CAMERA && Some(origin.layer) != present;
             let is_barred = |it: &Closed| {
@@ -122,6 +125,7 @@ impl<'a> Rest<'a> {
             };
             // What was no child goes back on the layer that its own last change has named.
             was_loose
+                || is_layer_named
                 || after.unreported.any()
                 || match Some(after.layer) == present {
                     true => !(is_foreign && closed.as_ref().is_some_and(is_barred)),
@@ -161,7 +165,17 @@ fn has_had_a_services_care(track: &Track, last: u64) -> bool {
 
 /// Whether any of the thing that `id` is a part of stands where there may be a parcel during `span`.
 pub(in crate::truth) fn may_be_astray(at: &mut Instant, id: ObjectId, span: Span) -> bool {
-    let closed = Closed { truth: at.truth, account: None, span, certainty: Certainty::Perhaps };
+    may_be_astray_for(None, at, id, span)
+}
+
+/// The same, but for the parcels that are open to this `account`.
+pub(in crate::truth) fn may_be_astray_for(
+    account: Option<u32>,
+    at: &mut Instant,
+    id: ObjectId,
+    span: Span,
+) -> bool {
+    let closed = Closed { truth: at.truth, account, span, certainty: Certainty::Perhaps };
     at.truth.rulings.has_parcels()
         && at
             .things_upward(id)

@@ -235,7 +235,8 @@ impl Version<'_> {
     }
 
     fn rest<'a>(&'a self, after: &'a State) -> Rest<'a> {
-        Rest { track: self.track, version: self.number, after }
+        let is_layer_named = matches!(self.step, Step::Rehung { kept, .. } if !kept.layer);
+        Rest { track: self.track, version: self.number, after, is_layer_named }
     }
 
     fn is_under_a_players_deletion(&self, before: &mut Instant) -> bool {
@@ -364,7 +365,8 @@ fn is_spared_a_shift(before: &mut Instant, id: ObjectId) -> bool {
             track.possible(version).iter().any(|after| {
                 after.parent == 0
                     && (is_beyond
-                        || Rest { track, version, after }.may_go_back_beyond_a_side(before))
+                        || Rest { track, version, after, is_layer_named: false }
+                            .may_go_back_beyond_a_side(before))
             })
         })
 }

@@ -6,7 +6,7 @@ use super::{Case, Rule};
 use crate::truth::{
     Instant, Stance,
     falls::Falls,
-    groups::may_be_astray,
+    groups::may_be_astray_for,
     ledger::Verb,
     rights::{CAMERA, PUBLIC},
     rulings::Certainty,
@@ -172,9 +172,15 @@ impl Case<'_> {
     /// No history shows where a vehicle on a parcel would be put back, or whether its region knows that place.
     fn may_lack_an_origin(&self, at: &mut Instant) -> bool {
         let named = self.change.asked().layer().filter(|_| self.was_refused && !self.is_avatar());
+        let account = self.player.as_ref().map(|(player, _)| player.account_crc());
         named.is_some_and(|layer| at.group_layer(self.id).is_some_and(|it| it != layer))
             && at.below(self.id).into_iter().any(|it| at.is_avatar(it))
-            && may_be_astray(at, self.id, self.change.scheduled..self.change.answered + 1)
+            && may_be_astray_for(
+                account,
+                at,
+                self.id,
+                self.change.scheduled..self.change.answered + 1,
+            )
     }
 
     fn certainty(&self) -> Certainty {
