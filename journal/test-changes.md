@@ -1527,3 +1527,4 @@ A model tester read these, and had written neither.
 | The checker demands that a `place` lock keeps a thing on its parent at a logout | Stricter (S304) |
 | The checker doesn't judge the layer of a thing that goes back, if the change that let it go named one | `8901756 --rules --economy --instances --journal` was a false alarm |
 | The simulator excuses "put back" for any client once any entry is lost, and takes each region's word for its stretch of time | Both are wider than they should be, as a second reader found. They are not yet narrowed |
+| `a_player_can_tie_up_only_so_much` expects the oldest of nine connections to be closed, and not the ninth | H310. The guide always said so |

@@ -18,3 +18,5 @@
 **Tests.** `host/src/host/burst_tests.rs` and the last of `fault_tests.rs`. Those of scattered creations, stopped regions and the deposed owner were run on f7cf9b1f, and failed. That of the census passes there, since virtual time gives a host unlimited CPU. `courier/tests.rs` holds the census to its window. The reads of a link and the turns at a census's steps have no test of their own.
 
 **Cost.** No format changes. A heavy writer's answers now come as its handoffs leave. A handoff whose loss goes unnoticed twice waits 3 s for its third try, and not 1.5 s. During a census, a player's read may wait for its region's turn. A mirror's read that keeps missing rests for up to 2 s.
+
+**What a tester of the fix found, and is open.** Five servers had 400 objects and 4,000 changes a second. Two were lost, 819 regions were recovered, a third was restarted, and the other 205 were recovered. The second `recover` failed after 69 s. The world was whole after 192 s in one run, and not after 265 s in another. On 256 regions it took 8 s. The likely cause is that a census grows with the square of the regions, and begins again at each recovery. It was not profiled. Seven other runs on 1,024 regions lost, duplicated and stranded nothing.

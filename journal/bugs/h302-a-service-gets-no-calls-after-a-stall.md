@@ -16,4 +16,4 @@ The other timeouts on clients were read for the same mistake. Each ends in a clo
 
 **Cost.** A server may take 35 s to stop, so its supervisor must allow 45.
 
-**What a tester of the fix found.** A service that was reading a long scan was taken for dead, since rounds were counted in which no probe could be sent. They no longer count while it reads: `a_service_that_is_working_off_a_long_answer_keeps_its_calls`.
+**What a tester of the fix found.** A service that was reading a long scan was taken for dead, since rounds were counted in which no probe could be sent. They no longer count while it reads: `a_service_that_is_working_off_a_long_answer_keeps_its_calls`. New calls are still `CONGESTED` while its connection is backed up.

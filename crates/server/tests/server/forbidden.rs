@@ -422,9 +422,9 @@ fn a_player_can_tie_up_only_so_much() {
     ada.submit(vec![go(ADA, 1); 1025]);
     ada.check_closed(Reason::OverLimit, "1024 changes");
 
-    let mut bobs: Vec<_> = (0..8).map(|_| cluster.join(player(BOB))).collect();
-    check_turned_away(&cluster, player(BOB), Reason::Busy, "8 connections");
-    let mut bob = bobs.remove(0);
+    let mut bobs: Vec<_> = (0..9).map(|_| cluster.join(player(BOB))).collect();
+    bobs[0].check_closed(Reason::Busy, "8 connections");
+    let mut bob = bobs.remove(1);
     bob.submit(vec![go(BOB, 1); 20_000]);
     bob.check_closed(Reason::OverLimit, "65536 bytes");
     cluster.join(player(BOB));
