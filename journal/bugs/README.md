@@ -171,10 +171,10 @@ Before you change a crate, search this page for its name. The last column has th
 | | [Older servers misread the requests of 0.3.0](old-servers-misread-new-sdks.md). | fixed | `client` |
 | [W300](w300-csharp-drops-a-condition-on-no-owner.md) | C# drops a condition on no owner. | fixed | |
 | [W300](w300-outcomes-and-conditions.md) | A deal is made twice, and a condition passes on a sold value. | fixed | `region` |
-| [W301](w301-events-that-never-came.md) | Events silently never came. | fixed | `view` |
+| [W301](w301-events-that-never-came.md) | Events silently never came. | partly fixed | `view` |
 | [W302](w302-child-on-a-parent-that-it-has-left.md) | A child is shown on a parent that it has left, or leaves for no cause. | fixed | `view` |
 | [W303](w303-counts-that-did-not-leap.md) | After a recovery a player is stuck, or keeps gold that is gone. | fixed | `region` |
-| [W304](w304-a-floor-does-not-name-its-history.md) | A session resumes with undone states, or is told falsely that the world was put back. | fixed | `feed`, `region`, `view-server` |
+| [W304](w304-a-floor-does-not-name-its-history.md) | A session resumes with undone states, or is told falsely that the world was put back. | partly fixed | `feed`, `region`, `view-server` |
 | [W305](w305-legal-requests-are-refused-around-pins-and-locks.md) | Legal requests are refused around pins and locks. | fixed | `node`, `region` |
 | [W305](w305-login-during-a-deal.md) | A player's login is refused during a deal. | fixed | `region` |
 | [W306](w306-journal-authors.md) | The journal names the wrong deal, and omits a second login. | fixed | `region` |

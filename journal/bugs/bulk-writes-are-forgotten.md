@@ -19,3 +19,5 @@
 **Tests.** "Only a megabyte is sent beyond what the server is known to have read", in both SDKs' tests of flow.
 
 **Cost.** One session writes at most 1 MiB for each answer's delay, which is 20 MB/s at 50 ms. If a whole megabyte in a row waits for a failover, later changes wait too.
+
+**What a tester of the fix found.** With 2.9 MB of resent changes in doubt for a stopped region, a write to a healthy region was never sent. The notice of a stop freed only one more megabyte. It now lifts the bound for the rest of that connection, on which a slow link can again lead to `FORGOTTEN`.

@@ -11,3 +11,5 @@ State: fixed, with the limits in [the design](../floors-name-their-history.md#wh
 **The tests.** Those of `region/src/stints.rs` and `view-server/src/history.rs`, the last in `feed/tests/handover.rs`, and `a_viewer_that_has_been_told_nothing_but_undone_private_properties_is_closed`. Four seeds, with the simulator's excuse gone.
 
 **The cost** is in the design.
+
+**What a tester of the fix found, and is open.** In a quiet world, two regions changed in a viewer's last frame. The site was put back to a copy of 15 s before, with two servers gone, and recovered with `--accept-loss`. In 2 of 4 runs the viewer resumed, and kept an undone state. `keep_abreast`'s commit brings no frame, so the floor's second milestone stays old. No fix was tried, and no test has it.

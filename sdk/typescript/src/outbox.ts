@@ -42,6 +42,7 @@ export class Outbox<T> {
   #sentBytes = 0;
   /** A server reads in order, so an answer shows that all earlier requests have been read. */
   #readBytes = 0;
+  #maxUnreadBytes = MAX_UNREAD_BYTES;
 
   /** Its requests have other numbers than those of a `sibling`. */
   constructor(sibling?: Outbox<T>) {
@@ -99,7 +100,7 @@ export class Outbox<T> {
   *take(window: number): Generator<Omit<Waiting<T>, "resolve" | "reject">> {
     for (const [number, waiting] of this.#unsent) {
       if (this.#inFlight.size + this.#replacedInFlight + waiting.replaced.length >= window) return;
-      if (this.#sentBytes - this.#readBytes >= MAX_UNREAD_BYTES) return;
+      if (this.#sentBytes - this.#readBytes >= this.#maxUnreadBytes) return;
       waiting.sentThrough = this.#sentBytes += sizeOf(waiting.encoded);
       this.#replacedInFlight += waiting.replaced.length;
       this.#unsent.delete(number);
@@ -120,12 +121,16 @@ export class Outbox<T> {
     this.#unsent = new Map([...this.#inFlight, ...this.#unsent]);
     this.#inFlight.clear();
     this.#replacedInFlight = 0;
-    this.forgetUnread();
+    this.#readBytes = this.#sentBytes;
+    this.#maxUnreadBytes = MAX_UNREAD_BYTES;
   }
 
-  /** If all that was sent last waits for a stopped region, no answer will show that it has been read. */
-  forgetUnread(): void {
-    this.#readBytes = this.#sentBytes;
+  /**
+   * For the rest of the connection. Any amount may wait for a stopped region, with no answer to show
+   * that it has been read.
+   */
+  allowAnyUnread(): void {
+    this.#maxUnreadBytes = Infinity;
   }
 
   /** The connection's Hello was refused, so what has been on no other is as good as unsent. */

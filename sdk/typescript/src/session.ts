@@ -382,7 +382,7 @@ export class Session {
     const isServed = notice.welcome ? !isStale : wasSilent && !notice.close;
     if (isServed) this.#tellConnected(connection.url);
     if (notice.stoppedRegions) {
-      for (const outbox of [this.changes, this.rulings]) outbox.forgetUnread();
+      for (const outbox of [this.changes, this.rulings]) outbox.allowAnyUnread();
       this.listeners.tell("regionsStopped", notice.stoppedRegions);
     }
     this.#takeFlags(notice);

@@ -193,5 +193,5 @@ fn only_a_megabyte_is_sent_beyond_what_the_server_is_known_to_have_read() {
     stage.say("a", answers(sent.last().copied()));
     assert!(is_a_megabyte(&stage.sequences("a")));
     stage.say("a", Notice { stopped_regions: vec![1], ..Notice::default() });
-    assert!(is_a_megabyte(&stage.sequences("a")));
+    assert_eq!(stage.sequences("a").last(), Some(&1000), "a stopped region holds up no others");
 }

@@ -36,7 +36,8 @@ impl<'a> Rest<'a> {
         let is_locked = before.ties(id).rules.reserved.place;
         let hand = before.upward(id).into_iter().find(|&it| before.is_avatar(it));
         let hand = hand.filter(|&it| it != id && before.ties(it).is_players_avatar);
-        let put_down = Stance::new(self.after.place, self.after.rotation, stance.layer, None);
+        let layer = if self.is_layer_named { self.after.layer } else { stance.layer };
+        let put_down = Stance::new(self.after.place, self.after.rotation, layer, None);
         // Its sale may be what takes it out of the hand.
         let buyer = self
             .track
