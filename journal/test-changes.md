@@ -1517,3 +1517,6 @@ A model tester read these, and had written neither.
 | The journal's check took an update with an empty list of private properties for the author of a version | It makes none |
 | The unit tests of `pauses.rs` and `past.rs` went with the guess by clocks | `stints.rs`, `history.rs` and `handover.rs` test what replaced it. The five tests on real processes are unchanged |
 | `recipes.test.ts` expects a `RESERVED` from the trade's example, and runs the home twice | The seller now tries to swap the goods ([L303](bugs/l303-the-examples-lose-and-mint-gold.md)). All that it expected before is still expected |
+| `what_is_lifted_while_the_file_is_being_read_stays_lifted` checks the exit status in the old world again | That check was lost when imports began to fail for what they skip |
+| The random rollbacks' repeat is given what the first run noted as owed. An object that the test itself deletes before it is owed must stay deleted, where it had to come back | That was [L330](bugs/l330-six-faults-of-the-new-rollback.md). Every other object that was to be put back must still be there |
+| `check_a_repeat_finishes_the_plan` kills the run once it has noted the rack as owed, not once it has saved its plan | The test makes the run's deletions itself, and a run makes none before that note. Its assertions are unchanged |

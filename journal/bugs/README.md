@@ -75,6 +75,7 @@ Before you change a crate, search this page for its name. The last column has th
 | | [After a second recovery, `salvage` can't read what the first one lost](a-second-recovery-hides-an-old-copy.md). | fixed | |
 | | [An import undoes a deletion or a change of access, and skips reserved values](an-import-undoes-or-skips-three-more-things.md). | fixed | `cli` |
 | [L300](l300-a-rollback-destroys-what-it-was-not-asked-to.md) | A rollback destroys things that it wasn't asked to. | fixed | `cli` |
+| [L330](l330-six-faults-of-the-new-rollback.md) | Six faults of the new rollback. | partly fixed | `cli` |
 | [L301](l301-an-import-drops-gold-without-a-word.md) | An import drops a player's gold, and exits with 0. | fixed | |
 | [L302](l302-a-backup-can-be-useless.md) | A backup can be useless. | fixed | |
 | [L302](l302-saved-values-outgrow-their-limit.md) | One avatar's saved values make `import` refuse every export. | fixed | `region` |

@@ -3,11 +3,14 @@
 use std::iter::successors;
 
 use meridian_world::{
-    Area, HashMap, HashSet, Land, MAX_GROUP_DEPTH, MAX_GROUP_RADIUS_MM, ObjectId, Place, Ruling,
-    SavedRule, Version,
+    Area, HashMap, HashSet, Land, MAX_GROUP_DEPTH, MAX_GROUP_RADIUS_MM, ObjectId, Parcel, Place,
+    Ruling, SavedRule, Version,
 };
 
-use crate::{Coverage, Export, ImportError, Item, TempFileError, sorter::Sorter};
+use crate::{Coverage, Export, ImportError, Item, TempFileError, checksum, sorter::Sorter};
+
+/// So many fit in a header's line. Any others count as newer than the file.
+const MAX_PARCELS_AROUND: usize = 10_000;
 
 /// How the objects in and around an area hang together.
 #[derive(Default)]
@@ -40,14 +43,22 @@ impl Export {
                 part.rules.insert(rule.clone());
             }
         }
+        let is_around = |it: &&Parcel| {
+            !encloses(area, it.area) && part.rules.parcels().any(|own| overlap(own, it))
+        };
+        let near = self.rules.parcels().filter(|it| it.area.gap_squared(area) == 0);
+        let around = near.filter(is_around).map(checksum);
+        let around = around.chain(self.parcels_around.iter().copied());
+        let parcels_around = around.take(MAX_PARCELS_AROUND).collect();
         let newest_life = match self.coverage() {
-            Coverage::Whole => Some(newest_life),
+            Coverage::Whole | Coverage::Unmarked(_) => Some(newest_life),
             Coverage::Part(known) => known,
         };
         Ok(Self {
             area: Some(area),
             lacks_regions: self.lacks_regions.clone(),
             newest_life,
+            parcels_around,
             ..part
         })
     }
@@ -138,6 +149,14 @@ fn with_descendants(
     );
     tops.extend(below);
     tops
+}
+
+/// Neighbours that share only an edge don't.
+pub(crate) fn overlap(one: &Parcel, other: &Parcel) -> bool {
+    let (a, b) = (one.area, other.area);
+    let crosses = |axis: usize| a.min[axis] < b.max[axis] && b.min[axis] < a.max[axis];
+    (crosses(0) && crosses(1) || encloses(a, b) || encloses(b, a))
+        && one.only_layer.zip(other.only_layer).is_none_or(|(one, other)| one == other)
 }
 
 fn encloses(outer: Area, inner: Area) -> bool {

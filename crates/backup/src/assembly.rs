@@ -23,7 +23,6 @@ pub(crate) struct Assembly {
     groups: Groups,
     /// How many objects have come from each region that has more pages.
     objects_sent: HashMap<RegionId, u64>,
-    is_counted: bool,
     ruled_until: HashMap<RegionId, Stamp>,
 }
 
@@ -63,7 +62,6 @@ impl Assembly {
             admitted: Sorter::new(),
             groups,
             objects_sent: HashMap::default(),
-            is_counted: false,
             ruled_until: HashMap::default(),
         }
     }
@@ -74,7 +72,6 @@ impl Assembly {
         if let Some(owned) = page.owned_objects.filter(|&owned| owned != sent) {
             return Err(ExportError::Miscounted { region, owned, sent });
         }
-        self.is_counted |= page.owned_objects.is_some();
         self.ruled_until.extend(page.ruled_until.map(|stamp| (region, stamp)));
         for (source, next) in page.admitted {
             self.admitted.push(channel(source, region), &next)?;
@@ -107,11 +104,7 @@ impl Assembly {
         }
         match export.items.repeated_key()? {
             Some(id) => Err(ExportError::Repeated(ObjectId(id))),
-            None => Ok(Some(Export {
-                ruled_until: self.ruled_until,
-                is_counted: self.is_counted,
-                ..export
-            })),
+            None => Ok(Some(Export { ruled_until: self.ruled_until, ..export })),
         }
     }
 }

@@ -33,7 +33,7 @@ impl Backup {
     /// As [`Export::write`].
     pub fn write(&self, world: &World, mut out: impl Write) -> io::Result<()> {
         file::write_head(
-            (world, None),
+            (world, (None, &BTreeSet::new())),
             (&self.lacks_regions, self.newest_life),
             self.items.len(),
             &self.revoked,

@@ -12,12 +12,11 @@ pub struct Baseline(pub(crate) Export);
 impl Baseline {
     /// Reads the world, and changes nothing.
     pub async fn read(client: &Client) -> Result<Self, ImportError> {
-        let world = Export::take(client, |_| ()).await.map_err(ImportError::Unreadable)?;
-        // Such servers would pass over some of what a change's proviso says.
-        if !world.is_counted {
+        // Such servers would refuse some of a change's provisos, or pass over them.
+        if !client.server_checks_imports() {
             return Err(ImportError::Unreadable(ExportError::OldServers));
         }
-        Ok(Self(world))
+        Export::take(client, |_| ()).await.map(Self).map_err(ImportError::Unreadable)
     }
 
     /// The same for a `client` that has just connected. The reading waits while any region is stopped, and whatever

@@ -45,7 +45,7 @@ impl Export {
     pub fn write(&self, world: &World, out: impl Write) -> io::Result<()> {
         let mut out = BufWriter::with_capacity(BUFFER_BYTES, out);
         write_head(
-            (world, self.area),
+            (world, (self.area, &self.parcels_around)),
             (&self.lacks_regions, self.newest_life),
             self.objects(),
             &self.revoked,
@@ -90,7 +90,7 @@ impl Export {
 
 /// Writes the lines that come before the objects'.
 pub(crate) fn write_head(
-    (world, area): (&World, Option<Area>),
+    (world, area): (&World, (Option<Area>, &BTreeSet<u32>)),
     lacks: (&BTreeSet<RegionId>, Option<Version>),
     objects: usize,
     revoked: &Revoked,
@@ -152,12 +152,23 @@ struct Header {
     area: Option<Area>,
     lacks_regions: BTreeSet<RegionId>,
     newest_life: Option<Version>,
+    is_whole: bool,
+    parcels_around: BTreeSet<u32>,
 }
 
 impl Contents {
     fn add(&mut self, number: usize, line: Line) -> Result<(), FileError> {
         match line {
-            Line::Header { objects, revocations, rules, area, lacks_regions, newest_life } => {
+            Line::Header {
+                objects,
+                revocations,
+                rules,
+                area,
+                lacks_regions,
+                newest_life,
+                is_whole,
+                parcels_around,
+            } => {
                 let header = Header {
                     line: number,
                     objects,
@@ -166,6 +177,8 @@ impl Contents {
                     area,
                     lacks_regions,
                     newest_life,
+                    is_whole,
+                    parcels_around,
                 };
                 if let Some(Header { line, .. }) = self.header.replace(header) {
                     let problem = format!("line {line} is a header too; import one file at a time");
@@ -236,6 +249,8 @@ impl Contents {
         Ok(Export {
             lacks_regions: header.lacks_regions,
             newest_life: header.newest_life,
+            is_unmarked: !header.is_whole,
+            parcels_around: header.parcels_around,
             ..export
         })
     }

@@ -66,6 +66,10 @@ pub enum ImportError {
         "stopped before any object was created, as the world can't be read ({0}); the same command goes on from here"
     )]
     Unchecked(ExportError),
+    #[error(
+        "stopped, as its progress can't be saved with its plan ({0}); the same command goes on from here"
+    )]
+    Unnoted(std::io::Error),
     #[error("the file has only the area from {:?} to {:?}; nothing was changed", .0.min, .0.max)]
     BeyondFile(Area),
     #[error(

@@ -31,7 +31,7 @@ pub use file::FileError;
 pub use import::{Import, ImportError, Imported, import, list_ids};
 pub use item::Item;
 pub use line::FORMAT;
-use meridian_world::{Area, HashMap, Layers, ObjectId, RegionId, Stamp, Version};
+use meridian_world::{Area, HashMap, Layers, ObjectId, Parcel, RegionId, Stamp, Version};
 pub use rollback::{Doubt, Plan, Rollback, RolledBack, Scope, Step, Target, Verb};
 pub use rules::Rules;
 pub use salvage::{Salvage, Salvaged};
@@ -52,23 +52,31 @@ pub struct Export {
     lacks_regions: BTreeSet<RegionId>,
     /// As in [`Backup`].
     newest_life: Option<Version>,
+    /// Its file doesn't say that it has all of its world, so an earlier release may have salvaged it.
+    is_unmarked: bool,
+    /// The [checksums](checksum) of the world's parcels that overlap its own, but reach out of its `area`.
+    parcels_around: BTreeSet<u32>,
     /// If it was taken from a live world: what tells each region's rulings in it from later ones.
     ruled_until: HashMap<RegionId, Stamp>,
-    /// It was taken from servers that count a region's objects, as earlier releases don't.
-    is_counted: bool,
 }
 
 /// How much of its world a backup has.
 #[derive(Clone, Copy)]
 enum Coverage {
     Whole,
+    /// It seems whole, but may lack objects. With the newest life that it has.
+    Unmarked(Version),
     /// With the newest life in all of that world, if it is known.
     Part(Option<Version>),
 }
 
+fn checksum(value: &impl serde::Serialize) -> u32 {
+    crc32fast::hash(&postcard::to_allocvec(value).expect("it is plain data"))
+}
+
 impl Export {
     fn of(items: sorter::Sorter<Item>) -> Self {
-        let (revoked, rules, area, lacks_regions, newest_life, ruled_until, is_counted) =
+        let (revoked, rules, area, lacks_regions, newest_life, parcels_around, ruled_until) =
             Default::default();
         Self {
             items: items.finish(),
@@ -77,8 +85,9 @@ impl Export {
             area,
             lacks_regions,
             newest_life,
+            is_unmarked: false,
+            parcels_around,
             ruled_until,
-            is_counted,
         }
     }
 
@@ -95,6 +104,11 @@ impl Export {
             true => Coverage::Whole,
             false => Coverage::Part(self.newest_life),
         }
+    }
+
+    /// Whether its world had just this parcel, as far as it knows.
+    fn knows_parcel(&self, parcel: &Parcel) -> bool {
+        self.rules.has_parcel(parcel) || self.parcels_around.contains(&checksum(parcel))
     }
 
     /// How many objects it has.

@@ -37,6 +37,8 @@ pub(crate) enum Line {
         area: Option<Area>,
         lacks_regions: BTreeSet<RegionId>,
         newest_life: Option<Version>,
+        is_whole: bool,
+        parcels_around: BTreeSet<u32>,
     },
     Revocations(ObjectId, Layers),
     Rule(SavedRule),
@@ -58,6 +60,8 @@ impl Line {
                     area,
                     lacks_regions,
                     newest_created,
+                    whole,
+                    parcels_around,
                     ..
                 } = parse(text)?;
                 let area = area.map(|[a, b, c, d]| Area { min: [a.0, b.0], max: [c.0, d.0] });
@@ -65,7 +69,16 @@ impl Line {
                     [objects, revocations, rules].map(|it| Some(it?.0));
                 let lacks_regions = lacks_regions.iter().map(|it| RegionId(it.0)).collect();
                 let newest_life = newest_created.map(|it| Version(it.0));
-                Ok(Self::Header { objects, revocations, rules, area, lacks_regions, newest_life })
+                Ok(Self::Header {
+                    objects,
+                    revocations,
+                    rules,
+                    area,
+                    lacks_regions,
+                    newest_life,
+                    is_whole: whole,
+                    parcels_around: parcels_around.iter().map(|it| it.0).collect(),
+                })
             }
             Ok(Kind { format: Some(Whole(other)), .. }) => {
                 Err(format!("format {other} is unknown; this release reads 1 to {FORMAT}"))
@@ -113,6 +126,10 @@ pub(crate) struct HeaderLine {
     lacks_regions: Vec<Whole<u32>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     newest_created: Option<Whole<u64>>,
+    #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    whole: bool,
+    #[serde(default, deserialize_with = "or_default", skip_serializing_if = "is_default")]
+    parcels_around: Vec<Whole<u32>>,
     /// The config of the world that it came from, for whoever must create that again.
     config: Option<String>,
 }
@@ -120,7 +137,7 @@ pub(crate) struct HeaderLine {
 impl HeaderLine {
     pub fn new(
         world: &World,
-        area: Option<Area>,
+        (area, parcels_around): (Option<Area>, &BTreeSet<u32>),
         (lacks_regions, newest_life): (&BTreeSet<RegionId>, Option<Version>),
         objects: usize,
         revocations: usize,
@@ -134,6 +151,8 @@ impl HeaderLine {
             area: area.map(|Area { min, max }| [min[0], min[1], max[0], max[1]].map(Whole)),
             lacks_regions: lacks_regions.iter().map(|it| Whole(it.0)).collect(),
             newest_created: newest_life.map(|it| Whole(it.0)),
+            whole: area.is_none() && lacks_regions.is_empty() && newest_life.is_none(),
+            parcels_around: parcels_around.iter().copied().map(Whole).collect(),
             config: Some(world.to_toml()),
         }
     }

@@ -7,14 +7,20 @@ mod demolition;
 mod parcels;
 mod plan;
 mod planner;
+mod recheck;
 mod scene;
 mod scope;
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    iter::successors,
+};
 
 use meridian_client::Client;
-use meridian_world::{Area, HashMap, Land, ObjectId, RegionId, Ruling, SavedRule, Stamp};
-use serde::Serialize;
+use meridian_world::{
+    Area, HashMap, Land, MAX_GROUP_DEPTH, ObjectId, Parcel, RegionId, Ruling, SavedRule, Stamp,
+};
 
 use self::{
     demolition::{Demolished, demolish},
@@ -25,8 +31,8 @@ pub use self::{
     scope::Scope,
 };
 use crate::{
-    Baseline, Export, ImportError, Imported, Item, Rules,
-    import::{Deletions, load},
+    Baseline, Export, ImportError, Imported, Item, Rules, checksum,
+    import::{Deletions, Loaded, load},
 };
 
 /// What a [`Rollback`] did.
@@ -38,6 +44,8 @@ pub struct RolledBack {
     pub imported: Imported,
     /// The objects that had a step in its plan, but had changed by the time of that step.
     pub spared: BTreeMap<ObjectId, Doubt>,
+    /// The parcels that it was to set, but whose land had been given out by then.
+    pub spared_parcels: Vec<Parcel>,
 }
 
 /// A backup, and how much of it is to be put back.
@@ -116,41 +124,68 @@ impl Rollback {
         &self.plan
     }
 
-    /// `on_progress` is told how many objects have been created.
+    /// `on_progress` is told how many objects have been created. This can't be taken up after an interruption.
     pub async fn carry_out(
         self,
         client: &Client,
         on_progress: impl Fn(u64),
     ) -> Result<RolledBack, ImportError> {
-        let Self { plan, scene, scope, rules, ruled_until } = self;
-        let Demolished { deleted, mut spared } = demolish(client, &scene, &plan).await?;
+        self.carry_out_noting(client, |_| Ok(()), on_progress).await
+    }
+
+    /// The same, but `note_owed` must save each new value of [`Plan::owed`] durably.
+    pub async fn carry_out_noting(
+        self,
+        client: &Client,
+        note_owed: impl FnMut(&BTreeSet<ObjectId>) -> io::Result<()>,
+        on_progress: impl Fn(u64),
+    ) -> Result<RolledBack, ImportError> {
+        let Self { mut plan, scene, scope, rules, ruled_until } = self;
+        let Demolished { deleted, mut spared } = demolish(client, &scene, &plan, note_owed).await?;
 
         let is_due = |id: &ObjectId| {
             plan.steps.get(id).is_some_and(|it| it.verb != Verb::Delete) && !spared.contains_key(id)
         };
-        let due = || scene.file.iter().filter(|(id, _)| is_due(id));
-        // An import hangs a part only on what its file has, so the parents that stay count as the file's.
-        let hung = due().filter(|(id, _)| !plan.orphans.contains(id));
-        let parents = hung.filter_map(|(&id, _)| scene.parent_then(id));
-        let staying = parents.filter(|id| !plan.steps.contains_key(id));
-        let supports = BTreeMap::from_iter(staying.map(|id| (id, as_a_root(&scene.world[&id]))));
-        let mut wanted = Export::of_items(due().map(|(_, it)| it).chain(supports.values()))?;
+        let parent = |id: &ObjectId| {
+            scene.parent_then(*id).filter(|_| is_due(id) && !plan.orphans.contains(id))
+        };
+        let support = |id| {
+            let mut above = successors(parent(&id), parent).take(MAX_GROUP_DEPTH);
+            above.find(|it| !plan.steps.contains_key(it))
+        };
+        let due = scene.file.values().filter(|it| is_due(&it.object.id));
+        let (parts, groups): (Vec<_>, Vec<_>) = due.partition(|it| support(it.object.id).is_some());
+        let mut supports = BTreeSet::from_iter(parts.iter().filter_map(|it| support(it.object.id)));
+
+        let mut wanted = Export::of_items(groups.into_iter())?;
+        let spared_parcels = parcels::take_overtaken(client, &mut plan.parcels, &rules).await?;
         // One region lists a parcel, and an interrupted run may have left the others without it.
         let is_kept = |it: &&_| scope.has_parcel(it) && scene.kept_parcels.contains(&it.plot());
         for parcel in scene.file_parcels.iter().filter(is_kept).chain(&plan.parcels) {
             wanted.rules.insert(SavedRule::Ruling(Ruling::Parcel(parcel.clone())));
         }
-        let world = Export { rules, ruled_until, ..Export::of_items(supports.values())? };
-        let on_progress = |done: u64| on_progress(done - supports.len() as u64);
-        let mut loaded = load(client, &wanted, world, Deletions::AreUndone, on_progress).await?;
-        loaded.imported.present = loaded.imported.present - supports.len() + plan.unchanged;
-        spared.extend(loaded.taken.into_iter().map(|id| (id, Doubt::Overtaken)));
-        Ok(RolledBack { deleted, imported: loaded.imported, spared })
-    }
-}
+        let world = Export { rules, ruled_until, ..Export::of_items([].iter())? };
+        let Loaded { mut imported, taken, .. } =
+            load(client, &wanted, world, Deletions::AreUndone, &on_progress).await?;
 
-fn checksum(value: &impl Serialize) -> u32 {
-    crc32fast::hash(&postcard::to_allocvec(value).expect("it is plain data"))
+        // The parts of what stays come last, so that nothing comes between them and the look at their parents.
+        let overtaken =
+            recheck::overtaken(client, (&scene, &plan), supports.iter().copied()).await?;
+        overtaken.iter().for_each(|id| _ = supports.remove(id));
+        // An import hangs a part only on what its file has, so the parents that stay count as the file's.
+        let supports = Vec::from_iter(supports.iter().map(|id| as_a_root(&scene.world[id])));
+        let wanted = Export::of_items(parts.into_iter().chain(&supports))?;
+        let world = Export::of_items(supports.iter())?;
+        let on_progress =
+            |done| on_progress(imported.created as u64 + done - supports.len() as u64);
+        let hung = load(client, &wanted, world, Deletions::AreUndone, on_progress).await?;
+        imported.created += hung.imported.created;
+        imported.present += hung.imported.present - supports.len() + plan.unchanged;
+        imported.detached.extend(hung.imported.detached);
+        let changed = taken.into_iter().chain(hung.taken).chain(overtaken);
+        spared.extend(changed.map(|id| (id, Doubt::Overtaken)));
+        Ok(RolledBack { deleted, imported, spared, spared_parcels })
+    }
 }
 
 fn as_a_root(item: &Item) -> Item {

@@ -1,8 +1,10 @@
 //! Which of a backup's parcels a rollback sets again.
 
+use meridian_client::Client;
 use meridian_world::Parcel;
 
 use super::{Plan, Scope, scene::Scene};
+use crate::{Export, ImportError, Rules, area::overlap};
 
 /// A plan that has only parcels. A player needs leave from every parcel on a spot, so one that is set over
 /// a newer one would take that land back.
@@ -20,7 +22,17 @@ pub(super) fn plan(scene: &Scene, scope: &Scope, earlier: Option<&Plan>) -> Plan
     plan
 }
 
-fn overlap(one: &Parcel, other: &Parcel) -> bool {
-    one.area.gap_squared(other.area) == 0
-        && one.only_layer.zip(other.only_layer).is_none_or(|(one, other)| one == other)
+/// Takes out of `parcels` those whose land has been given out since the world had the `known` rules.
+pub(super) async fn take_overtaken(
+    client: &Client,
+    parcels: &mut Vec<Parcel>,
+    known: &Rules,
+) -> Result<Vec<Parcel>, ImportError> {
+    if parcels.is_empty() {
+        return Ok(Vec::new());
+    }
+    let now = Export::take(client, |_| ()).await.map_err(ImportError::Unchecked)?.rules;
+    let new =
+        Vec::from_iter(now.parcels().filter(|it| !known.has_parcel(it) && !parcels.contains(it)));
+    Ok(parcels.extract_if(.., |parcel| new.iter().any(|it| overlap(it, parcel))).collect())
 }

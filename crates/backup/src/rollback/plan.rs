@@ -12,6 +12,8 @@ use crate::Item;
 pub struct Plan {
     /// What happens to each object.
     pub steps: BTreeMap<ObjectId, Step>,
+    /// The objects that an earlier run may have deleted to put them back. Any other that goes missing stays so.
+    pub owed: BTreeSet<ObjectId>,
     /// The objects that stay, but hang from one that is deleted or put back.
     pub put_down: BTreeSet<ObjectId>,
     /// The backup's parts that are created with no parent, since theirs is not to be had.
@@ -60,7 +62,7 @@ pub enum Doubt {
     Traded,
     /// It was outside the area or in a hand when the backup was made, so nothing would create it again.
     Brought,
-    /// The same may be true, but the backup is of a part of the world, and can't tell.
+    /// The same may be true, but the backup may be of a part of the world, and can't tell.
     Undated,
     /// Somebody rides its group.
     Ridden,

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use meridian_world::{HashSet, ObjectId};
+use meridian_world::{HashSet, ObjectId, Version};
 
 use super::{Doubt, Plan, Scope, Step, Verb, parcels, scene::Scene};
-use crate::{Coverage, Item};
+use crate::{Coverage, Item, item::FIRST_LIFE};
 
 /// With an `earlier` plan, the new one is what is left of that: it has no step for any other object.
 pub(super) fn plan(scene: &Scene, scope: &Scope, earlier: Option<&Plan>) -> Plan {
@@ -71,8 +71,7 @@ impl Planner<'_> {
 
     /// Whether the earlier plan may have deleted it to put it back. Then no doubt may keep it from being created.
     fn is_owed(&self, id: ObjectId) -> bool {
-        let step = self.earlier.and_then(|it| it.steps.get(&id));
-        step.is_some_and(|it| it.verb == Verb::PutBack) && !self.scene.world.contains_key(&id)
+        self.earlier.is_some_and(|it| it.owed.contains(&id)) && !self.scene.world.contains_key(&id)
     }
 
     /// Whether the world has the backup's object just so, or else put down in its place.
@@ -140,6 +139,7 @@ impl Planner<'_> {
 
     fn finish(self) -> Plan {
         let (scene, mut plan) = (self.scene, parcels::plan(self.scene, self.scope, self.earlier));
+        plan.owed.extend(self.earlier.iter().flat_map(|it| &it.owed));
         for id in self.ids() {
             let (now, is_created) = (scene.world.get(&id), self.is_created(id));
             let verb = match now {
@@ -208,6 +208,11 @@ impl Planner<'_> {
         let step = self.earlier.and_then(|it| it.steps.get(&id));
         let doubt = if self.scope.spares(now.or(self.scene.file.get(&id))?) && !self.is_owed(id) {
             Doubt::Asked
+        } else if step.is_some_and(|it| it.verb == Verb::PutBack)
+            && now.is_none()
+            && !self.is_owed(id)
+        {
+            Doubt::Overtaken
         } else if step.zip(now).is_some_and(|(step, now)| !step.is_for(now)) {
             (!self.is_as_in_file(id)).then_some(Doubt::Overtaken)?
         } else {
@@ -238,6 +243,10 @@ impl Planner<'_> {
             _ if scene.is_same_object(id) => return None,
             _ => match (scene.coverage, now.created_at()) {
                 (Coverage::Whole, _) => return None,
+                (Coverage::Unmarked(newest), created) => {
+                    let created = created.or((now.life == FIRST_LIFE).then_some(Version(0)));
+                    (created? < newest).then_some(Doubt::Undated)?
+                }
                 (Coverage::Part(Some(newest)), Some(it)) => {
                     (it <= newest).then_some(Doubt::Brought)?
                 }

@@ -65,22 +65,29 @@ impl Scene {
         let is_concerned = |top| roots.contains(&top) || tops.contains(&top);
         let now = world.items_where(|it| !it.is_avatar && is_concerned(top(it.object.id))).await?;
         let is_elsewhere = |id| now.contains_key(&id) && !file.contains_key(&id);
-        let is_in = |rules: &Export, parcel: &&Parcel| rules.rules.has_parcel(parcel);
         avatars.extend(world.rules.avatars());
         avatars.retain(|id| file.contains_key(id));
         Ok(Self {
             area,
             elsewhere: whole.items_where(|it| is_elsewhere(it.object.id)).await?,
-            coverage: whole.coverage(),
+            coverage: match (whole.coverage(), part.newest_life) {
+                (Coverage::Whole, Some(newest)) if whole.is_unmarked => Coverage::Unmarked(newest),
+                (coverage, _) => coverage,
+            },
             inside: now.keys().copied().filter(|&id| roots.contains(&top(id))).collect(),
             ridden: seats.into_iter().map(top).collect(),
             avatars,
             file_parcels: part.rules.parcels().cloned().collect(),
-            new_parcels: world.rules.parcels().filter(|it| !is_in(whole, it)).cloned().collect(),
+            new_parcels: world
+                .rules
+                .parcels()
+                .filter(|it| !whole.knows_parcel(it))
+                .cloned()
+                .collect(),
             kept_parcels: part
                 .rules
                 .parcels()
-                .filter(|it| is_in(world, it))
+                .filter(|it| world.rules.has_parcel(it))
                 .map(Parcel::plot)
                 .collect(),
             parents: parents.into_iter().filter(|(id, _)| now.contains_key(id)).collect(),

@@ -21,12 +21,17 @@ pub fn plan(plan: &Plan) -> String {
         lines.extend((!ids.is_empty()).then(|| format!("{what}: {}\n", list_ids(ids))));
     }
     lines.push(spared(&plan.spared));
-    let spared_parcels = plan.spared_parcels.iter().map(parcel);
-    lines.extend(
-        spared_parcels
-            .map(|it| format!("The land of {it} has changed hands, and is left alone.\n")),
-    );
+    lines.push(spared_parcels(&plan.spared_parcels));
     lines.concat()
+}
+
+pub fn spared_parcels(parcels: &[Parcel]) -> String {
+    let line = |it| {
+        format!(
+            "The land of {it} has changed hands, or has a parcel that the file lacks, and is left alone.\n"
+        )
+    };
+    parcels.iter().map(parcel).map(line).collect()
 }
 
 pub fn totals(plan: &Plan) -> String {
@@ -59,7 +64,7 @@ fn reason(doubt: Doubt) -> &'static str {
             "These, or their parents, were outside the area or in a hand when the file was made"
         }
         Doubt::Undated => {
-            "The file has only a part of the world, and doesn't show that these are newer than it. \
+            "The file may have only a part of the world, and doesn't show that these are newer than it. \
              They may have been brought in"
         }
         Doubt::Ridden => "These are vehicles that have riders, or their parts",

@@ -150,18 +150,25 @@ impl<'a> Plot<'a> {
         assert_eq!(rollback.plan(), &plan, "all is left of a plan that hasn't begun");
         let story = Story { file, before, area, scope, plan };
         let patience = Duration::from_millis(self.random.random_range(0..150));
-        match tokio::time::timeout(patience, rollback.carry_out(client, |_| ())).await {
+        let mut saved: Plan = serde_json::from_value(serde_json::json!(story.plan)).unwrap();
+        let note_owed = |ids: &BTreeSet<_>| {
+            saved.owed = ids.clone();
+            Ok(())
+        };
+        let run = rollback.carry_out_noting(client, note_owed, |_| ());
+        match tokio::time::timeout(patience, run).await {
             Ok(done) => assert_eq!(done.unwrap().spared, BTreeMap::new(), "{story:#?}"),
             Err(_) => {
                 let is_edited = self.random.random_ratio(1, 3);
+                let mut deleted = self.items().await;
                 self.edit(is_edited.into(), 0..23).await;
                 let between = self.items().await;
-                let saved = serde_json::from_value(serde_json::json!(story.plan)).unwrap();
+                deleted.retain(|id, _| !between.contains_key(id) && !saved.owed.contains(id));
                 let rest = target.plan_since(client, read().await, Some(&saved)).await.unwrap();
                 let put_down = rest.plan().put_down.clone();
                 rest.carry_out(client, |_| ()).await.unwrap();
                 if is_edited {
-                    story.check_repeat(&between, &put_down, &self.items().await);
+                    story.check_repeat([&between, &deleted], &put_down, &self.items().await);
                     return story.plan.steps.len();
                 }
             }
@@ -290,8 +297,14 @@ impl Story {
         }
     }
 
-    /// The world was edited `between` the two runs. The second has `put_down` what was hung on doomed things by then.
-    fn check_repeat(&self, between: &Items, put_down: &BTreeSet<ObjectId>, after: &Items) {
+    /// The world was edited `between` the two runs. That has `deleted` some things that the first hadn't got to.
+    /// The second has `put_down` what was hung on doomed things by then.
+    fn check_repeat(
+        &self,
+        [between, deleted]: [&Items; 2],
+        put_down: &BTreeSet<ObjectId>,
+        after: &Items,
+    ) {
         for id in between.keys().chain(after.keys()) {
             let is_named = self.plan.steps.contains_key(id)
                 || self.plan.put_down.contains(id)
@@ -300,7 +313,10 @@ impl Story {
             assert!(is_named || is_same, "{id} has changed since {between:#?} in {self:#?}");
         }
         for id in self.plan.ids(Verb::PutBack) {
-            assert!(after.contains_key(&id), "{id} is lost after {between:#?} in {self:#?}");
+            assert!(
+                after.contains_key(&id) != deleted.contains_key(&id),
+                "{id} is lost or back after {between:#?} in {self:#?}"
+            );
         }
     }
 }

@@ -17,12 +17,12 @@ use crate::{
     stored_rules::export,
 };
 
-const RACK: ObjectId = ObjectId(1);
-const SWORD: ObjectId = ObjectId(2);
-const JUNK: ObjectId = ObjectId(3);
+pub const RACK: ObjectId = ObjectId(1);
+pub const SWORD: ObjectId = ObjectId(2);
+pub const JUNK: ObjectId = ObjectId(3);
 
 /// Builds a rack with a sword on it, exports the world, and makes some `edits`.
-fn edited(edits: impl AsyncFnOnce(&Client)) -> (Stage, Client) {
+pub fn edited(edits: impl AsyncFnOnce(&Client)) -> (Stage, Client) {
     let mut stage = Stage::new(1);
     let client = stage.connect();
     stage.runtime.block_on(async {
@@ -44,7 +44,7 @@ fn assert_spared(flags: &str, words: &str, edits: impl AsyncFnOnce(&Client)) {
     assert_eq!(stage.runtime.block_on(states(&client)), before);
 }
 
-async fn fill(client: &Client, id: ObjectId) {
+pub async fn fill(client: &Client, id: ObjectId) {
     let private = [(0, [100])].into_iter().collect();
     client.set_rules(id, RulesPatch { private, ..RulesPatch::default() }).await.unwrap();
 }
@@ -164,6 +164,53 @@ fn a_missing_parcel_is_set_and_named_unless_its_land_has_been_given_out_again() 
     }
 }
 
+#[test]
+fn a_file_of_one_area_sets_a_parcel_again_beside_a_neighbour_and_within_an_older_one() {
+    let parcel = |min, max, account: &str| Parcel {
+        area: Area { min, max },
+        accounts: Some(vec![account.into()]),
+        only_layer: None,
+    };
+    let (adas, district) = (parcel(PLOT.min, PLOT.max, "ada"), [[0; 2], [90_000; 2]]);
+    let (mut stage, client) = edited(async |_| ());
+    let set = |stage: &Stage, it| stage.runtime.block_on(client.rule(Ruling::Parcel(it))).unwrap();
+    set(&stage, adas.clone());
+    set(&stage, parcel(district[0], district[1], "ada"));
+    stage.run("export world.jsonl --area 10000,10000,30000,30000").unwrap();
+    set(&stage, parcel([30_000, 10_000], [40_000, 30_000], "bob"));
+    let before = export(&stage);
+    stage.runtime.block_on(client.free_parcel(PLOT)).unwrap();
+    stage.run(REPLACE).unwrap();
+    assert_eq!(export(&stage), before);
+
+    set(&stage, parcel(district[0], district[1], "bob"));
+    stage.runtime.block_on(client.free_parcel(PLOT)).unwrap();
+    assert_says(&stage.run(REPLACE).unwrap(), "has changed hands");
+
+    let mut empty = Stage::new(1);
+    empty.run(&format!("import {}", stage.folder.path().join("world.jsonl").display())).unwrap();
+    assert!(export(&empty).rules.iter().eq([&SavedRule::Ruling(Ruling::Parcel(adas))]));
+}
+
+#[test]
+fn a_file_that_may_have_been_salvaged_deletes_nothing_older_than_its_newest_object() {
+    let (mut stage, client) = edited(async |client| {
+        client.create(JUNK, at(25), b"").await.unwrap();
+    });
+    stage.run("export world.jsonl").unwrap();
+    stage.runtime.block_on(client.create(ObjectId(4), at(25), b"")).unwrap();
+    let path = stage.folder.path().join("world.jsonl");
+    let whole = fs::read_to_string(&path).unwrap();
+    let lines = Vec::from_iter(whole.lines());
+    // The first is as 0.3.0 salvaged a log that had lost the rack.
+    for (header, left) in [(r#"{"format":4}"#, &[1, 2, 3][..]), (lines[0], &[3])] {
+        let header = header.replace(r#""objects":3"#, r#""objects":1"#);
+        fs::write(&path, [&header, lines[3]].join("\n")).unwrap();
+        stage.run(REPLACE).unwrap();
+        assert_eq!(Vec::from_iter(export(&stage).items.into_keys().map(|it| it.0)), left);
+    }
+}
+
 fn plans_in(folder: PathBuf) -> usize {
     let files = folder.read_dir().into_iter().flatten();
     files
@@ -186,15 +233,19 @@ fn check_a_repeat_finishes_the_plan(is_piped: bool) {
         command
     };
     let shelf = if is_piped { folder.join("state/meridian") } else { folder.clone() };
-    // A run is killed once it has saved its plan. It may have ended by then, on a busy machine.
+    let is_noted = || {
+        let mut files = shelf.read_dir().into_iter().flatten().flatten();
+        files.any(|it| fs::read(it.path()).is_ok_and(|it| it.ends_with(b"\n[1,2]")))
+    };
+    // A run is killed once it has noted that it is deleting the rack. It may have ended by then, on a busy machine.
     eventually("an interrupted run", || {
         stage.runtime.block_on(hide(&client, RACK.0));
         let mut run = command("7").stdout(Stdio::null()).spawn().unwrap();
-        while plans_in(shelf.clone()) == 0 && run.try_wait().unwrap().is_none() {
+        while !is_noted() && run.try_wait().unwrap().is_none() {
             std::thread::yield_now();
         }
         run.kill().and_then(|()| run.wait()).unwrap();
-        plans_in(shelf.clone()) == 1
+        plans_in(shelf.clone()) == 1 && is_noted()
     });
     // However far it got, its deletions are now made.
     stage.runtime.block_on(async {

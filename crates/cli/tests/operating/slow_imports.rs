@@ -28,7 +28,7 @@ fn import_slowly(stage: &Stage, file: &Backup, options: &[&str], meanwhile: impl
     try_slowly(stage, file, options, meanwhile).unwrap();
 }
 
-fn try_slowly(
+pub fn try_slowly(
     stage: &Stage,
     file: &Backup,
     options: &[&str],
@@ -61,8 +61,10 @@ fn what_is_lifted_while_the_file_is_being_read_stays_lifted() {
             lifted = export(stage);
         });
         assert_eq!(export(stage), lifted);
-        // The old world had all of it when the import began.
-        if std::ptr::eq(stage, &new) {
+        if std::ptr::eq(stage, &old) {
+            // It had all of it when the import began, so nothing is skipped.
+            said.unwrap();
+        } else {
             let said = said.unwrap_err();
             for what in [
                 "rules or saved values of avatar 71000",

@@ -471,6 +471,11 @@ impl Client {
         self.shared.lock().session.greeted_at
     }
 
+    /// Whether the server knows all of an import's [provisos](Proviso). The last of them came with whole cuts.
+    pub fn server_checks_imports(&self) -> bool {
+        self.shared.lock().session.features.has(meridian_protocol::Features::WHOLE_CUTS)
+    }
+
     /// The address of the server in use, unless the client is between servers.
     pub fn server(&self) -> Option<String> {
         self.shared.lock().session.url().map(str::to_owned)

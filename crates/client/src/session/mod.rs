@@ -43,6 +43,8 @@ pub struct Session<S = Set> {
     world: Option<World>,
     /// The cluster's logical clock at the first Greeting.
     pub(crate) greeted_at: Option<Stamp>,
+    /// Those of the last Welcome.
+    pub(crate) features: meridian_protocol::Features,
     copies: u32,
     pub(crate) welcomed_s: u64,
     current: Option<Current>,
@@ -90,6 +92,7 @@ impl<S: Holder> Session<S> {
             ticket: Vec::new(),
             world: None,
             greeted_at: None,
+            features: Default::default(),
             copies: 0,
             welcomed_s: 0,
             current: None,

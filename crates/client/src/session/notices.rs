@@ -172,6 +172,7 @@ impl<S: Holder> Session<S> {
         self.outbox.set_windows(welcome.window, welcome.ruling_window);
         let (features, rules) =
             (Features::known(welcome.features), Rules { land, stride_mm: welcome.stride_mm });
+        self.features = features;
         self.guard.handle_welcome(features)?;
         self.outbox.set_rules(features.has(Features::MERGES).then_some(rules))?;
         if let Some(current) = &mut self.current {
