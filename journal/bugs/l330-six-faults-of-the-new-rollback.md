@@ -21,4 +21,4 @@
 - The second reading is not a proviso. A sale between it and the write is still overlooked, and so is the deletion of a part. That is a few round trips for a plot, and longer for thousands of parents or a large world. A part with no private properties is not read again at all.
 - A file that 0.3.0 salvaged can't show that it lacks an object that is newer than all of its own. That object is listed, and deleted.
 
-The first two need regions to note who deleted an object, and a creation to carry its parent's stake.
+The first two need regions to note who deleted an object, and a creation to carry its parent's stake. `Proviso::MissingSince` could cover an object that was already back, if the plan kept a stamp for each owed id. That is untried.
