@@ -13,6 +13,8 @@
 | Against 0.3.0's servers, `--replace` died with `MALFORMED` and left a plan, and `import` loaded | The check for old servers was one that 0.3.0 passes | It asks for the feature `WHOLE_CUTS` | `an_import_refuses_servers_that_lack_its_provisos_and_leaves_no_plan` |
 | 0.1.0's `export` replaced a good file with one that had no gold | It scans, and takes no cut | None. Its requests are those of a game's service that names no features, so refusing it would break those. The guide and the changelog had promised that, and no longer do | None |
 
+A seventh showed once in the tester's random load, on a busy machine: a repeat planned afresh and left the saved plan. That run's warning wasn't kept, so the cause was found by reading. A plan named only the servers that the command had first heard from, and two runs can hear from different ones. It now names all that have reported to the directory (`a_plan_names_all_of_its_worlds_servers_and_not_only_those_that_were_just_heard`).
+
 **Cost.** Up to three more fsyncs, one more reading of the world if a parcel is missing, and a read of each staying parent and of each part with private properties.
 
 ## What is left

@@ -33,11 +33,20 @@ pub struct Connection {
 
 impl Connection {
     /// The addresses that it would dial.
-    pub fn servers(&self) -> anyhow::Result<Vec<String>> {
+    fn servers(&self) -> anyhow::Result<Vec<String>> {
         match self.server.is_empty() {
             true => Ok(self.directory.open()?.client_urls(PATIENCE)?),
             false => Ok(self.server.clone()),
         }
+    }
+
+    /// The same, with those that the directory knows of but hasn't just heard from.
+    pub fn known_servers(&self) -> anyhow::Result<Vec<String>> {
+        if !self.server.is_empty() {
+            return Ok(self.server.clone());
+        }
+        let reports = self.directory.open()?.last_reports()?;
+        Ok(reports.into_iter().map(|it| it.profile.client_url).collect())
     }
 
     /// Connects, and does `work`.

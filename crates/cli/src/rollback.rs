@@ -83,7 +83,7 @@ pub fn run(
     area: Area,
     baseline: Baseline,
 ) -> anyhow::Result<()> {
-    let servers = connection.servers()?;
+    let servers = connection.known_servers()?;
     connection.run(async |client| {
         let world = client.world();
         let target = Target::new(backup, area, flags.scope(), &world.land).await?;

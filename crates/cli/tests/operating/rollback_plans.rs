@@ -287,6 +287,33 @@ fn the_plan_for_a_piped_file_is_kept_in_the_users_folder() {
     check_a_repeat_finishes_the_plan(true);
 }
 
+/// Otherwise a repeat that first hears from other servers would take the plan for another world's.
+#[test]
+fn a_plan_names_all_of_its_worlds_servers_and_not_only_those_that_were_just_heard() {
+    let mut stage = Stage::new(3);
+    stage.settle();
+    let (urls, folder) = (stage.cluster.urls(), stage.folder.path().to_owned());
+    stage.run("export world.jsonl").unwrap();
+    stage.cluster.kill(2);
+    let (client, mut plan) = (stage.connect(), String::new());
+    eventually("a saved plan", || {
+        _ = stage.runtime.block_on(client.create(JUNK, at(25), b""));
+        let mut command = Command::new(MERIDIAN);
+        command.args(REPLACE.split(' ')).current_dir(&folder).stdout(Stdio::null());
+        command.env("MERIDIAN_DIRECTORY", stage.cluster.directory().address());
+        let mut run = command.spawn().unwrap();
+        while plans_in(folder.clone()) == 0 && run.try_wait().unwrap().is_none() {
+            std::thread::yield_now();
+        }
+        run.kill().and_then(|()| run.wait()).unwrap();
+        let paths = folder.read_dir().unwrap().map(|it| it.unwrap().path());
+        let saved = paths.filter(|it| it.extension().is_some_and(|it| it == "rollback-plan"));
+        plan.extend(saved.map(|it| fs::read_to_string(it).unwrap()));
+        !plan.is_empty()
+    });
+    urls.iter().for_each(|url| assert_says(&plan, url));
+}
+
 #[test]
 fn a_rollback_that_cannot_save_its_plan_changes_nothing() {
     let (stage, client) = edited(async |client| hide(client, RACK.0).await);
