@@ -22,14 +22,14 @@ That removed the log of partings, the reservations, four rounds of deferral and 
 | `--tumble` seeds | fail |
 | --- | --- |
 | 0.3.0, in the check that found these | 780300670, 780300848, 780301570, 780302619, 780308816 |
-| this design, with the stricter checker | SEEDS_RESULT |
+| this design, with the stricter checker | None of the 2,000 from 990000000. Of 4,100 from 780300600, two that only wait for queued attachments. Of 400 from 991000000, three in which a player's event is counted as dropped |
 
 ## Cost
 
 - An event of a group carries about 4 to 12 bytes for each other child, to each mirror. That is up to 4.6 kB in the largest group. An object on its own pays one byte.
 - A child that comes off its parent is published a second time, with its new ancestors.
 - A record with links is 8 bytes larger, and a read's answer lists the object's children.
-- BENCH_RESULT
+- The crowd's path is no dearer, as far as a loaded machine shows. `meridian-benchmarks view concert --servers 24 --only 4 --threads 1 --seconds 2 --seed 1` took 11.5 and 11.0 s of CPU before, and 11.1 and 9.4 s after. That workload has no events.
 
 ## What went wrong
 
@@ -38,8 +38,8 @@ That removed the log of partings, the reservations, four rounds of deferral and 
 - **A landing on a camera was shown to a subscriber** (780700433). A hidden moment is now a cause to leave.
 - **A rationed player's versions are not known.** We first refused to touch what it holds, which dropped events in 5 of 1,200 seeds. Its debts are now noted before a turn, but only while a child's event is pending.
 - **A stale exit took a child out** of a new view's set (780701170). An exit counts only against a known version.
+- **A late repeat brought a deleted life back** (990100734). The mirror had read of the deletion, which gives no version, and forgot it as the id's next life came. We first blamed an earlier view, and closed that way too.
+- **Landings were at first copied for each mirror**, which made five new mirrors cost 38% more than one in `feed/tests/cohort.rs`.
 - **The first stricter checker owed events that were out of sight**, since a range of versions with no true pairing passed every test.
 
-## What is left
-
-An event of a short-lived child of a player's own avatar or vehicle is dropped, and counted, if that player's frame must be seen from the newest avatar: in the first frame of a new view, or together with an event that the player hears only for having moved.
+[One case is left](bugs/w301-events-that-never-came.md), in a new view's first frame.

@@ -88,6 +88,19 @@ fn so_does_one_that_is_created_and_deleted_by_one_entry_and_is_never_in_the_mirr
 }
 
 #[test]
+fn no_late_event_brings_back_a_life_that_a_viewer_has_seen_deleted() {
+    let (mut stage, mut client) = scene(false);
+    stage.put(SHOT, east(10));
+    frames(&mut stage, &mut client);
+    let event = emission(&mut stage, SHOT);
+    stage.remove(SHOT);
+    assert_eq!(frames(&mut stage, &mut client), ["-2"]);
+    stage.put(SHOT, east(10));
+    stage.view.hear(ObjectId(SHOT), event, true);
+    assert_eq!(frames(&mut stage, &mut client), ["+2v3 dropped 1"]);
+}
+
+#[test]
 fn a_player_is_shown_no_passer_that_was_hidden_or_out_of_range() {
     for (layer, radius_mm) in [(crate::riders::ROOM, None), (Default::default(), Some(9_999))] {
         let (mut stage, mut client) = scene(false);
@@ -111,6 +124,21 @@ fn a_short_lived_child_is_shown_on_the_state_that_its_parent_had_then() {
         let expected = [format!("={parent}v2 +2v1"), format!("-2 ={parent}v3 !2")];
         assert_eq!(frames(&mut stage, &mut client), expected);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue W301")]
+fn a_short_lived_child_of_a_moving_avatar_is_heard_in_the_first_frame_of_a_new_view_too() {
+    let (mut stage, mut client) = scene(false);
+    hang(&mut stage, SHOT, AVATAR, 0);
+    emit(&mut stage, SHOT);
+    stage.remove(SHOT);
+    stage.put(AVATAR, east(2));
+    let held = stage.export(&client);
+    stage.open(&mut client, &held);
+    let told = frames(&mut stage, &mut client).join(" ");
+    assert!(told.contains("!2") || told.contains("dropped 1"), "it is not even counted: {told}");
+    assert!(told.contains("!2"), "known issue W301: {told}");
 }
 
 #[test]
