@@ -8,7 +8,7 @@
 
 **Cause.** The window counted changes, and not bytes. A change was dated as it went onto the socket, and aged there.
 
-**Fix.** The SDKs send at most 1 MiB of changes, and 1 MiB of deals and rules, beyond the newest one that has been answered. A server reads in order, so that answer shows that all before it have been read. News of a stopped region clears the count, since what waits for that may get no answer. That news comes only once, and a tester of this fix found that 2.9 MB for a stopped region then blocked a service's writes to all regions. So from then on a full count sends a read behind it, whose answer clears it again.
+**Fix.** The SDKs send at most 1 MiB of changes, and 1 MiB of deals and rules, beyond the newest one that has been answered. A server reads in order, so that answer shows that all before it have been read. News of a stopped region clears the count, since what waits for that may get no answer.
 
 | option | verdict, on paper |
 | --- | --- |
@@ -19,3 +19,5 @@
 **Tests.** "Only a megabyte is sent beyond what the server is known to have read", in both SDKs' tests of flow.
 
 **Cost.** One session writes at most 1 MiB for each answer's delay, which is 20 MB/s at 50 ms. If a whole megabyte in a row waits for a failover, later changes wait too.
+
+**What a tester of the fix found.** With 2.9 MB of resent changes in doubt for a stopped region, a write to a healthy region was never sent. The notice of a stop freed only one more megabyte. It now lifts the bound for the rest of that connection, on which a slow link can again lead to `FORGOTTEN`.

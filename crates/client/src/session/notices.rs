@@ -172,6 +172,7 @@ impl<S: Holder> Session<S> {
         self.outbox.set_windows(welcome.window, welcome.ruling_window);
         let (features, rules) =
             (Features::known(welcome.features), Rules { land, stride_mm: welcome.stride_mm });
+        self.features = features;
         self.guard.handle_welcome(features)?;
         self.outbox.set_rules(features.has(Features::MERGES).then_some(rules))?;
         if let Some(current) = &mut self.current {
@@ -279,10 +280,6 @@ impl<S: Holder> Session<S> {
             self.events.push_back(Event::Answered { sequence, id, outcome });
         }
         for reading in notice.readings.drain(..) {
-            if reading.request == GUARD_REQUEST {
-                self.outbox.forget_backlogs();
-                continue;
-            }
             self.outbox.answer_query(reading.request)?;
             self.events.push_back(reading.into());
         }
@@ -322,7 +319,7 @@ impl<S: Holder> Session<S> {
         }
         if !notice.stopped_regions.is_empty() {
             let regions = notice.stopped_regions.drain(..).map(RegionId).collect();
-            self.outbox.forget_backlogs();
+            self.outbox.lift_backlogs();
             self.tell(Status::RegionsStopped(regions));
         }
         self.current.iter_mut().for_each(|it| it.pulse.allow_silence(notice.max_silence_ms));
