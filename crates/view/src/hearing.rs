@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Step, Viewer,
+    departures::Departures,
     event_log::{EventLog, Logged},
 };
 
@@ -29,12 +30,14 @@ pub struct Heard {
     listened: Stamp,
     /// As in [`Hearing::dropped_until`]. It may be above `listened`, for news from a read.
     dropped_until: Stamp,
+    departures: Departures,
 }
 
 impl Heard {
     /// For a client of which only its floor is known.
     pub(crate) fn below(floor: Stamp) -> Self {
-        Self { until: floor, newest: Vec::new(), listened: floor, dropped_until: floor }
+        let departures = Departures::below(floor);
+        Self { until: floor, newest: Vec::new(), listened: floor, dropped_until: floor, departures }
     }
 
     fn has(&self, &Logged { id, ref event, .. }: &Logged) -> bool {
@@ -56,6 +59,8 @@ pub(crate) struct Hearing {
     pub listened: Stamp,
     /// A frame may have dropped a brought object for a deletion up to this stamp, of which the mirror has yet to hear.
     pub dropped_until: Stamp,
+    /// From this view and the earlier ones.
+    pub departures: Departures,
     /// How often its [preludes](crate::prelude) have looked at an object.
     pub visits: usize,
     earlier: Box<Earlier>,
@@ -163,6 +168,7 @@ impl Audible {
 impl Hearing {
     pub fn new(heard: Heard, passed_by: Step) -> Self {
         let Heard { listened, dropped_until, .. } = heard;
+        let departures = heard.departures.clone();
         let earlier = Earlier { heard, passed_by }.into();
         Self {
             next: 0,
@@ -170,6 +176,7 @@ impl Hearing {
             credit_bytes: (f32::MAX, 0),
             listened,
             dropped_until,
+            departures,
             visits: 0,
             earlier,
         }
@@ -178,6 +185,11 @@ impl Hearing {
     /// The client's earlier views have shown it nothing above this.
     pub fn shown_before(&self) -> Stamp {
         self.earlier.heard.listened.max(self.earlier.heard.dropped_until)
+    }
+
+    /// No drop of a brought object, and no leave in an earlier view, has told the client anything of this one above that.
+    pub fn gone_until(&self, id: ObjectId) -> Stamp {
+        self.dropped_until.max(self.earlier.heard.departures.last_news_of(id))
     }
 
     /// Considers the events that have come since the last call, and those that wait.
@@ -292,7 +304,8 @@ impl Hearing {
         let mut newest = Vec::from_iter(all.filter(|(_, order)| order.stamp > until));
         newest.sort_unstable_by_key(|&(id, order)| (id, std::cmp::Reverse(order)));
         newest.dedup_by_key(|(id, _)| *id);
-        Heard { until, newest, listened: self.listened, dropped_until: self.dropped_until }
+        let Self { listened, dropped_until, .. } = *self;
+        Heard { until, newest, listened, dropped_until, departures: self.departures.clone() }
     }
 }
 

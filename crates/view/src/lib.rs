@@ -34,6 +34,7 @@
 mod admission;
 mod clearance;
 mod config;
+mod departures;
 mod digest;
 mod early_turns;
 mod earshot;

@@ -303,12 +303,23 @@ impl Objects {
         Some(Pose { place, ..pose })
     }
 
-    /// The step in which an object was removed, if it is known to have been deleted after this `version`.
-    /// A read gives no version for a deletion, which is then noted at that of the last state.
+    /// The step in which an object was removed, if that may have been for a deletion after this `version`.
     pub fn deleted_after(&self, key: Key, version: Version) -> Option<Step> {
-        let is_later = |last: &Observation| last.pose.is_none() && last.version >= version;
-        let earlier = self.deletions.get(&key).filter(|it| it.0 >= version).map(|it| it.1);
-        earlier.or(self.lives[key as usize].removed.filter(|_| is_later(&self.last_seen[&key])))
+        let all = self.deletions.get(&key).copied().into_iter().chain(self.last_deletion(key));
+        all.filter(|it| it.0 >= version).map(|it| it.1).min()
+    }
+
+    /// For an object that lingers: the newest version that may be of a deleted life, and the step of its removal.
+    ///
+    /// A read gives no version for a deletion, which is then noted at that of the last state. Nor does it tell
+    /// whether the object that it finds has been deleted and created in the last two versions.
+    fn last_deletion(&self, key: Key) -> Option<(Version, Step)> {
+        let Tenure { removed, was_read, .. } = self.lives[key as usize];
+        let (removed, last) = (removed?, self.last_seen.get(&key)?);
+        match last.pose {
+            None => Some((last.version, removed)),
+            Some(_) => was_read.then(|| (Version(last.version.0.saturating_sub(2)), removed)),
+        }
     }
 
     pub fn is_removed(&self, key: Key) -> bool {
@@ -338,9 +349,12 @@ impl Objects {
     /// Takes back an object that still lingers, as it was.
     pub fn revive(&mut self, id: ObjectId, now: Step) -> Option<Key> {
         let key = *self.keys.get(id)?;
-        let removed = self.lives[key as usize].removed.take().filter(|&then| then < now);
-        let deleted = self.last_seen.remove(&key).filter(|last| last.pose.is_none());
-        self.deletions.extend(deleted.zip(removed).map(|(last, then)| (key, (last.version, then))));
+        if let Some((version, then)) = self.last_deletion(key).filter(|it| it.1 < now) {
+            let earlier = self.deletions.get(&key).map_or(version, |it| it.0);
+            self.deletions.insert(key, (version.max(earlier), then));
+        }
+        self.lives[key as usize].removed = None;
+        self.last_seen.remove(&key);
         Some(key)
     }
 

@@ -50,6 +50,8 @@ pub(crate) struct Prelude<'a> {
     seen_from: Viewpoint,
     /// Whether those are the same, since the avatar's newest state goes in the first frame.
     must_send_avatar: bool,
+    /// Whether that is only for want of the last frame's avatar, so that a moment's would do as well.
+    may_begin_earlier: bool,
     arrears: Arrears,
     members: Members<'a>,
     /// The parents of the brought children that no frame has named.
@@ -105,12 +107,9 @@ impl<'a> Prelude<'a> {
         let followed = HashSet::from_iter(events.followed.iter().copied());
         let events =
             Vec::from_iter(all.iter().copied().filter(|(_, it)| !members.keeps_emitter_of(it)));
-        let last_look = viewer.trail[0].filter(|_| {
-            from.area.is_none()
-                && viewer.sent_versions.is_empty()
-                && followed.is_empty()
-                && viewer.looked > 0
-        });
+        let may_begin_earlier =
+            from.area.is_none() && viewer.sent_versions.is_empty() && followed.is_empty();
+        let last_look = viewer.trail[0].filter(|_| may_begin_earlier && viewer.looked > 0);
         let layers = viewer.settings.layers.clone();
         let then = last_look.map(|it| Viewpoint {
             place: it.place,
@@ -125,6 +124,7 @@ impl<'a> Prelude<'a> {
             from,
             seen_from: then.unwrap_or_else(|| from.clone()),
             must_send_avatar: last_look.is_none(),
+            may_begin_earlier,
             arrears,
             members,
             pinned: viewer.admission.unnamed_parents().map(|(_, parent)| parent).collect(),
@@ -151,6 +151,11 @@ impl<'a> Prelude<'a> {
     pub fn keys_sent(&self) -> impl Iterator<Item = Key> {
         let sent = self.shown.iter().filter(|(_, it)| it.was_sent);
         sent.filter_map(|(&id, _)| self.members.staying_key(id))
+    }
+
+    /// The keys of all that it has had leave.
+    pub fn keys_left(&self) -> impl Iterator<Item = Key> {
+        self.left.keys().filter_map(|&id| self.view.objects.last_key(id))
     }
 
     /// How often it has looked at a member.

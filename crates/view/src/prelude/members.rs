@@ -6,10 +6,11 @@
 use std::{cell::Cell, collections::BTreeSet};
 
 use meridian_index::Mask;
-use meridian_world::{HashMap, ObjectId};
+use meridian_protocol::frame::Carry;
+use meridian_world::{HashMap, ObjectId, Version};
 
 use crate::{
-    Key, Step, View, Viewer,
+    HeldObjects, Key, Known, Step, View, Viewer,
     admission::Moves,
     digest::SentParents,
     event_log::Logged,
@@ -27,6 +28,8 @@ pub(super) struct Members<'a> {
     listed: HashMap<ObjectId, Option<Member>>,
     /// Those of them that are members and have a parent, after that parent.
     links: BTreeSet<(ObjectId, ObjectId)>,
+    /// What the last view knew of those that have positions.
+    brought: HeldObjects,
     staying_count: usize,
     /// Counts looks at an object.
     visits: Cell<usize>,
@@ -43,6 +46,7 @@ impl<'a> Members<'a> {
             entering: mask_of(moves.enters.iter().copied()),
             listed: HashMap::default(),
             links: BTreeSet::new(),
+            brought: moves.brought.clone(),
             staying_count: eye.count(),
             visits: Cell::new(0),
         };
@@ -91,6 +95,15 @@ impl<'a> Members<'a> {
 
     pub fn parent_of(&self, id: ObjectId) -> Option<ObjectId> {
         self.get(id)?.parent
+    }
+
+    /// The last view's newest version of a member that no frame has named, if the client lacks `at_most` so much of that.
+    pub fn version_brought(&self, id: ObjectId, at_most: Carry) -> Option<Version> {
+        let Name::Position(position) = self.listed.get(&id)?.as_ref()?.name else { return None };
+        match self.brought.known(position as usize) {
+            Known::Observed { last, lacks, .. } if lacks <= at_most => Some(last.version),
+            _ => None,
+        }
     }
 
     fn mirrored(&self, key: Key) -> Member {

@@ -52,14 +52,17 @@ impl<'p, 'a> Plan<'p, 'a> {
     /// For a `moment`, or with none for a frame that has only events.
     pub fn of(prelude: &'p Prelude<'a>, moment: Option<Moment<'a>>) -> Result<Self, Hindrance> {
         let (fates, order, hung) = Default::default();
-        let mut plan = Self { prelude, fates, order, hung, from: prelude.seen_from.clone() };
+        let earlier = moment.and_then(|it| prelude.first_viewpoint(it));
+        let must_send_avatar = prelude.must_send_avatar && earlier.is_none();
+        let from = earlier.unwrap_or_else(|| prelude.seen_from.clone());
+        let mut plan = Self { prelude, fates, order, hung, from };
         if let Some(moment) = moment {
             if plan.is_hidden(moment) {
                 return Err(Hindrance::Unseen);
             }
             plan.add(plan.line_of(moment)?, Some(moment))?;
         }
-        if prelude.must_send_avatar {
+        if must_send_avatar {
             let avatar = prelude.viewer.avatar_key.ok_or(Hindrance::Passing)?;
             plan.add(plan.newest_line(avatar)?, None)?;
         } else {
@@ -304,6 +307,15 @@ impl<'p, 'a> Plan<'p, 'a> {
 }
 
 impl Prelude<'_> {
+    /// Where a view's first frame is seen from, if that is to show a `moment` that has the player's own avatar.
+    fn first_viewpoint(&self, moment: Moment) -> Option<Viewpoint> {
+        let id = Some(self.viewer.avatar).filter(|_| self.must_send_avatar && self.may_begin_earlier)?;
+        let (then, now) = (moment.line.iter().find(|it| it.id == id)?, self.view.get(id)?);
+        let from = Viewpoint::of(then, self.pose_at(moment, id)?.place, self.view.threshold);
+        // A view's first main frame counts on the client's having no other settings than its own.
+        (from.area.is_none() && then.data.extras().settings == now.data.extras().settings).then_some(from)
+    }
+
     /// Whether some commit proves that a `child` still hung from the parent that the client has for it, at a `moment`
     /// or else now.
     fn is_tied(&self, child: ObjectId, moment: Option<Moment>) -> bool {

@@ -1,5 +1,6 @@
 //! Whether a state may be shown: the client has had no later one, and the main frame can go on from it.
 
+use meridian_protocol::frame::Carry;
 use meridian_world::{Object, ObjectId, Version};
 
 use super::{Prelude, history::Moment, plan::Hindrance};
@@ -16,7 +17,8 @@ impl Prelude<'_> {
     /// The version that the client has of a member, if that is known. A subscriber's nearly always is.
     pub(super) fn version_held(&self, id: ObjectId) -> Option<Version> {
         let shown = self.shown.get(&id).map(|it| it.state.version);
-        shown.or_else(|| self.viewer.sent_versions.get(id)).filter(|_| self.members.has(id))
+        let sent = shown.or_else(|| self.viewer.sent_versions.get(id));
+        sent.or_else(|| self.members.version_brought(id, Carry::Nothing)).filter(|_| self.members.has(id))
     }
 
     /// A version of a member since which it has had the parent that the client has for it.
@@ -28,7 +30,7 @@ impl Prelude<'_> {
                 Some(objects.attached(key))
             }
             Name::Handle(key) => self.view.landings.former_tie(key, self.viewer.looked),
-            Name::Position(_) => None,
+            Name::Position(_) => self.members.version_brought(id, Carry::State),
         };
         self.version_held(id).or_else(mirrored).unwrap_or_default()
     }
@@ -99,7 +101,7 @@ impl Prelude<'_> {
         let (stamp, is_new) = (logged.event.order.stamp, self.view.objects.born(key) > looked);
         let precedence = logged.precedence(level);
         // An earlier view's mirror may have heard of a deletion, and not yet of what came before it.
-        if stamp <= hearing.dropped_until.max(hearing.shown_before()) {
+        if stamp <= hearing.gone_until(self.view.objects.entry(key).object.id) {
             return false;
         }
         // A mirror has each event no later than its emitter's next states, and a view sends it with those at the latest.

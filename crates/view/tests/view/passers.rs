@@ -3,7 +3,7 @@
 use meridian_feed::{Observation, Scene};
 use meridian_protocol::frame::Event;
 use meridian_region::Emitted;
-use meridian_world::{ObjectId, Stamp};
+use meridian_world::{ObjectId, Pose, Stamp, Version};
 
 use crate::{
     events::hang,
@@ -126,19 +126,84 @@ fn a_short_lived_child_is_shown_on_the_state_that_its_parent_had_then() {
     }
 }
 
+fn move_view(stage: &mut Stage, client: &mut Client) {
+    let held = stage.export(client);
+    stage.open(client, &held);
+}
+
 #[test]
-#[should_panic(expected = "known issue W301")]
-fn a_short_lived_child_of_a_moving_avatar_is_heard_in_the_first_frame_of_a_new_view_too() {
+fn a_short_lived_child_of_a_moving_parent_is_heard_in_the_first_frame_of_a_new_view_too() {
+    for parent in [BUS, AVATAR] {
+        let (mut stage, mut client) = scene(false);
+        move_view(&mut stage, &mut client);
+        hang(&mut stage, SHOT, parent, 0);
+        emit(&mut stage, SHOT);
+        stage.remove(SHOT);
+        stage.put(parent, east(2));
+        hang(&mut stage, CRATE, AVATAR, 0);
+        let told = frames(&mut stage, &mut client).join(" ");
+        assert!(told.contains("!2"), "{told}");
+    }
+}
+
+#[test]
+fn a_short_lived_child_of_an_avatar_that_has_just_moved_its_view_is_heard() {
     let (mut stage, mut client) = scene(false);
     hang(&mut stage, SHOT, AVATAR, 0);
     emit(&mut stage, SHOT);
     stage.remove(SHOT);
     stage.put(AVATAR, east(2));
-    let held = stage.export(&client);
-    stage.open(&mut client, &held);
-    let told = frames(&mut stage, &mut client).join(" ");
-    assert!(told.contains("!2") || told.contains("dropped 1"), "it is not even counted: {told}");
-    assert!(told.contains("!2"), "known issue W301: {told}");
+    move_view(&mut stage, &mut client);
+    assert_eq!(frames(&mut stage, &mut client), ["+2v1", "-2 =1v2 !2"]);
+}
+
+/// The last view's mirror had gone past the event's stamp, by the feed of another region.
+#[test]
+fn a_new_view_shows_a_passer_from_before_the_last_frame_unless_the_client_has_seen_it_go() {
+    for others_gone in [None, Some(0), Some(100)] {
+        let (mut stage, mut client) = scene(false);
+        let mut next = stage.twin();
+        next.put(AVATAR, east(0));
+        stage.put(SHOT, east(10));
+        others_gone.is_some().then(|| frames(&mut stage, &mut client));
+        let event = emission(&mut stage, SHOT);
+        stage.tick_clock();
+        stage.remove(SHOT);
+        let others = 100..100 + others_gone.unwrap_or(0);
+        others.clone().for_each(|id| stage.put(id, east(5)));
+        frames(&mut stage, &mut client);
+        others.for_each(|id| stage.remove(id));
+        frames(&mut stage, &mut client);
+
+        next.source.stamp = stage.source.stamp;
+        next.tick_clock();
+        let held = stage.export(&client);
+        next.open(&mut client, &held);
+        next.view.hear(ObjectId(SHOT), event, false);
+        let last = Observation { version: stage.versions[&SHOT], ..Observation::of(None) };
+        assert!(next.view.remove_again(ObjectId(SHOT), last, next.source.stamp));
+        let expected = if others_gone.is_some() { vec!["dropped 1"] } else { vec!["+2v1", "-2 !2"] };
+        assert_eq!(frames(&mut next, &mut client), expected);
+    }
+}
+
+/// The read finds the id's next life, far away, and says nothing of the deletion.
+#[test]
+fn no_late_event_brings_back_a_life_that_a_read_has_gone_past() {
+    for is_back in [false, true] {
+        let (mut stage, mut client) = scene(false);
+        stage.put(SHOT, east(10));
+        frames(&mut stage, &mut client);
+        let event = emission(&mut stage, SHOT);
+        let (key, shot) = stage.live.remove(&SHOT).unwrap();
+        let found = Observation { version: Version(3), pose: Some(Pose { place: east(300), ..shot.pose }), ..Observation::of(None) };
+        stage.view.remove_as_read(key, found, stage.source.stamp);
+        assert_eq!(frames(&mut stage, &mut client), ["-2"]);
+        stage.versions.insert(SHOT, Version(2));
+        is_back.then(|| stage.put(SHOT, east(300)));
+        stage.view.hear(ObjectId(SHOT), event, true);
+        assert_eq!(frames(&mut stage, &mut client), ["dropped 1"]);
+    }
 }
 
 #[test]
