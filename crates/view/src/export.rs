@@ -5,6 +5,7 @@ use meridian_world::Stamp;
 
 use crate::{
     HeldSet, Key, Known, Step, View, Viewer,
+    held::LastAvatar,
     objects::{Entry, LINGER},
 };
 
@@ -44,12 +45,20 @@ impl View {
         let is_replayable = admission.is_replayable();
         let heard = Some(viewer.hearing.export(&self.events));
         let (trail, versions) = (viewer.trail, viewer.sent_versions.export());
+        let avatar = viewer.looked().map_or_else(
+            || viewer.brought_avatar.clone(),
+            |_| {
+                let (version, pose) = viewer.last_seen;
+                Some(Box::new(LastAvatar { version, pose, settings: viewer.settings.clone() }))
+            },
+        );
         Some(HeldSet {
             floor,
             objects,
             parents,
             heard,
             trail,
+            avatar,
             versions,
             is_replayable,
             waits,

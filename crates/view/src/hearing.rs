@@ -58,7 +58,7 @@ pub(crate) struct Hearing {
     /// How far the mirror had come at the viewer's last look.
     pub listened: Stamp,
     /// A frame may have dropped a brought object for a deletion up to this stamp, of which the mirror has yet to hear.
-    pub dropped_until: Stamp,
+    dropped_until: Stamp,
     /// From this view and the earlier ones.
     pub departures: Departures,
     /// How often its [preludes](crate::prelude) have looked at an object.
@@ -189,7 +189,15 @@ impl Hearing {
 
     /// No drop of a brought object, and no leave in an earlier view, has told the client anything of this one above that.
     pub fn gone_until(&self, id: ObjectId) -> Stamp {
-        self.dropped_until.max(self.earlier.heard.departures.last_news_of(id))
+        self.earlier.heard.departures.last_news_of(id)
+    }
+
+    /// A frame has dropped these brought objects, for news up to the `floor`.
+    pub fn note_drops(&mut self, ids: &[ObjectId], floor: Stamp) {
+        self.dropped_until = self.dropped_until.max(floor);
+        for departures in [&mut self.departures, &mut self.earlier.heard.departures] {
+            departures.note(ids.iter().map(|&id| (id, floor)), floor);
+        }
     }
 
     /// Considers the events that have come since the last call, and those that wait.

@@ -4,7 +4,7 @@ mod objects;
 
 use meridian_feed::{Milestones, Observation};
 use meridian_protocol::frame::Carry;
-use meridian_world::{Area, ObjectId, Place, Stamp, Threshold, Version};
+use meridian_world::{Area, ObjectId, Place, Pose, Stamp, Threshold, Version, ViewSettings};
 use serde::{Deserialize, Serialize};
 
 pub use self::objects::HeldObjects;
@@ -23,6 +23,8 @@ pub struct HeldSet {
     pub heard: Option<Heard>,
     /// Where its last two frames were seen from, if a view has said.
     pub trail: [Option<Standpoint>; 2],
+    /// The avatar that its last frame was seen from, if a view has said.
+    pub avatar: Option<Box<LastAvatar>>,
     /// The very version that a subscriber has of each object, as far as a view has said.
     pub versions: Vec<(ObjectId, Version)>,
     /// Whether it came in a `Watch`, which a client may keep and send again to see what is dropped.
@@ -37,6 +39,14 @@ pub struct HeldSet {
     pub milestones: Milestones,
     /// Whether it came in a `Watch`, and no view has written a frame on it since.
     pub is_from_watch: bool,
+}
+
+/// As much of an avatar as it takes to write another frame that is seen from it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastAvatar {
+    pub(crate) version: Version,
+    pub(crate) pose: Pose,
+    pub(crate) settings: ViewSettings,
 }
 
 /// Where a frame was seen from, and how far.
@@ -85,6 +95,7 @@ impl HeldSet {
             parents: Vec::new(),
             heard: None,
             trail: [None; 2],
+            avatar: None,
             versions: Vec::new(),
             is_replayable: false,
             waits: Vec::new(),

@@ -50,8 +50,8 @@ pub(crate) struct Prelude<'a> {
     seen_from: Viewpoint,
     /// Whether those are the same, since the avatar's newest state goes in the first frame.
     must_send_avatar: bool,
-    /// Whether that is only for want of the last frame's avatar, so that a moment's would do as well.
-    may_begin_earlier: bool,
+    /// In a player's new view: where the last view's frame was seen from, if a first frame may be seen from there.
+    last_view: Option<Viewpoint>,
     arrears: Arrears,
     members: Members<'a>,
     /// The parents of the brought children that no frame has named.
@@ -109,22 +109,28 @@ impl<'a> Prelude<'a> {
             Vec::from_iter(all.iter().copied().filter(|(_, it)| !members.keeps_emitter_of(it)));
         let may_begin_earlier =
             from.area.is_none() && viewer.sent_versions.is_empty() && followed.is_empty();
-        let last_look = viewer.trail[0].filter(|_| may_begin_earlier && viewer.looked > 0);
-        let layers = viewer.settings.layers.clone();
+        // A view's first main frame counts on the client's having no other settings than its own.
+        let settings = view.get(viewer.avatar).map(|it| &it.data.extras().settings);
+        let brought = viewer.brought_avatar.as_ref().filter(|it| Some(&it.settings) == settings);
+        let is_known = viewer.looked > 0 || brought.is_some() && members.has(viewer.avatar);
+        let last_look = viewer.trail[0].filter(|_| may_begin_earlier && is_known);
+        let layers = brought.map_or(&viewer.settings, |it| &it.settings).layers.clone();
         let then = last_look.map(|it| Viewpoint {
             place: it.place,
             threshold: it.threshold,
             layers,
             area: None,
         });
+        // A new view may be far from the last, so it tries its own place first.
+        let (then, last_view) = if viewer.looked > 0 { (then, None) } else { (None, then) };
         let (settled, shown, left, parts) = Default::default();
         let mut prelude = Self {
             view,
             viewer,
             from,
+            must_send_avatar: then.is_none(),
             seen_from: then.unwrap_or_else(|| from.clone()),
-            must_send_avatar: last_look.is_none(),
-            may_begin_earlier,
+            last_view,
             arrears,
             members,
             pinned: viewer.admission.unnamed_parents().map(|(_, parent)| parent).collect(),
@@ -256,8 +262,22 @@ impl<'a> Prelude<'a> {
         }
     }
 
+    /// A moment that can't be shown from one of a player's avatars, the last frame's and the newest, may be from the other.
+    fn plan(&self, moment: Option<Moment<'a>>) -> Result<Plan<'_, 'a>, Hindrance> {
+        let first = Plan::of(self, moment, (!self.must_send_avatar).then_some(&self.seen_from));
+        let is_event = moment.is_some_and(|it| it.logged.is_emitted);
+        if !is_event || self.from.area.is_some() || !matches!(first, Err(Hindrance::Lasting)) {
+            return first;
+        }
+        match (self.must_send_avatar, &self.last_view) {
+            (true, None) => first,
+            (true, Some(then)) => Plan::of(self, moment, Some(then)),
+            (false, _) => Plan::of(self, moment, None).or(first),
+        }
+    }
+
     fn show(&mut self, moment: Option<Moment<'a>>) -> Result<(), Hindrance> {
-        let plan = Plan::of(self, moment)?;
+        let plan = self.plan(moment)?;
         let (from, fates) = (plan.from.clone(), plan.into_fates());
         let is_new_life = |(id, fate): &&(ObjectId, Fate)| {
             let (member, Fate::Stays(shown)) = (self.members.get(*id), fate) else { return false };
@@ -343,9 +363,12 @@ impl<'a> Prelude<'a> {
 
     /// A player's avatar with the version, the pose, the parent and the settings that its last frame had.
     fn avatar_as_last_seen(&self) -> Option<Object> {
-        let (id, (version, pose)) = (self.viewer.avatar, self.viewer.last_seen);
+        let Viewer { avatar: id, last_seen, ref settings, ref brought_avatar, .. } = *self.viewer;
+        let ((version, pose), settings) = brought_avatar
+            .as_ref()
+            .map_or((last_seen, settings), |it| ((it.version, it.pose), &it.settings));
         let mut data = self.view.get(id)?.data.clone().with_parent(self.members.parent_of(id));
-        data.edit_extras(|it| it.settings.clone_from(&self.viewer.settings));
+        data.edit_extras(|it| it.settings.clone_from(settings));
         Some(Object { id, version, pose, data })
     }
 

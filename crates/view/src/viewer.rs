@@ -9,6 +9,7 @@ use crate::{
     admission::Admission,
     clearance::{Clearance, Reveals},
     hearing::Hearing,
+    held::LastAvatar,
     ration::Ration,
     seating::{neighbourhoods::Seating, riding::Riding, stagger::Turn},
     sent_versions::SentVersions,
@@ -29,6 +30,8 @@ pub struct Viewer {
     pub(crate) settings: ViewSettings,
     /// The version and the pose that its avatar had at its last look.
     pub(crate) last_seen: (Version, Pose),
+    /// Until its first look: what its last view has said of that.
+    pub(crate) brought_avatar: Option<Box<LastAvatar>>,
     pub(crate) clearance: Clearance,
     pub(crate) reveals: Reveals,
     /// Of the set that the client holds.

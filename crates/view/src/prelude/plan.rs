@@ -50,11 +50,15 @@ pub(super) struct Plan<'p, 'a> {
 
 impl<'p, 'a> Plan<'p, 'a> {
     /// For a `moment`, or with none for a frame that has only events.
-    pub fn of(prelude: &'p Prelude<'a>, moment: Option<Moment<'a>>) -> Result<Self, Hindrance> {
+    ///
+    /// It begins with the client's avatar, which is `seen_from` there, or else with the newest.
+    pub fn of(
+        prelude: &'p Prelude<'a>,
+        moment: Option<Moment<'a>>,
+        seen_from: Option<&Viewpoint>,
+    ) -> Result<Self, Hindrance> {
         let (fates, order, hung) = Default::default();
-        let earlier = moment.and_then(|it| prelude.first_viewpoint(it));
-        let must_send_avatar = prelude.must_send_avatar && earlier.is_none();
-        let from = earlier.unwrap_or_else(|| prelude.seen_from.clone());
+        let from = seen_from.unwrap_or(prelude.from).clone();
         let mut plan = Self { prelude, fates, order, hung, from };
         if let Some(moment) = moment {
             if plan.is_hidden(moment) {
@@ -62,7 +66,7 @@ impl<'p, 'a> Plan<'p, 'a> {
             }
             plan.add(plan.line_of(moment)?, Some(moment))?;
         }
-        if must_send_avatar {
+        if seen_from.is_none() {
             let avatar = prelude.viewer.avatar_key.ok_or(Hindrance::Passing)?;
             plan.add(plan.newest_line(avatar)?, None)?;
         } else {
@@ -258,7 +262,9 @@ impl<'p, 'a> Plan<'p, 'a> {
         }
         let unchanged = |id| {
             let entry = view.objects.entry(view.objects.last_key(id)?);
-            (self.prelude.has_had(id, entry.history.changed) == Some(true)).then_some(&entry.object)
+            let is_held = self.prelude.version_held(id) == Some(entry.object.version)
+                || self.prelude.has_had(id, entry.history.changed) == Some(true);
+            is_held.then_some(&entry.object)
         };
         let find =
             |id| planned(id).or_else(|| Some(shown.get(&id)?.state)).or_else(|| unchanged(id));
@@ -307,15 +313,6 @@ impl<'p, 'a> Plan<'p, 'a> {
 }
 
 impl Prelude<'_> {
-    /// Where a view's first frame is seen from, if that is to show a `moment` that has the player's own avatar.
-    fn first_viewpoint(&self, moment: Moment) -> Option<Viewpoint> {
-        let id = Some(self.viewer.avatar).filter(|_| self.must_send_avatar && self.may_begin_earlier)?;
-        let (then, now) = (moment.line.iter().find(|it| it.id == id)?, self.view.get(id)?);
-        let from = Viewpoint::of(then, self.pose_at(moment, id)?.place, self.view.threshold);
-        // A view's first main frame counts on the client's having no other settings than its own.
-        (from.area.is_none() && then.data.extras().settings == now.data.extras().settings).then_some(from)
-    }
-
     /// Whether some commit proves that a `child` still hung from the parent that the client has for it, at a `moment`
     /// or else now.
     fn is_tied(&self, child: ObjectId, moment: Option<Moment>) -> bool {

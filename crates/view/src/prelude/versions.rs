@@ -18,7 +18,8 @@ impl Prelude<'_> {
     pub(super) fn version_held(&self, id: ObjectId) -> Option<Version> {
         let shown = self.shown.get(&id).map(|it| it.state.version);
         let sent = shown.or_else(|| self.viewer.sent_versions.get(id));
-        sent.or_else(|| self.members.version_brought(id, Carry::Nothing)).filter(|_| self.members.has(id))
+        sent.or_else(|| self.members.version_brought(id, Carry::Nothing))
+            .filter(|_| self.members.has(id))
     }
 
     /// A version of a member since which it has had the parent that the client has for it.

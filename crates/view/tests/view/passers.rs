@@ -157,6 +157,32 @@ fn a_short_lived_child_of_an_avatar_that_has_just_moved_its_view_is_heard() {
     assert_eq!(frames(&mut stage, &mut client), ["+2v1", "-2 =1v2 !2"]);
 }
 
+#[test]
+fn so_is_one_on_a_moving_bus_that_the_avatar_rides() {
+    let (mut stage, mut client) = scene(false);
+    hang(&mut stage, AVATAR, BUS, 0);
+    frames(&mut stage, &mut client);
+    hang(&mut stage, SHOT, BUS, 0);
+    emit(&mut stage, SHOT);
+    stage.remove(SHOT);
+    stage.put(BUS, east(2));
+    move_view(&mut stage, &mut client);
+    assert_eq!(frames(&mut stage, &mut client), ["+2v1", "-2 =3v2 !2"]);
+}
+
+#[test]
+fn a_short_lived_child_of_a_bus_that_has_jumped_with_the_viewer_is_shown_from_the_newest_avatar() {
+    let (mut stage, mut client) = scene(false);
+    [LABEL, CRATE].into_iter().for_each(|id| stage.remove(id));
+    frames(&mut stage, &mut client);
+    [AVATAR, BUS].into_iter().for_each(|id| stage.put(id, east(300)));
+    hang(&mut stage, SHOT, BUS, 0);
+    emit(&mut stage, SHOT);
+    stage.remove(SHOT);
+    let told = frames(&mut stage, &mut client).join(" ");
+    assert!(told.contains("!2"), "{told}");
+}
+
 /// The last view's mirror had gone past the event's stamp, by the feed of another region.
 #[test]
 fn a_new_view_shows_a_passer_from_before_the_last_frame_unless_the_client_has_seen_it_go() {
@@ -182,7 +208,8 @@ fn a_new_view_shows_a_passer_from_before_the_last_frame_unless_the_client_has_se
         next.view.hear(ObjectId(SHOT), event, false);
         let last = Observation { version: stage.versions[&SHOT], ..Observation::of(None) };
         assert!(next.view.remove_again(ObjectId(SHOT), last, next.source.stamp));
-        let expected = if others_gone.is_some() { vec!["dropped 1"] } else { vec!["+2v1", "-2 !2"] };
+        let expected =
+            if others_gone.is_some() { vec!["dropped 1"] } else { vec!["+2v1", "-2 !2"] };
         assert_eq!(frames(&mut next, &mut client), expected);
     }
 }
@@ -196,7 +223,11 @@ fn no_late_event_brings_back_a_life_that_a_read_has_gone_past() {
         frames(&mut stage, &mut client);
         let event = emission(&mut stage, SHOT);
         let (key, shot) = stage.live.remove(&SHOT).unwrap();
-        let found = Observation { version: Version(3), pose: Some(Pose { place: east(300), ..shot.pose }), ..Observation::of(None) };
+        let found = Observation {
+            version: Version(3),
+            pose: Some(Pose { place: east(300), ..shot.pose }),
+            ..Observation::of(None)
+        };
         stage.view.remove_as_read(key, found, stage.source.stamp);
         assert_eq!(frames(&mut stage, &mut client), ["-2"]);
         stage.versions.insert(SHOT, Version(2));
@@ -262,4 +293,30 @@ fn a_child_stays_on_an_older_state_of_its_parent_only_if_the_event_names_its_tie
         assert!(first_untied > CRATE || told[0].contains("-4"), "{told:?}");
         assert!(told[1].ends_with("!3"), "{told:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue W301")]
+fn the_last_event_of_an_object_is_heard_though_a_view_that_lacks_it_has_taken_over_the_news_of_its_deletion()
+ {
+    let (mut stage, mut client) = scene(false);
+    let mut next = stage.twin();
+    next.put(AVATAR, east(0));
+    stage.put(SHOT, east(10));
+    frames(&mut stage, &mut client);
+    let event = emission(&mut stage, SHOT);
+    stage.view.hear(ObjectId(SHOT), event.clone(), false);
+    stage.remove(SHOT);
+    next.source.stamp = stage.source.stamp;
+    next.tick_clock();
+    let held = stage.export(&client);
+    next.open(&mut client, &held);
+    let mut told = frames(&mut next, &mut client);
+    next.view.hear(ObjectId(SHOT), event, false);
+    let last = Observation { version: stage.versions[&SHOT], ..Observation::of(None) };
+    next.view.remove_again(ObjectId(SHOT), last, stage.source.stamp);
+    told.extend(frames(&mut next, &mut client));
+    let told = told.join(" ");
+    assert!(told.contains("!2") || told.contains("dropped 1"), "it is not even counted: {told}");
+    assert!(told.contains("!2"), "known issue W301: {told}");
 }
