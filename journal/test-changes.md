@@ -1517,3 +1517,4 @@ A model tester read these, and had written neither.
 | The journal's check took an update with an empty list of private properties for the author of a version | It makes none |
 | The unit tests of `pauses.rs` and `past.rs` went with the guess by clocks | `stints.rs`, `history.rs` and `handover.rs` test what replaced it. The five tests on real processes are unchanged |
 | `recipes.test.ts` expects a `RESERVED` from the trade's example, and runs the home twice | The seller now tries to swap the goods ([L303](bugs/l303-the-examples-lose-and-mint-gold.md)). All that it expected before is still expected |
+| W301's expected failure, a short-lived child of a moving avatar in a new view, is now a plain test | It passes, and asks for the very frames. Another case of W301 is expected to fail |

@@ -15,8 +15,30 @@ The guides' excuse for short lives is gone, and so is the checkers'.
 
 **Tests.** `view/tests/view/passers.rs`, `lives.rs`, and that seed.
 
-**What is left.** A new view knows neither the avatar that the client's last frame was seen from, nor exactly which versions a player holds. So its first frame may be unable to show a short-lived child on a parent that is held, and counts that event as dropped.
-So does a frame that must begin with the newest avatar, for an event that the player hears only for having moved. `a_short_lived_child_of_a_moving_avatar_is_heard_in_the_first_frame_of_a_new_view_too` is expected to fail. The held set would have to carry both facts.
-`--tumble` seeds 991000237 and 991000304 show the first case. 991000020 drops such an event in an older view, and is not traced. Nor is `990101095 --hostile --economy --instances --journal`.
-
 **Cost.** A player is sent an enter and a leave for each such emitter, outside its budget as all enters are.
+
+## Around a new view
+
+Fresh seeds and a model-run test of the fix found four more faults. Their tests are in `passers.rs`.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A deleted life came back for its event, in `930000160 --tumble`. | A read found the id's next life, out of reach. The mirror took that for a move, and the old life's events came later. | A read that skips two versions may have skipped a deletion (`objects.rs`). |
+| A passer's event was dropped in about 1 of 80 hostile seeds, such as 990101095 and 992000000. | A new view showed nothing from before the last view's newest news of *any* object, lest the client had seen that one go. | The held set lists the last 32 objects that left (`departures.rs`). |
+| So was a short-lived child's. | A new view knew neither the versions that a player held, nor the avatar of its last frame. | It takes the versions from the held set, which now has that avatar too. A moment is tried from both avatars. |
+| After 30 of 30 teleports, the first frame had only a dead emitter and the old set. | A passer at the destination was shown to a player who had not been there. | It is nothing to that player, as at a login. |
+
+In `--tumble` seeds 930002433, 991000237 and 991000304, the second try shows that the viewer was riding out of sight of the event, which is then passed over.
+
+**Cost.** Up to 512 bytes for each viewer, twice more after its view has moved, and a look at the record of each object that leaves. CPU was not measured.
+
+## What is left
+
+Each of these events is counted as dropped.
+
+- Views change in quick succession. One has the event and the deletion but writes no frame, and the next drops the emitter before its own mirror has the event (`933000490 --hostile --economy --instances --journal`, as far as it was traced). A test of this is expected to fail.
+- A frame must begin with the newest avatar, for an event that the player hears only for having moved. An older state of what the avatar rides can't follow (`930006527 --tumble`).
+- A held child has since moved to an ancestor of the emitter, and the view has it only on that one's newest state (`930007915 --tumble`).
+- Over 32 objects have left since the event, as in a teleport.
+
+A short-lived child of the player's own group, at the destination of a teleport, still comes ahead of the nearest objects.

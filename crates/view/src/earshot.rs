@@ -105,8 +105,16 @@ impl Earshot<'_> {
         if !is_in_range || id == self.avatar || self.is_old(logged) {
             return Audibility::Unheard;
         }
-        // One that had gone before a client's first frame is nothing to it.
-        let passing = self.trail[1].map_or(Audibility::Unheard, |_| Audibility::Passing(distance));
+        // One that had gone before a client's first frame from these parts is nothing to it.
+        let was_about = |then: &Standpoint| {
+            self.from.area.is_some()
+                || then.is_a_walk_from(self.from.place)
+                || then.has_in_range(event)
+                || self.has_ridden_in_range(event)
+        };
+        let passing = self.trail[1]
+            .filter(was_about)
+            .map_or(Audibility::Unheard, |_| Audibility::Passing(distance));
         let state = (event.origin.version, Life::created_at(event.origin.created(0)));
         match self
             .objects
@@ -176,11 +184,8 @@ impl Earshot<'_> {
     /// range of the emission, by the threshold of that frame.
     fn has_boarded_from_in_range(&self, key: Key, event: &Emitted) -> bool {
         let root_of = |key| self.index.upward(key).last();
-        let was_in_range = |then: Standpoint| {
-            then.place != self.from.place
-                && event.carries(event.pose.place, then.place).is_some()
-                && then.threshold.is_visible(&event.pose, then.place)
-        };
+        let was_in_range =
+            |then: Standpoint| then.place != self.from.place && then.has_in_range(event);
         self.trail.into_iter().flatten().any(was_in_range)
             && self.objects.find(self.avatar, None).is_some_and(|own| root_of(own) == root_of(key))
     }
@@ -260,6 +265,13 @@ impl Earshot<'_> {
     fn has_handle(&self, key: Key) -> bool {
         let seen = || self.eye.seen().iter().map(|slot| self.eye.key(slot));
         self.lists.handles.has(key, || seen().chain(self.moves.leaves.iter().copied()))
+    }
+}
+
+impl Standpoint {
+    fn has_in_range(self, event: &Emitted) -> bool {
+        event.carries(event.pose.place, self.place).is_some()
+            && self.threshold.is_visible(&event.pose, self.place)
     }
 }
 

@@ -74,17 +74,20 @@ pub enum Known {
     },
 }
 
+impl Standpoint {
+    pub(crate) fn is_a_walk_from(self, place: Place) -> bool {
+        Area::under(self.place).gap_squared(Area::under(place)) <= HeldSet::LONGEST_WALK_MM.pow(2)
+    }
+}
+
 impl HeldSet {
     /// A viewer that has come no farther since its last frame sees much the same distant objects.
     pub const LONGEST_WALK_MM: u64 = 32_000;
 
     /// Whether its last frames are known to have been seen from near this `place`.
     pub fn has_walked_to(&self, place: Place) -> bool {
-        let is_near = |from: Place| {
-            Area::under(from).gap_squared(Area::under(place)) <= Self::LONGEST_WALK_MM.pow(2)
-        };
         let mut trail = self.trail.iter().flatten().peekable();
-        trail.peek().is_some() && trail.all(|it| is_near(it.place))
+        trail.peek().is_some() && trail.all(|it| it.is_a_walk_from(place))
     }
 
     /// The set of a client that has these ids, in rising order, at these versions or later ones.

@@ -121,8 +121,10 @@ impl<'a> Prelude<'a> {
             layers,
             area: None,
         });
-        // A new view may be far from the last, so it tries its own place first.
-        let (then, last_view) = if viewer.looked > 0 { (then, None) } else { (None, then) };
+        // A new view knows the newest avatar best. But after a teleport, the first frame from that should be the main one.
+        let tries_newest =
+            viewer.looked == 0 && last_look.is_some_and(|it| it.is_a_walk_from(from.place));
+        let (then, last_view) = if tries_newest { (None, then) } else { (then, None) };
         let (settled, shown, left, parts) = Default::default();
         let mut prelude = Self {
             view,

@@ -171,11 +171,12 @@ fn so_is_one_on_a_moving_bus_that_the_avatar_rides() {
 }
 
 #[test]
-fn a_short_lived_child_of_a_bus_that_has_jumped_with_the_viewer_is_shown_from_the_newest_avatar() {
+fn a_short_lived_child_of_a_bus_that_only_the_newest_avatar_sees_is_shown_from_that() {
     let (mut stage, mut client) = scene(false);
     [LABEL, CRATE].into_iter().for_each(|id| stage.remove(id));
     frames(&mut stage, &mut client);
-    [AVATAR, BUS].into_iter().for_each(|id| stage.put(id, east(300)));
+    stage.put(AVATAR, east(30));
+    stage.put(BUS, east(110));
     hang(&mut stage, SHOT, BUS, 0);
     emit(&mut stage, SHOT);
     stage.remove(SHOT);
@@ -319,4 +320,21 @@ fn the_last_event_of_an_object_is_heard_though_a_view_that_lacks_it_has_taken_ov
     let told = told.join(" ");
     assert!(told.contains("!2") || told.contains("dropped 1"), "it is not even counted: {told}");
     assert!(told.contains("!2"), "known issue W301: {told}");
+}
+
+#[test]
+fn no_passer_at_the_destination_comes_ahead_of_the_first_frame_after_a_login_or_a_teleport() {
+    for is_login in [true, false] {
+        let (mut stage, mut client) = scene(false);
+        stage.put(AVATAR, east(500));
+        stage.put(SHOT, east(510));
+        emit(&mut stage, SHOT);
+        stage.remove(SHOT);
+        match is_login {
+            true => client = stage.connect(AVATAR, 0, Default::default()),
+            false => move_view(&mut stage, &mut client),
+        }
+        let told = frames(&mut stage, &mut client);
+        assert!(told.len() == 1 && !told[0].contains("dropped"), "{is_login}: {told:?}");
+    }
 }
