@@ -1531,3 +1531,4 @@ A model tester read these, and had written neither.
 | The checker doesn't judge the layer of a thing that goes back, if the change that let it go named one | `8901756 --rules --economy --instances --journal` was a false alarm |
 | The simulator excuses "put back" for any client once any entry is lost, and takes each region's word for its stretch of time | Both are wider than they should be, as a second reader found. They are not yet narrowed |
 | `a_player_can_tie_up_only_so_much` expects the oldest of nine connections to be closed, and not the ninth | H310. The guide always said so |
+| W301's expected failure, a short-lived child of a moving avatar in a new view, is now a plain test | It passes, and asks for the very frames. Another case of W301 is expected to fail |

@@ -50,6 +50,8 @@ pub(crate) struct Prelude<'a> {
     seen_from: Viewpoint,
     /// Whether those are the same, since the avatar's newest state goes in the first frame.
     must_send_avatar: bool,
+    /// In a player's new view: where the last view's frame was seen from, if a first frame may be seen from there.
+    last_view: Option<Viewpoint>,
     arrears: Arrears,
     members: Members<'a>,
     /// The parents of the brought children that no frame has named.
@@ -105,26 +107,32 @@ impl<'a> Prelude<'a> {
         let followed = HashSet::from_iter(events.followed.iter().copied());
         let events =
             Vec::from_iter(all.iter().copied().filter(|(_, it)| !members.keeps_emitter_of(it)));
-        let last_look = viewer.trail[0].filter(|_| {
-            from.area.is_none()
-                && viewer.sent_versions.is_empty()
-                && followed.is_empty()
-                && viewer.looked > 0
-        });
-        let layers = viewer.settings.layers.clone();
+        let may_begin_earlier =
+            from.area.is_none() && viewer.sent_versions.is_empty() && followed.is_empty();
+        // A view's first main frame counts on the client's having no other settings than its own.
+        let settings = view.get(viewer.avatar).map(|it| &it.data.extras().settings);
+        let brought = viewer.brought_avatar.as_ref().filter(|it| Some(&it.settings) == settings);
+        let is_known = viewer.looked > 0 || brought.is_some() && members.has(viewer.avatar);
+        let last_look = viewer.trail[0].filter(|_| may_begin_earlier && is_known);
+        let layers = brought.map_or(&viewer.settings, |it| &it.settings).layers.clone();
         let then = last_look.map(|it| Viewpoint {
             place: it.place,
             threshold: it.threshold,
             layers,
             area: None,
         });
+        // A new view knows the newest avatar best. But after a teleport, the first frame from that should be the main one.
+        let tries_newest =
+            viewer.looked == 0 && last_look.is_some_and(|it| it.is_a_walk_from(from.place));
+        let (then, last_view) = if tries_newest { (None, then) } else { (then, None) };
         let (settled, shown, left, parts) = Default::default();
         let mut prelude = Self {
             view,
             viewer,
             from,
+            must_send_avatar: then.is_none(),
             seen_from: then.unwrap_or_else(|| from.clone()),
-            must_send_avatar: last_look.is_none(),
+            last_view,
             arrears,
             members,
             pinned: viewer.admission.unnamed_parents().map(|(_, parent)| parent).collect(),
@@ -151,6 +159,11 @@ impl<'a> Prelude<'a> {
     pub fn keys_sent(&self) -> impl Iterator<Item = Key> {
         let sent = self.shown.iter().filter(|(_, it)| it.was_sent);
         sent.filter_map(|(&id, _)| self.members.staying_key(id))
+    }
+
+    /// The keys of all that it has had leave.
+    pub fn keys_left(&self) -> impl Iterator<Item = Key> {
+        self.left.keys().filter_map(|&id| self.view.objects.last_key(id))
     }
 
     /// How often it has looked at a member.
@@ -251,8 +264,22 @@ impl<'a> Prelude<'a> {
         }
     }
 
+    /// A moment that can't be shown from one of a player's avatars, the last frame's and the newest, may be from the other.
+    fn plan(&self, moment: Option<Moment<'a>>) -> Result<Plan<'_, 'a>, Hindrance> {
+        let first = Plan::of(self, moment, (!self.must_send_avatar).then_some(&self.seen_from));
+        let is_event = moment.is_some_and(|it| it.logged.is_emitted);
+        if !is_event || self.from.area.is_some() || !matches!(first, Err(Hindrance::Lasting)) {
+            return first;
+        }
+        match (self.must_send_avatar, &self.last_view) {
+            (true, None) => first,
+            (true, Some(then)) => Plan::of(self, moment, Some(then)),
+            (false, _) => Plan::of(self, moment, None).or(first),
+        }
+    }
+
     fn show(&mut self, moment: Option<Moment<'a>>) -> Result<(), Hindrance> {
-        let plan = Plan::of(self, moment)?;
+        let plan = self.plan(moment)?;
         let (from, fates) = (plan.from.clone(), plan.into_fates());
         let is_new_life = |(id, fate): &&(ObjectId, Fate)| {
             let (member, Fate::Stays(shown)) = (self.members.get(*id), fate) else { return false };
@@ -338,9 +365,12 @@ impl<'a> Prelude<'a> {
 
     /// A player's avatar with the version, the pose, the parent and the settings that its last frame had.
     fn avatar_as_last_seen(&self) -> Option<Object> {
-        let (id, (version, pose)) = (self.viewer.avatar, self.viewer.last_seen);
+        let Viewer { avatar: id, last_seen, ref settings, ref brought_avatar, .. } = *self.viewer;
+        let ((version, pose), settings) = brought_avatar
+            .as_ref()
+            .map_or((last_seen, settings), |it| ((it.version, it.pose), &it.settings));
         let mut data = self.view.get(id)?.data.clone().with_parent(self.members.parent_of(id));
-        data.edit_extras(|it| it.settings.clone_from(&self.viewer.settings));
+        data.edit_extras(|it| it.settings.clone_from(settings));
         Some(Object { id, version, pose, data })
     }
 

@@ -50,16 +50,23 @@ pub(super) struct Plan<'p, 'a> {
 
 impl<'p, 'a> Plan<'p, 'a> {
     /// For a `moment`, or with none for a frame that has only events.
-    pub fn of(prelude: &'p Prelude<'a>, moment: Option<Moment<'a>>) -> Result<Self, Hindrance> {
+    ///
+    /// It begins with the client's avatar, which is `seen_from` there, or else with the newest.
+    pub fn of(
+        prelude: &'p Prelude<'a>,
+        moment: Option<Moment<'a>>,
+        seen_from: Option<&Viewpoint>,
+    ) -> Result<Self, Hindrance> {
         let (fates, order, hung) = Default::default();
-        let mut plan = Self { prelude, fates, order, hung, from: prelude.seen_from.clone() };
+        let from = seen_from.unwrap_or(prelude.from).clone();
+        let mut plan = Self { prelude, fates, order, hung, from };
         if let Some(moment) = moment {
             if plan.is_hidden(moment) {
                 return Err(Hindrance::Unseen);
             }
             plan.add(plan.line_of(moment)?, Some(moment))?;
         }
-        if prelude.must_send_avatar {
+        if seen_from.is_none() {
             let avatar = prelude.viewer.avatar_key.ok_or(Hindrance::Passing)?;
             plan.add(plan.newest_line(avatar)?, None)?;
         } else {
@@ -255,7 +262,9 @@ impl<'p, 'a> Plan<'p, 'a> {
         }
         let unchanged = |id| {
             let entry = view.objects.entry(view.objects.last_key(id)?);
-            (self.prelude.has_had(id, entry.history.changed) == Some(true)).then_some(&entry.object)
+            let is_held = self.prelude.version_held(id) == Some(entry.object.version)
+                || self.prelude.has_had(id, entry.history.changed) == Some(true);
+            is_held.then_some(&entry.object)
         };
         let find =
             |id| planned(id).or_else(|| Some(shown.get(&id)?.state)).or_else(|| unchanged(id));
