@@ -1532,3 +1532,4 @@ A model tester read these, and had written neither.
 | The simulator excuses "put back" for any client once any entry is lost, and takes each region's word for its stretch of time | Both are wider than they should be, as a second reader found. They are not yet narrowed |
 | `a_player_can_tie_up_only_so_much` expects the oldest of nine connections to be closed, and not the ninth | H310. The guide always said so |
 | W301's expected failure, a short-lived child of a moving avatar in a new view, is now a plain test | It passes, and asks for the very frames. Another case of W301 is expected to fail |
+| `known-failures.txt` may list a lost event, and every list of seeds leaves a known failure to that list's test | **This asks less.** Seeds that passed on 0.3.0 now fail, mostly since the checker is stricter. They are listed as the open bug [W330](bugs/w330-seeds-that-lose-events.md), and still run |

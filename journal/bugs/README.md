@@ -183,6 +183,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [W309](w309-the-town-and-the-inspector.md) | Faults of the town and the inspector. | fixed | |
 | [W320](w320-folders-of-different-moments.md) | Folders of different moments run as one world, with a deal half made. | open | `region` |
 | [W321](w321-deal-confirmed-after-its-pledge-was-lost.md) | A deal is answered as made after a recovery has lost its pledge. | fixed | `region` |
+| [W330](w330-seeds-that-lose-events.md) | Seeds that lose or drop events, and others that are not traced. | open | |
 | **Security** | | | |
 | [S1](s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed | `node`, `view`, `world` |
 | [S2](s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed | `node`, `view-server` |
