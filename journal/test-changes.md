@@ -1533,3 +1533,7 @@ A model tester read these, and had written neither.
 | `a_player_can_tie_up_only_so_much` expects the oldest of nine connections to be closed, and not the ninth | H310. The guide always said so |
 | W301's expected failure, a short-lived child of a moving avatar in a new view, is now a plain test | It passes, and asks for the very frames. Another case of W301 is expected to fail |
 | `known-failures.txt` may list a lost event, and every list of seeds leaves a known failure to that list's test | **This asks less.** Seeds that passed on 0.3.0 now fail, mostly since the checker is stricter. They are listed as the open bug [W330](bugs/w330-seeds-that-lose-events.md), and still run |
+| `only_a_megabyte_is_sent...` expects no bound after a region has stopped | The bound held up writes to healthy regions |
+| The journal's check takes no edit of the world's for a login | Stricter |
+| A thing that a service lets go onto a named layer is judged by that layer's parcels | `931000793 --rules --economy --instances --journal` was a false alarm |
+| protocol.md owes no event of an emitter that had gone before a viewer logged in or teleported there | This narrows what it said after W301's fix, so that the first frame has the nearest objects |

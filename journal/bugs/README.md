@@ -216,9 +216,10 @@ Before you change a crate, search this page for its name. The last column has th
 | [S300](s300-superseded-session-makes-deals.md) | A superseded session goes on making deals. | fixed | |
 | [S301](s301-state-on-an-older-layer.md) | A state is shown on an ancestor's older layer. | fixed | `view` |
 | [S302](s302-a-weaker-token-builds-on-a-private-layer.md) | A token with no layers builds on a private layer. | fixed | |
-| [S303](s303-a-parcel-on-one-layer-keeps-nobody-out.md) | A parcel on one layer keeps nobody out. | fixed | `region` |
+| [S303](s303-a-parcel-on-one-layer-keeps-nobody-out.md) | A parcel on one layer keeps nobody out. | partly fixed | `region` |
 | [S304](s304-a-seller-keeps-control-and-locks-are-passed.md) | A seller keeps control, and locks are got round. | fixed | `region` |
 | [S305](s305-an-empty-private-update-is-seen.md) | An empty update of private properties reaches bystanders. | fixed | |
+| [S330](s330-two-ways-round-a-parcel-on-one-layer.md) | Two ways round the rules for going back to a layer. | open | `region` |
 | **Crashes and hangs** | | | |
 | [H1](h1-large-entry-sets-off-elections.md) | One large entry sets off elections without end. | fixed | `gateway`, `host` |
 | [H2](h2-snapshot-is-one-packet.md) | A snapshot is one packet, and one write. | fixed | `replication` |
@@ -292,7 +293,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [H303](h303-bursts-of-deals.md) | A burst of deals stalls others, and a pledge outlasts an unrelated stop. | fixed | `region`, `session` |
 | [H307](h307-a-journals-reader-crashes.md) | The end of a session kills a journal's reader, and two small faults of the SDKs. | fixed | |
 | [H308](h308-a-find-begins-again-for-ever.md) | A large find on a slow link began again for ever. | fixed | `session` |
-| [H310](h310-a-frozen-client-stays-for-good.md) | A frozen or vanished client stays for good. | fixed | `node` |
+| [H310](h310-a-frozen-client-stays-for-good.md) | A frozen or vanished client stays for good. | partly fixed | `node` |
 | [H306](h306-kubernetes.md) | The Kubernetes manifests are not safe. | open | |
 | **Deadlines, and other promises** | | | |
 | [D1](d1-attachments-wait-a-step-at-each-hop.md) | Attachments missed the 250 ms on an idle cluster. | partly fixed | `gateway`, `host`, `simulator` |

@@ -1,6 +1,6 @@
 # H310. A frozen or vanished client stays for good
 
-**State:** fixed.
+**State:** partly fixed.
 
 **Found by** a model tester of the clients.
 
@@ -14,4 +14,6 @@
 
 **Cost.** A ping and a pong every 6 s for an idle viewer, as a busy one has every 5.
 
-**What a tester of the fix found.** A client that vanished before its first pong still stayed, and so did a paced one whose frames had all been reported. Both are now probed. A healthy client on a link of 20 kbit/s was closed, so the narrowest link is now taken to be 8 kbit/s. Only the first has a test in the project.
+**What a tester of the fix found.** A client that vanished before its first pong still stayed, and so did a paced one whose frames had all been reported. Both are now probed. Only the first has a test in the project.
+
+**What is open.** A healthy client on a link of 20 kbit/s is closed behind 100 kB of messages, and connects again. Taking the narrowest link to be 8 kbit/s mended that, but a frozen client then stayed for minutes after such a burst, so it was taken back. The time that notices may take should end at any proof that they were read.

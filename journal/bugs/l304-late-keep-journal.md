@@ -11,3 +11,5 @@ State: fixed. It was found by `clients`, a model-run check of 0.3.0.
 **The tests.** `a_late_copy_of_a_request_for_a_size_undoes_no_later_one_of_any_session`, in `region/tests/journal.rs`.
 
 **The cost.** About 20 bytes a session in each region, for the retry limit, and for the last 256 sessions beyond it. A client of one's own must number these requests in rising order.
+
+**What that costs.** On a resumed connection, such a request for a stopped region now waits for the region, and is not refused. The request should say whether it is resent.

@@ -24,3 +24,5 @@ A seventh showed once in the tester's random load, on a busy machine: a repeat p
 - A file that 0.3.0 salvaged can't show that it lacks an object that is newer than all of its own. That object is listed, and deleted.
 
 The first two need regions to note who deleted an object, and a creation to carry its parent's stake. `Proviso::MissingSince` could cover an object that was already back, if the plan kept a stamp for each owed id. That is untried.
+
+**What a second tester found, and is open.** A rack that the rollback has just put back is sold into a hand while 150,000 other roots are created. Its old part is then hung on it, and nothing is named. Only the parents that stay are read again.

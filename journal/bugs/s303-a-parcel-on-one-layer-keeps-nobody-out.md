@@ -26,4 +26,4 @@ The checker now passes the layer to every question about a parcel, and demands t
 
 **Cost.** Two to six bytes in the record of a thing that is held or driven.
 
-**What a tester of the fix found.** A player could add things to a crate from a layer that she had since lost, and have all of it put back there. Such an addition now makes the crate's present place its origin, or is refused on a parcel. And a thing of her own that a service had handed her never went back to its layer. Whatever has a passage of its own now does. Both have tests in `parcels_on_one_layer.rs`, which failed first.
+**What a tester of the fix found.** A player could add things to a crate from a layer that she had since lost, and have all of it put back there. Such an addition now makes the crate's present place its origin, or is refused on a parcel. It has a test in `parcels_on_one_layer.rs`, which failed first. [Two more ways are open](s330-two-ways-round-a-parcel-on-one-layer.md).

@@ -71,7 +71,6 @@ impl Passage {
     /// Whether going back may take this object to another layer, as its player could.
     fn may_relayer(&self, record: &Record) -> bool {
         let is_players = record.parent().is_none()
-            || record.passage().is_some()
             || record.is_hung_by_player()
             || self.account.is_some() && record.rules().owner == self.account;
         is_players && record.tenure().is_none() && !record.rules().reserved.layer

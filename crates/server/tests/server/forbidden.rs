@@ -423,8 +423,8 @@ fn a_player_can_tie_up_only_so_much() {
     ada.check_closed(Reason::OverLimit, "1024 changes");
 
     let mut bobs: Vec<_> = (0..9).map(|_| cluster.join(player(BOB))).collect();
-    bobs[0].check_closed(Reason::Busy, "8 connections");
-    let mut bob = bobs.remove(1);
+    bobs.remove(0).check_closed(Reason::Busy, "8 connections");
+    let mut bob = bobs.remove(0);
     bob.submit(vec![go(BOB, 1); 20_000]);
     bob.check_closed(Reason::OverLimit, "65536 bytes");
     cluster.join(player(BOB));
