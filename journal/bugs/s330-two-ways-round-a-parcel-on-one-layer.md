@@ -13,4 +13,6 @@
 
 **What was tried.** Whatever had a passage of its own was let go back to its layer. That mended the first case, but revealed a slow part of the game's, so it was taken out again. The passage should note whether its player owns the thing.
 
+`931001867 --rules --economy --instances --journal` fails, and passed with that mend, so it is probably the first case.
+
 **Tests.** In `region/tests/parcels_on_one_layer.rs`, the first case is expected to fail. The second has no test.
