@@ -134,6 +134,8 @@ impl Case<'_> {
             return !self.was_refused
                 && self.change.verb == Verb::Update
                 && at.ties(rider).pin.is_some()
+                // A camera stays one when its own pin ends.
+                && (self.change.asked().pin().is_none() || at.own_layer(self.id) != Some(CAMERA))
                 && self.layer_after(at) == Some(PUBLIC)
                 && at.group_layer(self.id) != Some(PUBLIC);
         }
