@@ -24,3 +24,5 @@
 | `931002266`, with the same flags | A change is refused as `UNAVAILABLE` after several faults, though the simulator saw no region stop |
 | `930007915 --tumble` | An event is dropped, as W301's account says |
 | `--tumble` 930000497, 930001705, 930002228, 930002534 and 930004128 | Commits are up to 300 ms late behind attachments, which looks like D1 and D2 |
+| `933100019 --hostile --economy --instances --journal` | Events are dropped with no budget behind that |
+| `936003682` | A viewer keeps an old version of an object for 20 s, in a run with faults |
