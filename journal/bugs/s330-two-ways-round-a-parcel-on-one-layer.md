@@ -1,6 +1,6 @@
 # S330. Two ways round the rules for going back to a layer
 
-**State:** open. Both came with [S303's fix](s303-a-parcel-on-one-layer-keeps-nobody-out.md).
+**State:** fixed. Both came with [S303's fix](s303-a-parcel-on-one-layer-keeps-nobody-out.md).
 
 **Found by** two model testers of that fix.
 
@@ -11,8 +11,13 @@
 
 **Causes.** A passage doesn't know its player's ids, so `may_relayer` takes the gift for the game's. And only an addition asks whether the origin's layer is still hers.
 
-**What was tried.** Whatever had a passage of its own was let go back to its layer. That mended the first case, but revealed a slow part of the game's, so it was taken out again. The passage should note whether its player owns the thing.
+**What failed.** Whatever had a passage of its own was let go back to its layer. That mended the first case, but revealed a slow part of the game's, so it was taken out again.
 
-`931001867 --rules --economy --instances --journal` fails, and passed with that mend, so it is probably the first case.
+**Fix.** An avatar's record keeps its token's ids while its player is logged in. A passage copies them, and a new login renews them. So going back asks what every other right asks: whether the player owns the part.
+A flag for "she owns it" was the first plan. But a passage covers parts that come later, and a sale would have to renew the flag.
 
-**Tests.** In `region/tests/parcels_on_one_layer.rs`, the first case is expected to fail. The second has no test.
+The question about a lost layer has moved out of `new_origin`. It is now asked once, after any change of a player's but a move of the whole thing.
+
+**Tests.** In `region/tests/parcels_on_one_layer.rs`: the hat, the gift on a bag, and `no_change_of_a_thing_or_its_part_goes_back_to_a_layer_which_its_player_has_lost`.
+
+**Cost.** Up to 20 bytes in the record of a player's avatar, and in each passage.

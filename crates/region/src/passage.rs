@@ -13,7 +13,7 @@ use meridian_world::{Account, Land, Layer, ObjectId, Place, Pose, Rotation, Tran
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    absence,
+    Player, absence,
     forest::Forest,
     permit::Site,
     record::Record,
@@ -27,6 +27,8 @@ pub(crate) struct Passage {
     account: Option<Account>,
     avatar: Option<ObjectId>,
     origin: Origin,
+    /// The first and last id of the player's token, by which it owns what has no `owner`.
+    token_ids: Option<(ObjectId, ObjectId)>,
 }
 
 /// Where a player found an object, or last had it clear of others' parcels.
@@ -47,8 +49,22 @@ pub(crate) struct Spot {
 }
 
 impl Passage {
-    pub fn new(account: Option<&Account>, avatar: Option<ObjectId>, origin: Origin) -> Box<Self> {
-        Box::new(Self { account: account.cloned(), avatar, origin })
+    pub fn of(player: &Player, origin: Origin) -> Box<Self> {
+        let &Player { ref account, avatar, objects: token_ids, .. } = player;
+        Box::new(Self { account: account.clone(), avatar, origin, token_ids })
+    }
+
+    /// That of the player who is logged in as `hand`. A login from before format 11 has left no account, and
+    /// then the thing's `owner` counts.
+    pub fn in_hand(
+        hand: ObjectId,
+        owner: Option<&Account>,
+        origin: Origin,
+        forest: &Forest,
+    ) -> Box<Self> {
+        let saved = &forest[hand].saved;
+        let account = saved.account().or(owner).cloned();
+        Box::new(Self { account, avatar: Some(hand), origin, token_ids: saved.token_ids() })
     }
 
     /// The same, but the object will go back facing this way.
@@ -69,10 +85,12 @@ impl Passage {
     }
 
     /// Whether going back may take this object to another layer, as its player could.
-    fn may_relayer(&self, record: &Record) -> bool {
-        let is_players = record.parent().is_none()
-            || record.is_hung_by_player()
-            || self.account.is_some() && record.rules().owner == self.account;
+    fn may_relayer(&self, id: ObjectId, record: &Record) -> bool {
+        let owns = match &record.rules().owner {
+            None => self.token_ids.is_some_and(|(first, last)| (first..=last).contains(&id)),
+            owner => *owner == self.account,
+        };
+        let is_players = record.parent().is_none() || record.is_hung_by_player() || owns;
         is_players && record.tenure().is_none() && !record.rules().reserved.layer
     }
 
@@ -174,7 +192,7 @@ fn end(root: ObjectId, forest: &mut Forest, site: Site) -> Option<()> {
     let (origin, present) = (passage.origin.spot, forest[root].layer());
     let layer = passage.origin.layer.filter(|&it| {
         it != present
-            && passage.may_relayer(&forest[root])
+            && passage.may_relayer(root, &forest[root])
             && !is_known_to_be_clear(
                 root,
                 &origin.transform(),
@@ -203,7 +221,7 @@ fn end(root: ObjectId, forest: &mut Forest, site: Site) -> Option<()> {
         // A part that must keep its layer goes back by itself, with its share in the passage.
         forest[root].links_mut().passage = Some(passage.clone());
         for part in forest.parts_of(root) {
-            if forest.root_of(part).id == root && !passage.may_relayer(&forest[part]) {
+            if forest.root_of(part).id == root && !passage.may_relayer(part, &forest[part]) {
                 forest.let_off(part, ground);
             }
         }
@@ -229,9 +247,19 @@ pub(crate) fn begin_missing(forest: &mut Forest, site: Site) {
     let held = hands.flat_map(|(hand, it)| it.children().iter().map(move |&id| (hand, id)));
     let lacking = held.filter(|&(_, id)| !forest[id].is_avatar() && forest[id].passage().is_none());
     for (hand, id) in Vec::from_iter(lacking) {
-        let account = forest[hand].saved.account().or(forest[id].rules().owner.as_ref());
+        let owner = forest[id].rules().owner.as_ref();
         let origin = forest.last_clear_origin(id, site);
-        forest[id].links_mut().passage = origin.map(|it| Passage::new(account, Some(hand), it));
+        forest[id].links_mut().passage = origin.map(|it| Passage::in_hand(hand, owner, it, forest));
+    }
+}
+
+/// A player has logged in as `avatar`, perhaps with a token that has other ids than its last.
+pub(crate) fn follow_login(avatar: ObjectId, forest: &mut Forest) {
+    let is_its = |record: &Record| record.passage().is_some_and(|it| it.avatar == Some(avatar));
+    let things = forest.downward(avatar).chain(forest.upward(avatar));
+    let token_ids = forest[avatar].saved.token_ids();
+    for id in Vec::from_iter(things.filter(|it| is_its(it.record)).map(|it| it.id)) {
+        forest[id].links_mut().passage.iter_mut().for_each(|it| it.token_ids = token_ids);
     }
 }
 
@@ -243,7 +271,7 @@ impl Forest {
             passage.origin.spot = Spot::of(&self.transform_if_put_back(id)?, ground);
         }
         let mut things = self.upward(id).take_while(|it| !it.record.is_avatar());
-        Some(if things.all(|it| passage.may_relayer(it.record)) {
+        Some(if things.all(|it| passage.may_relayer(it.id, it.record)) {
             passage
         } else {
             passage.keeping_layer()

@@ -9,7 +9,7 @@ use crate::{
     expiry::{Silence, Uptime},
     forest::Forest,
     gait::{self, Limit},
-    holder_check, pins,
+    holder_check, passage, pins,
     plan::{self, Plan, State},
     pledge,
     record::{Body, Links, Login, Record},
@@ -212,6 +212,9 @@ impl<'a> Permit<'a> {
                     forest[id].links_mut().passage = own_passage;
                 }
                 note_sale(attempt, forest, site);
+                if matches!(attempt.edit(), Edit::Login(..)) && attempt.player().is_some() {
+                    passage::follow_login(id, forest);
+                }
                 if attempt.edit().sets_rules() {
                     forest.forget_cargo(id);
                 }

@@ -189,7 +189,7 @@ fn saved_after_birth(attempt: Attempt, forest: &Forest, land: &Land) -> Result<S
     let record = &forest[attempt.id()];
     let is_login = matches!(attempt.edit(), Edit::Login(..));
     let saved = match attempt.player().filter(|_| is_login) {
-        Some(player) => record.saved.after_login_of(player.account.clone()),
+        Some(player) => record.saved.after_login_of(player),
         None if !is_login => record.saved.revocations_alone(),
         None => record
             .saved

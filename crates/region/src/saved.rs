@@ -5,11 +5,13 @@
 use std::sync::Arc;
 
 use meridian_world::{
-    Access, Account, Layer, Layers, MAX_REVOCATIONS, Pledge, Private, Properties, Refusal, Stamp,
+    Access, Account, Layer, Layers, MAX_REVOCATIONS, ObjectId, Pledge, Private, Properties,
+    Refusal, Stamp,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    Player,
     dealings::Dealings,
     inheritance::Inheritance,
     repeals::{Repeals, Restriction},
@@ -39,6 +41,9 @@ struct Parts {
     /// A private layer that is not revoked.
     #[serde(skip)]
     pin: Option<Layer>,
+    /// While a player is logged in as the avatar: the first and last id of its token's other objects.
+    #[serde(skip)]
+    token_ids: Option<(ObjectId, ObjectId)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -60,6 +65,7 @@ enum Stored {
     WithPin(Layer, Box<Stored>),
     /// With the bits of the private numbers that have been set, which are few.
     WithNumbers(u64, Box<Stored>),
+    WithTokenIds((ObjectId, ObjectId), Box<Stored>),
 }
 
 impl Saved {
@@ -83,6 +89,7 @@ impl Saved {
                 repeals: _,
                 dealings: _,
                 unset: _,
+                token_ids: _,
             } = parts;
             !revoked.is_empty() || presence.is_some() || private.is_some() || pin.is_some()
         })
@@ -111,6 +118,11 @@ impl Saved {
     /// That of the player who is logged in as the avatar.
     pub fn account(&self) -> Option<&Account> {
         if let Some(Presence::LoggedIn(it)) = &self.0.as_ref()?.presence { Some(it) } else { None }
+    }
+
+    /// Those of the same player.
+    pub fn token_ids(&self) -> Option<(ObjectId, ObjectId)> {
+        self.0.as_ref()?.token_ids
     }
 
     /// Its private properties, if it has ever had any.
@@ -186,15 +198,18 @@ impl Saved {
     }
 
     /// What is left once the avatar's player has logged in.
-    pub fn after_login_of(&self, account: Option<Account>) -> Self {
+    pub fn after_login_of(&self, player: &Player) -> Self {
         let saved_at = self.inheritance().map_or(Stamp(0), Inheritance::saved_at);
-        self.with_presence(account.map(Presence::LoggedIn)).with_delivery(saved_at)
+        let presence = player.account.clone().map(Presence::LoggedIn);
+        Self::new(Parts { presence, token_ids: player.objects, ..self.parts() })
+            .with_delivery(saved_at)
     }
 
     /// The same, with this `inheritance` in place of any other.
     pub fn with_inheritance(&self, inheritance: Inheritance) -> Self {
         let inheritance = Some(inheritance).filter(|it| *it != Inheritance::default());
-        self.with_presence(inheritance.map(Box::new).map(Presence::LoggedOut))
+        let presence = inheritance.map(Box::new).map(Presence::LoggedOut);
+        Self::new(Parts { presence, token_ids: None, ..self.parts() })
     }
 
     /// What is left once the id is no longer an avatar's.
@@ -202,10 +217,6 @@ impl Saved {
         let (revoked, dealings) =
             (self.layers().cloned().unwrap_or_default(), self.dealings().clone());
         Self::new(Parts { revoked, dealings, ..Parts::default() })
-    }
-
-    fn with_presence(&self, presence: Option<Presence>) -> Self {
-        Self::new(Parts { presence, ..self.parts() })
     }
 
     fn parts(&self) -> Parts {
@@ -268,6 +279,9 @@ impl From<Stored> for Saved {
             Stored::WithPin(layer, rest) => {
                 return Self::new(Parts { pin: Some(layer), ..Self::from(*rest).parts() });
             }
+            Stored::WithTokenIds(ids, rest) => {
+                return Self::new(Parts { token_ids: Some(ids), ..Self::from(*rest).parts() });
+            }
             Stored::WithNumbers(set, rest) => {
                 return Self::new(Parts { unset: !set, ..Self::from(*rest).parts() });
             }
@@ -289,7 +303,9 @@ impl From<Saved> for Stored {
     #[inline]
     fn from(saved: Saved) -> Self {
         let Some(mut parts) = saved.0 else { return Self::Nothing };
-        if parts.unset != 0 {
+        if let Some(ids) = parts.token_ids.take() {
+            return Self::WithTokenIds(ids, Box::new(Saved::new(*parts).into()));
+        } else if parts.unset != 0 {
             let set = !std::mem::take(&mut parts.unset);
             return Self::WithNumbers(set, Box::new(Self::from(Saved(Some(parts)))));
         } else if let Some(layer) = parts.pin.take() {

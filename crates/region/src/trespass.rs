@@ -7,8 +7,8 @@
 //! change to a part of it is judged at that place too.
 
 use meridian_world::{
-    Account, Area, Edit, Land, Layer, MAX_GROUP_RADIUS_MM, Movement, ObjectId, Parcel, Place, Pose,
-    Refusal, RegionId, Transform,
+    Account, Area, Edit, ExtrasPatch, Land, Layer, MAX_GROUP_RADIUS_MM, Movement, ObjectId, Parcel,
+    Patch, Place, Pose, Refusal, RegionId, Transform,
 };
 
 use crate::{
@@ -19,6 +19,7 @@ use crate::{
     placement::Placement,
     plan::{self, State},
     request::Attempt,
+    rights,
 };
 
 /// What an object is put down on.
@@ -113,6 +114,69 @@ pub(crate) fn check(
     forest: &Forest,
     site: Site,
 ) -> Result<(), Refusal> {
+    check_place(player, attempt, state, forest, site)?;
+    keep_off_lost_layers(player, attempt, state, forest, site)
+}
+
+/// Going back must take nothing to a layer that a player has made after it lost that layer. So such a change makes the
+/// thing's present place its origin, and is refused on a parcel.
+fn keep_off_lost_layers(
+    player: &Player,
+    attempt: Attempt,
+    state: &mut State,
+    forest: &Forest,
+    site: Site,
+) -> Result<(), Refusal> {
+    let (id, edit) = (attempt.id(), attempt.edit());
+    if forest[id].is_avatar() || matches!(edit, Edit::Login(..)) {
+        return Ok(());
+    }
+    let parent = state.parent.filter(|&it| !forest[it].is_avatar());
+    let whole = parent.map_or(id, |it| forest.whole_of(it));
+    let held = |bearer: Option<ObjectId>| forest[bearer?].passage();
+    let passages = match (&state.passage, parent) {
+        (Some(Some(new)), _) => [Some(&**new), None],
+        (Some(None), None) => [None; 2],
+        (None, None) => [held(forest.passage_bearer(id)), None],
+        (_, Some(parent)) => [
+            held(forest.passage_bearer(parent)),
+            forest[id].passage().filter(|_| forest.whole_of(id) == whole),
+        ],
+    };
+    let layer = layer_after(id, state, forest);
+    let is_lost = |it: Layer| {
+        it.is_private() && it != layer && !rights::layers_of(attempt, forest, site).contains(it)
+    };
+    // The whole thing goes back with the pose that it had, so to move that makes nothing.
+    let is_only_moved = parent.is_none() && matches!(edit, Edit::Update(it) if !reshapes(it));
+    let lost = passages.into_iter().flatten().find(|it| it.layer().is_some_and(is_lost));
+    let Some(passage) = lost.filter(|_| !is_only_moved) else { return Ok(()) };
+    let Pose { place, rotation, .. } = state.pose;
+    let at = match parent {
+        Some(_) => forest.transform(whole).ok_or(Refusal::OnParcel)?,
+        None => Placement { parent: state.parent, place, rotation }.transform(forest),
+    };
+    if trespasses_without(&[], (whole, layer), &at, player.account.as_ref(), forest, site) {
+        return Err(Refusal::OnParcel);
+    }
+    state.passage = Some(Some(passage.begun_at(Origin::of(&at, layer, site.ground()))));
+    Ok(())
+}
+
+fn reshapes(patch: &Patch) -> bool {
+    let names_values = |it: &ExtrasPatch| !it.properties.is_empty() || !it.outfit.is_empty();
+    patch.size_mm.is_some()
+        || patch.data.is_some()
+        || patch.extras.as_deref().is_some_and(names_values)
+}
+
+fn check_place(
+    player: &Player,
+    attempt: Attempt,
+    state: &mut State,
+    forest: &Forest,
+    site: Site,
+) -> Result<(), Refusal> {
     let (id, record) = (attempt.id(), &forest[attempt.id()]);
     let Pose { place, rotation, .. } = state.pose;
     let is_a_wheel = !record.has_load();
@@ -178,7 +242,7 @@ pub(crate) fn check(
     let origin = match (is_taken_along, is_clear) {
         (false, false) => return Err(Refusal::OnParcel),
         (false, true) => match state.parent {
-            Some(parent) => new_origin((player, attempt), (id, state.pose), parent, forest, site)?,
+            Some(parent) => new_origin(player, (id, state.pose), parent, forest, site)?,
             None => None,
         },
         (true, true) => Some(Origin::of(&after, layer, site.ground())),
@@ -197,8 +261,8 @@ fn passage_from(
 ) -> Box<Passage> {
     let mut above = parent.into_iter().flat_map(|parent| forest.upward(parent));
     match above.find(|it| it.record.is_avatar()).filter(|it| it.record.saved.account().is_some()) {
-        Some(hand) => Passage::new(hand.record.saved.account(), Some(hand.id), origin),
-        None => Passage::new(player.account.as_ref(), player.avatar, origin),
+        Some(hand) => Passage::in_hand(hand.id, None, origin, forest),
+        None => Passage::of(player, origin),
     }
 }
 
@@ -216,7 +280,7 @@ fn is_left_behind(player: &Player, state: &State, forest: &Forest) -> bool {
 
 /// Where the thing that `parent` is a part of must go back to, if the old place won't do with this child on it.
 fn new_origin(
-    (player, attempt): (&Player, Attempt),
+    player: &Player,
     (child, pose): (ObjectId, Pose),
     parent: ObjectId,
     forest: &Forest,
@@ -235,12 +299,7 @@ fn new_origin(
             let there = above.of_child(&pose);
             let passage = forest.passage_bearer(parent).and_then(|it| forest[it].passage());
             let layer = passage.and_then(Passage::layer).unwrap_or(forest.group_layer(parent));
-            // Going back must add nothing to a layer that the player may no longer see.
-            let is_lost = layer.is_private()
-                && layer != forest.group_layer(parent)
-                && !crate::rights::layers_of(attempt, forest, site).contains(layer);
-            !is_lost
-                && knows(site, reach(child, there.place(site.land), forest))
+            knows(site, reach(child, there.place(site.land), forest))
                 && !trespasses_without(&[], (child, layer), &there, account, forest, site)
         }
         None => forest[whole].parent().is_none(),
@@ -281,7 +340,6 @@ pub(crate) fn follow_service(attempt: Attempt, state: &mut State, forest: &Fores
         && !matches!(edit, Edit::Login(..))
         && forest[hand].login().is_some_and(|it| it.is_player)
     {
-        // A login from before format 11 has left no account.
         let account = forest[hand].saved.account().or(owner);
         let is_clear = !trespasses_without(
             &[],
@@ -292,7 +350,7 @@ pub(crate) fn follow_service(attempt: Attempt, state: &mut State, forest: &Fores
             site,
         );
         let earlier = forest.last_clear_origin(id, site).filter(|_| !is_clear);
-        state.passage = Some(Some(Passage::new(account, Some(hand), earlier.unwrap_or(here))));
+        state.passage = Some(Some(Passage::in_hand(hand, owner, earlier.unwrap_or(here), forest)));
     }
 }
 

@@ -281,7 +281,7 @@ fn links(old: old::record::Links, version: Version) -> Links {
         stay: unchanged(&stay),
         obstacle: unchanged(&obstacle),
         other_obstacles: unchanged(&other_obstacles),
-        passage: passage.map(|it| unchanged(&(it, None::<Layer>))),
+        passage: passage.map(|it| unchanged(&(it, None::<Layer>, None::<(ObjectId, ObjectId)>))),
         hung_by_holder: hung_by_holder.map(|it| Box::new(player(*it))),
         fell_from,
         sold_at: unchanged(&sold_at),

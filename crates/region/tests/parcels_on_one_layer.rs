@@ -160,14 +160,13 @@ fn a_part_that_keeps_its_layer_is_not_left_where_the_crate_was() {
 }
 
 #[test]
-#[should_panic(expected = "known issue S330")]
 fn a_hat_of_her_own_that_a_service_has_handed_her_goes_back_to_its_layer() {
     let town = &mut town_with_a_parcel_on(HOME);
     town.service(CRATE, create(100));
     town.service(CRATE, hang(ADA, 1));
     town.by(ADA, STOOL, create(100)).and(town.by(ADA, STOOL, hang(CRATE, 0))).unwrap();
     town.by(ADA, ADA, put_on(HOME)).and(town.by(ADA, ADA, Edit::Delete)).unwrap();
-    assert_eq!(rest_of(town, CRATE).1, Layer::PUBLIC, "known issue S330");
+    assert_eq!(rest_of(town, CRATE).1, Layer::PUBLIC);
     assert_eq!(town.read(STOOL).data.parent(), Some(ObjectId(CRATE)));
 }
 
@@ -198,4 +197,48 @@ fn going_back_does_not_reveal_a_slow_part_that_a_service_has_hung_on_the_crate()
     town.service(ADA, put_on(HOME));
     town.by(ADA, ADA, Edit::Delete).unwrap();
     assert_eq!(rest_of(town, SECRET).1, HOME);
+}
+
+#[test]
+fn a_gift_with_one_of_her_ids_goes_back_with_the_bag_that_a_service_has_hung_it_on() {
+    const GIFT: u64 = ADA + 3;
+    let town = &mut town_with_a_parcel_on(HOME);
+    pick_up_a_crate(town);
+    town.service(GIFT, create(100));
+    town.service(GIFT, hang(CRATE, 1));
+    town.by(ADA, STOOL, create(100)).and(town.by(ADA, STOOL, hang(GIFT, 0))).unwrap();
+    town.by(ADA, ADA, put_on(HOME)).and(town.by(ADA, ADA, Edit::Delete)).unwrap();
+    assert_eq!(rest_of(town, CRATE).1, Layer::PUBLIC);
+    let parents = [GIFT, STOOL].map(|it| town.read(it).data.parent());
+    assert_eq!(parents, [CRATE, GIFT].map(|it| Some(ObjectId(it))));
+}
+
+#[test]
+fn no_change_of_a_thing_or_its_part_goes_back_to_a_layer_which_its_player_has_lost() {
+    let graffiti = || Patch { data: Some(b"graffiti"[..].into()), ..Patch::default() };
+    let picked_off = Patch { data: graffiti().data, ..Patch::attach(ObjectId(ADA)) };
+    let changes = [
+        (CRATE, graffiti()),
+        (CRATE, Patch { size_mm: Some(4000), ..Patch::default() }),
+        (CRATE, Patch::of_properties([(0, b"graffiti")])),
+        (STOOL, graffiti()),
+        (STOOL, picked_off),
+    ];
+    for (id, patch) in changes {
+        let town = &mut town_with_a_parcel_on(Layer::PUBLIC);
+        town.by(ADA, ADA, go(200)).unwrap();
+        for it in [CRATE, STOOL] {
+            town.by(ADA, it, create(200)).and(town.by(ADA, it, put_on(HOME))).unwrap();
+        }
+        town.by(ADA, STOOL, hang(CRATE, 0)).and(town.by(ADA, CRATE, go(100))).unwrap();
+        town.by(ADA, ADA, put_on(HOME)).and(town.by(ADA, ADA, go(100))).unwrap();
+        town.by(ADA, CRATE, hang(ADA, 1)).and(town.by(ADA, ADA, login(100))).unwrap();
+        let change = || Edit::Update(patch.clone());
+        assert_eq!(town.by(ADA, id, change()), Err(Refusal::OnParcel), "{patch:?}");
+        town.by(ADA, CRATE, hang(ADA, 2)).unwrap();
+        town.by(ADA, ADA, go(300)).and(town.by(ADA, id, change())).unwrap();
+        town.by(ADA, ADA, go(100)).and(town.by(ADA, ADA, Edit::Delete)).unwrap();
+        let whole = town.read(id).data.parent().map_or(id, |it| it.0);
+        assert_eq!(rest_of(town, whole), (302, Layer::PUBLIC), "{patch:?}");
+    }
 }
