@@ -8,7 +8,7 @@ A check of 0.3.0 found [eight ways](bugs/l300-a-rollback-destroys-what-it-was-no
 
 `planner::plan` is a function of the file, the world and the scope. It drafts the steps, spares whatever they put in doubt, and drafts them again until nothing is. Doubt spreads in one place, to the parts that an object has in the world and in the file. Both runs print the result, and nothing else decides.
 
-The same function finishes a plan. Given an earlier plan, it takes that for its filter: an object is in scope if it has a step there, and still has the same life, owner, layer, and private and reserved values. A missing object that the earlier run [noted before deleting it](bugs/l330-six-faults-of-the-new-rollback.md) is *owed*, and no doubt keeps it from being created. Every real run goes that way, since it plans by the world as it was at its start, and narrows that plan by a second reading once the file has come. So the path of a repeat is not a rare one.
+The same function finishes a plan. Given an earlier plan, it takes that for its filter: an object is in scope if it has a step there, and still has the same life, owner, layer, and private and reserved values. A missing object that the earlier run was to put back is *owed*, and no doubt keeps it from being created, if [its region confirms](bugs/l330-six-faults-of-the-new-rollback.md#marks-and-supports) that a rollback deleted it. Every real run goes that way, since it plans by the world as it was at its start, and narrows that plan by a second reading once the file has come. So the path of a repeat is not a rare one.
 
 A region checks the same values as it deletes (`Proviso::Untraded`). A checksum stands for them, since a group's private properties can come to 1.5 MB.
 

@@ -1,6 +1,6 @@
 # L330. Six faults of the new rollback
 
-**State:** partly fixed. See [what is left](#what-is-left).
+**State:** fixed, but for two cases that [can't be](#what-no-fix-can-reach). The table has the first fixes, and [the marks](#marks-and-supports) replaced two of them.
 
 **Found by** a model tester of [the one plan](../one-plan-for-a-rollback.md), on real processes. The tests are in `crates/cli/tests/operating`.
 
@@ -17,12 +17,32 @@ A seventh showed once in the tester's random load, on a busy machine: a repeat p
 
 **Cost.** Up to three more fsyncs, one more reading of the world if a parcel is missing, and a read of each staying parent and of each part with private properties.
 
-## What is left
+## Marks and supports
 
-- A run is interrupted after it has noted an object as owed, and the game then deletes that, before the run did or after it was back. The repeat creates it again, as it does a missing object that the first run had created. The world doesn't say who deleted an object, and the other guess would lose it. `a_repeat_does_not_refill_what_the_first_run_was_just_about_to_delete` is expected to fail.
-- The second reading is not a proviso. A sale between it and the write is still overlooked, and so is the deletion of a part. That is a few round trips for a plot, and longer for thousands of parents or a large world. A part with no private properties is not read again at all.
-- A file that 0.3.0 salvaged can't show that it lacks an object that is newer than all of its own. That object is listed, and deleted.
+The first fixes left three holes, since they looked and then wrote.
 
-The first two need regions to note who deleted an object, and a creation to carry its parent's stake. `Proviso::MissingSince` could cover an object that was already back, if the plan kept a stamp for each owed id. That is untried.
+- A run was interrupted, and the game then deleted an object, before the run had or after it was back. The repeat created it again, with its gold.
+- A sale or a deletion between the last look and the write was overlooked.
+- A second tester sold a rack that had just been put back, while 150,000 other roots were created. Its old part was hung on it, since only the parents that stay were read again.
 
-**What a second tester found, and is open.** A rack that the rollback has just put back is sold into a hand while 150,000 other roots are created. Its old part is then hung on it, and nothing is named. Only the parents that stay are read again.
+**Fix.** The regions judge all three. A rollback's deletion names the objects that it will put back, and their records get a *mark*, which the next creation ends. Such an object is created only on that mark.
+An object that the plan found missing is created only if no import has done so since the first run read the world, and its record then outlasts a deletion. A part's creation names the stakes of all that it is to hang from, and the area.
+So the notes of owed ids in the plan's file are gone, and so are the order of deletions by value and both second readings.
+
+| option | verdict, on paper |
+| --- | --- |
+| `MissingSince` with a stamp for each owed id | A deleted object's record goes after eleven minutes, and a repeat can come days later |
+| Note in the plan's file what has been created | What was in flight at the interruption stays in doubt |
+| Claim each missing id first, by a write of its own | No record would stay once a rollback ends. But it doubles the writes, and needs a change that is refused and yet has an effect |
+| **Marks that stay** | Exact at any age |
+
+No one region decides two parcels that overlap, so no proviso can cover a sale of land. The rollback looks again after it has set its parcels, and frees its own where a newer one overlaps. The buyer can be refused for those few round trips, and a run that is killed just then leaves both parcels.
+
+**Tests.** `a_repeat_does_not_refill_what_the_game_has_deleted_before_or_after_the_first_run_reached_it`, and the last two in `region/tests/stored_things.rs`. The second look at parcels has no test of its own.
+
+**Cost.** A record of some 200 bytes stays for good for each object that a rollback has found missing and that is later deleted, and for each that an abandoned rollback has deleted. A part's creation takes 4 bytes for each ancestor. A missing parcel costs one more reading of the world.
+
+## What no fix can reach
+
+- A file that 0.3.0 salvaged can't show that it lacks an object that is newer than all of its own. It has the very bytes of an export that was taken just before that object was created, and deleting what is newer than the file is what a rollback is for. The object is listed first, and the changelog says to make such files again.
+- 0.1.0's `export` sends a Hello with no features, and scans. So may a service that follows 0.3.0's guide to the protocol, and it must be answered. The server does send the gold, and that program drops it.

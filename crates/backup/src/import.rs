@@ -14,6 +14,7 @@ use crate::{
     item::in_regions,
     missing_rules::{Exceptions, MissingRules},
     pipeline::{Outcome, Pipeline, Write},
+    rollback::Creations,
     sorter::{Sorted, Sorter},
 };
 
@@ -66,10 +67,6 @@ pub enum ImportError {
         "stopped before any object was created, as the world can't be read ({0}); the same command goes on from here"
     )]
     Unchecked(ExportError),
-    #[error(
-        "stopped, as its progress can't be saved with its plan ({0}); the same command goes on from here"
-    )]
-    Unnoted(std::io::Error),
     #[error("the file has only the area from {:?} to {:?}; nothing was changed", .0.min, .0.max)]
     BeyondFile(Area),
     #[error(
@@ -126,7 +123,7 @@ impl<'a> Import<'a> {
         on_progress: impl Fn(u64),
     ) -> Result<Imported, ImportError> {
         let Loaded { imported, taken, crowded } =
-            load(client, self.export, self.world, Deletions::Stay, on_progress).await?;
+            load(client, self.export, self.world, None, on_progress).await?;
         if taken.is_empty() && crowded.is_empty() {
             Ok(imported)
         } else {
@@ -162,20 +159,12 @@ pub(crate) struct Loaded {
     pub crowded: Vec<ObjectId>,
 }
 
-/// What becomes of the deletions that have been made since the world was read.
-#[derive(PartialEq)]
-pub(crate) enum Deletions {
-    Stay,
-    /// They are a rollback's own.
-    AreUndone,
-}
-
-/// The same, given the `world`, or as much of it as has the export's ids and rules.
+/// The same, given the `world`, or as much of it as has the export's ids and rules. A `rollback` has its own provisos.
 pub(crate) async fn load(
     client: &Client,
     export: &Export,
     world: Export,
-    deletions: Deletions,
+    rollback: Option<&Creations<'_>>,
     on_progress: impl Fn(u64),
 ) -> Result<Loaded, ImportError> {
     let logged_in = check_avatars(export, &world).await?;
@@ -190,14 +179,15 @@ pub(crate) async fn load(
     imported.skipped.extend(skipped);
     let (land, ruled_until) = (client.world().land, world.ruled_until.clone());
     drop(world);
-    let missing =
-        |id, life, past, parent_life| match (ruled_until.get(&land.home_of(id)), parent_life) {
-            (Some(&read_at), _) if deletions == Deletions::Stay => {
-                Proviso::MissingSince(life, past, parent_life, read_at)
-            }
-            (_, Some(parent_life)) => Proviso::MissingChild(life, past, parent_life),
-            (_, None) => Proviso::Missing(life, past),
-        };
+    let proviso = |item: &Item, past, parent: Option<ObjectId>, detached: &_| {
+        if let Some(rollback) = rollback {
+            return rollback.proviso(item, past, parent, detached);
+        }
+        let life_of = |id| in_regions(parents[parents.partition_point(|it| it.0 < id)].1);
+        let (life, home) = (in_regions(item.imported_life()), land.home_of(item.object.id));
+        let read_at = ruled_until.get(&home).copied().unwrap_or_default();
+        Proviso::MissingSince(life, past, parent.map(life_of), read_at)
+    };
 
     let (mut creations, mut taken) = (creations.reader()?, BTreeSet::from_iter(taken));
     for (depth, count) in per_depth.into_iter().enumerate() {
@@ -206,13 +196,12 @@ pub(crate) async fn load(
             let item = item?;
             let fallen =
                 Provenance { fell_from: item.falls_from.clone(), is_hung_by_player: false };
-            let life = in_regions(item.imported_life());
-            let put_down = creation(item.detached(), missing(item.object.id, life, fallen, None));
+            let put_down =
+                creation(item.detached(), proviso(&item, fallen, None, &imported.detached));
             let may_hang = |it: &_| depth > 0 && item.put_back.is_none() && !taken.contains(it);
             if let Some(parent) = item.object.data.parent().filter(may_hang) {
-                let (_, parent_life) = parents[parents.partition_point(|it| it.0 < parent)];
-                let proviso =
-                    missing(item.object.id, life, item.provenance, Some(in_regions(parent_life)));
+                let past = item.provenance.clone();
+                let proviso = proviso(&item, past, Some(parent), &imported.detached);
                 pipeline.push(creation(item.object, proviso), Some(put_down)).await?;
             } else {
                 imported.detached.extend(item.object.data.parent().map(|_| item.object.id));

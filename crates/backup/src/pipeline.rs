@@ -37,9 +37,7 @@ pub(crate) struct Outcome {
     pub overtaken: Vec<ObjectId>,
     /// Those of them that were not deleted for the sake of a rider.
     pub ridden: Vec<ObjectId>,
-    /// The objects that had been deleted already.
-    pub missing: Vec<ObjectId>,
-    /// The parents whose ids somebody else has used again. Their children were made by their fallbacks.
+    /// The parents that somebody else has replaced, or for a rollback has sold or taken away. Their children were made by their fallbacks.
     pub lost_parents: Vec<ObjectId>,
     /// The changes that would have undone somebody else's, or had no room beside those.
     pub outranked: Vec<Write>,
@@ -118,9 +116,7 @@ impl<'a> Pipeline<'a> {
         let is_patient = || refusals.as_ref().is_none_or(|it| it.first.elapsed() < PATIENCE);
         match (answer.await, fallback) {
             (Ok(_), _) => {}
-            (Err(Error::Refused(Refusal::UnknownId)), _) if change.edit.is_deletion() => {
-                self.outcome.missing.push(change.id)
-            }
+            (Err(Error::Refused(Refusal::UnknownId)), _) if change.edit.is_deletion() => {}
             (Err(Error::Refused(Refusal::WrongVersion)), _)
                 if proviso.as_ref().is_some_and(|it| it.creation().is_some()) =>
             {
@@ -182,7 +178,7 @@ impl<'a> Pipeline<'a> {
 fn is_outranked(why: Refusal, proviso: Option<&Proviso>) -> bool {
     matches!(
         (why, proviso),
-        (Refusal::WrongValue, Some(Proviso::MissingSince(..)))
+        (Refusal::WrongValue, Some(Proviso::MissingSince(..) | Proviso::Restored(..)))
             | (Refusal::WrongVersion, Some(Proviso::Unruled(..) | Proviso::Ungranted(_)))
             | (Refusal::WrongVersion | Refusal::PropertiesTooLong, Some(Proviso::NeverPrivate))
     )

@@ -3,36 +3,28 @@
 //! All is decided in one [`Plan`], which is a function of the backup, the world and the scope. Objects are deleted
 //! before any is created, so whoever carries a plan out saves it first, and takes it up again after an interruption.
 
+mod creations;
 mod demolition;
 mod parcels;
 mod plan;
 mod planner;
-mod recheck;
 mod scene;
 mod scope;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    io,
-    iter::successors,
-};
+use std::collections::BTreeMap;
 
 use meridian_client::Client;
-use meridian_world::{
-    Area, HashMap, Land, MAX_GROUP_DEPTH, ObjectId, Parcel, RegionId, Ruling, SavedRule, Stamp,
-};
+use meridian_world::{Area, HashMap, Land, ObjectId, Parcel, RegionId, Stamp};
 
-use self::{
-    demolition::{Demolished, demolish},
-    scene::Scene,
-};
+pub(crate) use self::creations::Creations;
+use self::{demolition::demolish, scene::Scene};
 pub use self::{
     plan::{Doubt, Plan, Step, Verb},
     scope::Scope,
 };
 use crate::{
-    Baseline, Export, ImportError, Imported, Item, Rules, checksum,
-    import::{Deletions, Loaded, load},
+    Baseline, Export, ImportError, Imported, Item, Rules, Skipped, checksum,
+    import::{Loaded, load},
 };
 
 /// What a [`Rollback`] did.
@@ -97,8 +89,10 @@ impl<'a> Target<'a> {
         earlier: Option<&Plan>,
     ) -> Result<Rollback, ImportError> {
         let scene = Scene::read(self.area, [self.whole, &self.part, &world]).await?;
-        let plan = planner::plan(&scene, &self.scope, earlier);
         let Export { rules, ruled_until, .. } = world;
+        let first_reading = || ruled_until.clone().into_iter().collect();
+        let read_at = earlier.map_or_else(first_reading, |it| it.read_at.clone());
+        let plan = Plan { read_at, ..planner::plan(&scene, &self.scope, earlier) };
         Ok(Rollback { plan, scene, scope: self.scope.clone(), rules, ruled_until })
     }
 
@@ -112,7 +106,8 @@ impl<'a> Target<'a> {
         let ruled_until = baseline.0.ruled_until.clone();
         let plan = match earlier {
             Some(plan) => plan,
-            None => &self.plan(baseline, None).await?.plan,
+            // Nothing has been deleted yet.
+            None => &Plan { owed: <_>::default(), ..self.plan(baseline, None).await?.plan },
         };
         Ok(Rollback { ruled_until, ..self.plan(Baseline::read(client).await?, Some(plan)).await? })
     }
@@ -124,66 +119,41 @@ impl Rollback {
         &self.plan
     }
 
-    /// `on_progress` is told how many objects have been created. This can't be taken up after an interruption.
+    /// `on_progress` is told how many objects have been created. Only a saved [plan](Self::plan) can be taken up after
+    /// an interruption.
     pub async fn carry_out(
         self,
         client: &Client,
         on_progress: impl Fn(u64),
     ) -> Result<RolledBack, ImportError> {
-        self.carry_out_noting(client, |_| Ok(()), on_progress).await
-    }
-
-    /// The same, but `note_owed` must save each new value of [`Plan::owed`] durably.
-    pub async fn carry_out_noting(
-        self,
-        client: &Client,
-        note_owed: impl FnMut(&BTreeSet<ObjectId>) -> io::Result<()>,
-        on_progress: impl Fn(u64),
-    ) -> Result<RolledBack, ImportError> {
-        let Self { mut plan, scene, scope, rules, ruled_until } = self;
-        let Demolished { deleted, mut spared } = demolish(client, &scene, &plan, note_owed).await?;
-
-        let is_due = |id: &ObjectId| {
-            plan.steps.get(id).is_some_and(|it| it.verb != Verb::Delete) && !spared.contains_key(id)
-        };
-        let parent = |id: &ObjectId| {
-            scene.parent_then(*id).filter(|_| is_due(id) && !plan.orphans.contains(id))
-        };
-        let support = |id| {
-            let mut above = successors(parent(&id), parent).take(MAX_GROUP_DEPTH);
-            above.find(|it| !plan.steps.contains_key(it))
-        };
-        let due = scene.file.values().filter(|it| is_due(&it.object.id));
-        let (parts, groups): (Vec<_>, Vec<_>) = due.partition(|it| support(it.object.id).is_some());
-        let mut supports = BTreeSet::from_iter(parts.iter().filter_map(|it| support(it.object.id)));
-
-        let mut wanted = Export::of_items(groups.into_iter())?;
-        let spared_parcels = parcels::take_overtaken(client, &mut plan.parcels, &rules).await?;
-        // One region lists a parcel, and an interrupted run may have left the others without it.
-        let is_kept = |it: &&_| scope.has_parcel(it) && scene.kept_parcels.contains(&it.plot());
-        for parcel in scene.file_parcels.iter().filter(is_kept).chain(&plan.parcels) {
-            wanted.rules.insert(SavedRule::Ruling(Ruling::Parcel(parcel.clone())));
-        }
+        let Self { plan, scene, scope, rules, ruled_until } = self;
+        let mut spared = demolish(client, &scene, &plan).await?;
         let world = Export { rules, ruled_until, ..Export::of_items([].iter())? };
-        let Loaded { mut imported, taken, .. } =
-            load(client, &wanted, world, Deletions::AreUndone, &on_progress).await?;
+        let (spared_parcels, skipped) =
+            parcels::set(client, (&scene, &scope), &plan, world).await?;
 
-        // The parts of what stays come last, so that nothing comes between them and the look at their parents.
-        let overtaken =
-            recheck::overtaken(client, (&scene, &plan), supports.iter().copied()).await?;
-        overtaken.iter().for_each(|id| _ = supports.remove(id));
+        let creations =
+            Creations { scene: &scene, plan: &plan, spared: &spared, land: client.world().land };
         // An import hangs a part only on what its file has, so the parents that stay count as the file's.
-        let supports = Vec::from_iter(supports.iter().map(|id| as_a_root(&scene.world[id])));
-        let wanted = Export::of_items(parts.into_iter().chain(&supports))?;
-        let world = Export::of_items(supports.iter())?;
-        let on_progress =
-            |done| on_progress(imported.created as u64 + done - supports.len() as u64);
-        let hung = load(client, &wanted, world, Deletions::AreUndone, on_progress).await?;
-        imported.created += hung.imported.created;
-        imported.present += hung.imported.present - supports.len() + plan.unchanged;
-        imported.detached.extend(hung.imported.detached);
-        let changed = taken.into_iter().chain(hung.taken).chain(overtaken);
-        spared.extend(changed.map(|id| (id, Doubt::Overtaken)));
+        let parents = creations.staying_parents();
+        let parents = Vec::from_iter(parents.iter().map(|id| as_a_root(&scene.world[id])));
+        let wanted = Export::of_items(creations.due().chain(&parents))?;
+        let on_progress = |done| on_progress(done - parents.len() as u64);
+        let Loaded { mut imported, taken, .. } =
+            load(client, &wanted, Export::of_items(parents.iter())?, Some(&creations), on_progress)
+                .await?;
+        imported.present = imported.present - parents.len() + plan.unchanged;
+
+        for it in std::mem::replace(&mut imported.skipped, skipped) {
+            match it {
+                Skipped::Deleted(id) => _ = spared.insert(id, Doubt::Overtaken),
+                other => _ = imported.skipped.insert(other),
+            }
+        }
+        let is_deleted =
+            |(id, step): &(_, &Step)| step.verb != Verb::Create && !spared.contains_key(*id);
+        let deleted = plan.steps.iter().filter(is_deleted).count();
+        spared.extend(taken.into_iter().map(|id| (id, Doubt::Overtaken)));
         Ok(RolledBack { deleted, imported, spared, spared_parcels })
     }
 }

@@ -112,9 +112,7 @@ pub fn run(
         let printer = thread::spawn(move || io::stdout().write_all(text.as_bytes()));
         let creations = rollback.plan().steps.values().filter(|it| it.verb != Verb::Delete);
         let bar = progress(creations.count(), "objects");
-        let outcome = rollback
-            .carry_out_noting(&client, |ids| saved.note_owed(ids), |done| bar.set_position(done))
-            .await;
+        let outcome = rollback.carry_out(&client, |done| bar.set_position(done)).await;
         bar.finish_and_clear();
         if outcome.is_ok() {
             saved.remove()?;

@@ -12,16 +12,11 @@ pub(crate) struct Backlog {
     /// Each message's first request, and its bytes.
     messages: VecDeque<(u64, usize)>,
     bytes: usize,
-    is_lifted: bool,
 }
 
 impl Backlog {
     pub fn is_full(&self) -> bool {
-        self.bytes >= MOST_BYTES && !self.is_lifted
-    }
-
-    pub fn lift(&mut self) {
-        self.is_lifted = true;
+        self.bytes >= MOST_BYTES
     }
 
     pub fn note_sent(&mut self, first: u64, bytes: usize) {

@@ -12,7 +12,7 @@ use meridian_world::{Edit, Reserved};
 
 use crate::{CloseReason, Error};
 
-/// No other request has this number.
+/// No request has this number but the guard, and the outbox's probe.
 pub(crate) const GUARD_REQUEST: u64 = 0;
 
 #[derive(Debug, Default)]

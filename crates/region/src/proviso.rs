@@ -1,8 +1,8 @@
 //! Holding a service's changes to their [provisos](Proviso).
 
 use meridian_world::{
-    Access, Edit, ExtrasPatch, Likeness, Movement, Object, ObjectId, Patch, Provenance, Proviso,
-    Refusal, Reserved, SavedAvatar, Stamp, Version,
+    Access, Claim, Edit, ExtrasPatch, Likeness, Movement, Object, ObjectId, Patch, Provenance,
+    Proviso, Refusal, Reserved, SavedAvatar, Stamp, Version,
 };
 
 use crate::{
@@ -15,7 +15,7 @@ use crate::{
     record::Record,
     repeals::Restriction,
     request::Attempt,
-    untraded,
+    rollback::{self, Mark},
 };
 
 /// Leaves `forest` as it was. A change that is refused in any case may pass.
@@ -35,11 +35,12 @@ pub(crate) fn check(
             !edit.private().is_some_and(|it| record.saved.has_had_any_of(it))
         }
         (&Proviso::MissingSince(life, .., read_at), _)
-            if record.body.is_none()
-                && record.life() == life
-                && record.retention.imported_at > read_at =>
+            if record.body.is_none() && record.was_imported_since(life, read_at) =>
         {
             return Err(Refusal::WrongValue);
+        }
+        (&Proviso::Restored(life, _, claim, ref support), _) if record.body.is_none() => {
+            return rollback::check_creation(attempt, (life, claim, support), forest);
         }
         (_, edit @ &Edit::Create(pose, ref data))
             if let Some((life, _, parent_life)) = proviso.creation() =>
@@ -67,11 +68,11 @@ pub(crate) fn check(
             }
             absence::with_stand_ins(forest, &[id], |forest| is_unsold(id, proviso, forest))
         }
-        (Proviso::Untraded { stakes, likeness }, edit) if record.body.is_some() => {
+        (Proviso::Untraded { stakes, likeness, owed }, edit) if record.body.is_some() => {
             let is_alike = likeness.as_ref().is_none_or(|it| is_like(id, record, it));
             let has_left = matches!(edit, &Edit::DeleteInArea(area) if !forest.stands_in(id, area));
             if is_alike && !has_left {
-                untraded::check(id, stakes, forest)?;
+                rollback::check_deletion(id, stakes, owed, forest)?;
             }
             is_alike
         }
@@ -182,8 +183,11 @@ pub(crate) fn carry_out(
         (Some(Proviso::Unridden { parts, .. } | Proviso::UnriddenUnsold { parts, .. }), _) => {
             let_off_all_but(parts, id, forest, site)
         }
-        (Some(Proviso::Untraded { stakes, likeness: None }), _) => {
-            let_off_all_but(&Vec::from_iter(stakes.iter().map(|it| it.0)), id, forest, site)
+        (Some(Proviso::Untraded { stakes, likeness, owed }), _) => {
+            if likeness.is_none() {
+                let_off_all_but(&Vec::from_iter(stakes.iter().map(|it| it.0)), id, forest, site);
+            }
+            return rollback::delete(owed, forest, |it| permit.carry_out(it, site, now));
         }
         (Some(Proviso::Unruled(lasting, _)), Edit::Update(patch)) => {
             let earlier = Inheritance::of(&forest[id], None);
@@ -205,6 +209,9 @@ pub(crate) fn carry_out(
             let version = permit.carry_out(forest, site, now);
             forest[id].set_life(life);
             forest[id].retention.imported_at = site.stamp;
+            if matches!(proviso, Proviso::Restored(_, _, Claim::MissingSince(_), _)) {
+                forest[id].saved.set_mark(Mark::Restored);
+            }
             if *past != Provenance::default() {
                 let links = forest[id].links_mut();
                 (links.fell_from, links.is_hung_by_player) =

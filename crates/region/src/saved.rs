@@ -1,6 +1,6 @@
 //! What belongs to an avatar's record and not to its object, and so is sent to no viewer: the layers that it may
 //! not see whatever its token says, its pin, its player's account, what that player's next login inherits, and what its logins have had.
-//! Any object's private properties are here too, and what its record has to do with deals.
+//! Any object's private properties are here too, and what its record has to do with deals and rollbacks.
 
 use std::sync::Arc;
 
@@ -15,6 +15,7 @@ use crate::{
     dealings::Dealings,
     inheritance::Inheritance,
     repeals::{Repeals, Restriction},
+    rollback::Mark,
 };
 
 /// Nearly every record has nothing saved, and then pays for one pointer.
@@ -44,6 +45,8 @@ struct Parts {
     /// While a player is logged in as the avatar: the first and last id of its token's other objects.
     #[serde(skip)]
     token_ids: Option<(ObjectId, ObjectId)>,
+    #[serde(skip)]
+    mark: Option<Mark>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -66,6 +69,7 @@ enum Stored {
     /// With the bits of the private numbers that have been set, which are few.
     WithNumbers(u64, Box<Stored>),
     WithTokenIds((ObjectId, ObjectId), Box<Stored>),
+    WithMark(Mark, Box<Stored>),
 }
 
 impl Saved {
@@ -90,6 +94,7 @@ impl Saved {
                 dealings: _,
                 unset: _,
                 token_ids: _,
+                mark: _,
             } = parts;
             !revoked.is_empty() || presence.is_some() || private.is_some() || pin.is_some()
         })
@@ -104,6 +109,14 @@ impl Saved {
     #[inline]
     pub fn pin(&self) -> Option<Layer> {
         self.0.as_ref()?.pin
+    }
+
+    pub fn mark(&self) -> Option<Mark> {
+        self.0.as_ref()?.mark
+    }
+
+    pub fn set_mark(&mut self, mark: Mark) {
+        self.0.get_or_insert_default().mark = Some(mark);
     }
 
     /// All that the rules of groups look at.
@@ -201,7 +214,7 @@ impl Saved {
     pub fn after_login_of(&self, player: &Player) -> Self {
         let saved_at = self.inheritance().map_or(Stamp(0), Inheritance::saved_at);
         let presence = player.account.clone().map(Presence::LoggedIn);
-        Self::new(Parts { presence, token_ids: player.objects, ..self.parts() })
+        Self::new(Parts { presence, token_ids: player.objects, mark: None, ..self.parts() })
             .with_delivery(saved_at)
     }
 
@@ -282,6 +295,9 @@ impl From<Stored> for Saved {
             Stored::WithTokenIds(ids, rest) => {
                 return Self::new(Parts { token_ids: Some(ids), ..Self::from(*rest).parts() });
             }
+            Stored::WithMark(mark, rest) => {
+                return Self::new(Parts { mark: Some(mark), ..Self::from(*rest).parts() });
+            }
             Stored::WithNumbers(set, rest) => {
                 return Self::new(Parts { unset: !set, ..Self::from(*rest).parts() });
             }
@@ -305,6 +321,8 @@ impl From<Saved> for Stored {
         let Some(mut parts) = saved.0 else { return Self::Nothing };
         if let Some(ids) = parts.token_ids.take() {
             return Self::WithTokenIds(ids, Box::new(Saved::new(*parts).into()));
+        } else if let Some(mark) = parts.mark.take() {
+            return Self::WithMark(mark, Box::new(Saved::new(*parts).into()));
         } else if parts.unset != 0 {
             let set = !std::mem::take(&mut parts.unset);
             return Self::WithNumbers(set, Box::new(Self::from(Saved(Some(parts)))));

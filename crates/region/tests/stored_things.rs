@@ -9,8 +9,9 @@ use meridian_region::{
     Answer, Command, CutStep, Entry, Lead, Operation, Region, Submission, Unheard,
 };
 use meridian_world::{
-    Access, Area, Ban, CutId, Data, Edit, Holdings, Layer, Likeness, Movement, ObjectId, Offset,
-    Patch, Pose, Proviso, Refusal, Reserved, RulesPatch, Ruling, Stamp, Version,
+    Access, Area, Ban, Claim, CutId, Data, Edit, Holdings, Layer, Likeness, Movement, ObjectId,
+    Offset, Patch, Pose, Proviso, Refusal, Reserved, RulesPatch, Ruling, Stake, Stamp, Support,
+    Version,
 };
 
 const RELIC: u64 = 7;
@@ -198,4 +199,72 @@ fn an_import_undoes_no_release_that_came_while_the_avatar_had_another_rule() {
     let jailing = as_import(stage, ADA, ruling(Some(Reserved::NONE), Some(HALTED)), proviso);
     let answer = serve(&mut stage.regions, 2, jailing);
     assert!(matches!(answer, Answer::Changed(Err(Refusal::WrongVersion), _)), "{answer:?}");
+}
+
+/// Serves a rollback's change of `id`, whose parent is in `A` if it has one.
+fn as_rollback(stage: &mut Stage, id: u64, edit: Edit, proviso: Proviso) -> Result<(), Refusal> {
+    let Operation::Change(it) = as_import(stage, id, edit, proviso) else { panic!() };
+    let change = Operation::Change(Submission { lead: Lead::In(A), ..it });
+    let mut at = WIDE.home_of(ObjectId(id));
+    for _ in 0..9 {
+        let answer = serve_now(&mut stage.regions[at.index()], 2, change.clone());
+        settle(&mut stage.regions);
+        match answer {
+            Answer::Elsewhere(next) => at = next,
+            Answer::Forwarded(_) => {}
+            other => return other.outcome().unwrap().0.map(drop),
+        }
+    }
+    panic!("the change of {id} is never answered")
+}
+
+fn restored(claim: Claim, stakes: Vec<Stake>) -> Proviso {
+    Proviso::Restored(LIFE, Default::default(), claim, Support { stakes, area: None })
+}
+
+fn stake_of(stage: &Stage, id: u64) -> Stake {
+    Stake::of(&stage.find(id).unwrap().1, LIFE)
+}
+
+#[test]
+fn a_day_later_a_rollback_creates_what_it_has_deleted_and_nothing_that_the_game_has() {
+    let missing = Claim::MissingSince(Stamp(0));
+    for (is_the_games, claim) in [(false, Claim::Owed), (true, Claim::Owed), (true, missing)] {
+        let stage = &mut Stage::new();
+        as_rollback(stage, RELIC, create_in(A), restored(missing, vec![])).unwrap();
+        let (id, stake) = (ObjectId(RELIC), stake_of(stage, RELIC));
+        let proviso =
+            Proviso::Untraded { stakes: vec![(id, stake)], likeness: None, owed: vec![id] };
+        let everywhere = Edit::DeleteInArea(Area { min: [0; 2], max: [2999, 999] });
+        if is_the_games {
+            stage.edit(RELIC, Edit::Delete).unwrap();
+        }
+        assert_eq!(as_rollback(stage, RELIC, everywhere, proviso).is_err(), is_the_games);
+        for region in &mut stage.regions {
+            wait(region, 24 * 60);
+            *region = Region::restore(&region.snapshot());
+        }
+        let outcome = as_rollback(stage, RELIC, create_in(A), restored(claim, vec![]));
+        assert_eq!(outcome.err(), is_the_games.then_some(Refusal::WrongValue), "{claim:?}");
+    }
+}
+
+#[test]
+fn a_rollback_hangs_no_part_on_what_is_sold_or_picked_up_once_it_is_back() {
+    for event in ["nothing", "sale", "hand"] {
+        let (stage, missing) = (&mut Stage::new(), Claim::MissingSince(Stamp(0)));
+        as_rollback(stage, RELIC, create_in(A), restored(missing, vec![])).unwrap();
+        let proviso = restored(missing, vec![stake_of(stage, RELIC)]);
+        stage.edit(ADA, Edit::Login(pose_in(A), Data::default())).unwrap();
+        match event {
+            "sale" => stage.edit(RELIC, extras(|it| it.rules.owner = Some(Some("bob".into())))),
+            "hand" => stage.update(RELIC, Patch::attach(ObjectId(ADA))),
+            _ => Ok(()),
+        }
+        .unwrap();
+        let data = Data::default().with_parent(Some(ObjectId(RELIC)));
+        let edit = Edit::Create(Pose { place: Offset::new(0, 0, 9).into(), ..pose_in(A) }, data);
+        let refusal = as_rollback(stage, RELIC + 1, edit, proviso).err();
+        assert_eq!(refusal, (event != "nothing").then_some(Refusal::WrongParent), "{event}");
+    }
 }

@@ -6,8 +6,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Blob, Edit, Expected, Lasting, MAX_DATA_BYTES, MAX_GROUP_OBJECTS, MAX_PROPERTIES,
-    Object, ObjectId, Provenance, Refusal, SavedAvatar, Stamp, Version,
+    Account, Area, Blob, Edit, Expected, Lasting, MAX_DATA_BYTES, MAX_GROUP_DEPTH,
+    MAX_GROUP_OBJECTS, MAX_PROPERTIES, Object, ObjectId, Provenance, Refusal, SavedAvatar, Stamp,
+    Version,
 };
 
 /// What must hold for a service's change to be made.
@@ -53,10 +54,33 @@ pub enum Proviso {
         stakes: Vec<(ObjectId, Stake)>,
         /// Any other deletion has this too, as in `Alike`.
         likeness: Option<Likeness>,
+        /// Those of them that are to be put back. Their regions note that they are [`Claim::Owed`].
+        owed: Vec<ObjectId>,
     },
     /// The same as `Missing`, or with a parent's life as `MissingChild`. It is refused as `WrongValue` if another import
     /// has created the object since its home was read at this stamp, and it has been deleted.
     MissingSince(Version, Provenance, Option<Version>, Stamp),
+    /// The same as `Missing`, for a rollback. It is refused as `WrongValue` unless the claim holds, and a child
+    /// as `WrongParent` unless its support does.
+    Restored(Version, Provenance, Claim, Support),
+}
+
+/// Why a rollback may create a missing object. It may be repeated at any later time, so regions never forget either.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Claim {
+    /// The id's last deletion was a rollback's, which was to put the object back.
+    Owed,
+    /// It was missing when its home was read at this stamp, and no import has created it since.
+    MissingSince(Stamp),
+}
+
+/// What a rollback's part is to hang from.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Support {
+    /// The parent's, and so on upward. The group may have lost its top, but has no other ancestor.
+    pub stakes: Vec<Stake>,
+    /// Where the group stands.
+    pub area: Option<Area>,
 }
 
 /// A checksum of an object's life, and of all about it that only the game can set: its owner, its private properties,
@@ -119,6 +143,7 @@ impl Proviso {
     /// Whether it is within the limits, and can go with `edit`.
     pub fn suits(&self, edit: &Edit) -> bool {
         match (self, edit) {
+            (Self::Restored(.., support), _) if support.stakes.len() > MAX_GROUP_DEPTH + 1 => false,
             (_, Edit::Create(..)) if let Some((_, past, parent_life)) = self.creation() => {
                 (parent_life.is_none() || edit.parent().is_some())
                     && past.fell_from.iter().all(|it| it.validate().is_ok())
@@ -133,7 +158,11 @@ impl Proviso {
                     && parts.len() < MAX_GROUP_OBJECTS
                     && owners.iter().all(|(_, it)| it.validate().is_ok())
             }
-            (Self::Untraded { stakes, .. }, _) if stakes.len() > MAX_GROUP_OBJECTS => false,
+            (Self::Untraded { stakes, owed, .. }, _)
+                if stakes.len() > MAX_GROUP_OBJECTS || owed.len() > stakes.len() =>
+            {
+                false
+            }
             (Self::Untraded { likeness: None, .. }, Edit::DeleteInArea(_)) => true,
             (Self::Alike(it) | Self::Untraded { likeness: Some(it), .. }, Edit::Delete) => {
                 it.data.len() <= MAX_DATA_BYTES && it.owner.iter().all(|it| it.validate().is_ok())
@@ -147,7 +176,9 @@ impl Proviso {
     /// For an import's creation: the object's life and its past, and the life that any parent must be in.
     pub fn creation(&self) -> Option<(Version, &Provenance, Option<Version>)> {
         match *self {
-            Self::Missing(life, ref past) => Some((life, past, None)),
+            Self::Missing(life, ref past) | Self::Restored(life, ref past, ..) => {
+                Some((life, past, None))
+            }
             Self::MissingChild(life, ref past, parent) => Some((life, past, Some(parent))),
             Self::MissingSince(life, ref past, parent, _) => Some((life, past, parent)),
             _ => None,
@@ -170,6 +201,9 @@ impl Proviso {
             Self::Missing(_, it) | Self::MissingChild(_, it, _) | Self::MissingSince(_, it, ..) => {
                 it.fell_from.as_ref().map_or(0, |it| it.as_str().len())
             }
+            Self::Restored(_, past, _, Support { stakes, .. }) => {
+                size_of_val(&stakes[..]) + past.fell_from.as_ref().map_or(0, |it| it.as_str().len())
+            }
             Self::Unruled(it, _) => it.carried_bytes(),
             Self::Ungranted(_) | Self::NeverPrivate | Self::Hidden => 0,
             Self::Expected(it) => it.size_bytes(),
@@ -182,8 +216,10 @@ impl Proviso {
                 size_of_val(&parts[..]) + size_of_val(&vehicles[..]) + names
             }
             Self::Alike(it) => it.size_bytes(),
-            Self::Untraded { stakes, likeness } => {
-                size_of_val(&stakes[..]) + likeness.as_ref().map_or(0, Likeness::size_bytes)
+            Self::Untraded { stakes, likeness, owed } => {
+                size_of_val(&stakes[..])
+                    + size_of_val(&owed[..])
+                    + likeness.as_ref().map_or(0, Likeness::size_bytes)
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_world::{Account, Layer, ObjectId, Parcel, Place, Stake};
+use meridian_world::{Account, Layer, ObjectId, Parcel, Place, RegionId, Stake, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::Item;
@@ -12,8 +12,10 @@ use crate::Item;
 pub struct Plan {
     /// What happens to each object.
     pub steps: BTreeMap<ObjectId, Step>,
-    /// The objects that an earlier run may have deleted to put them back. Any other that goes missing stays so.
+    /// The objects that this run or an earlier one is to put back. Each is created only if a rollback has deleted it.
     pub owed: BTreeSet<ObjectId>,
+    /// When the first run read each region. Any other object is created only if no import has done that since.
+    pub read_at: BTreeMap<RegionId, Stamp>,
     /// The objects that stay, but hang from one that is deleted or put back.
     pub put_down: BTreeSet<ObjectId>,
     /// The backup's parts that are created with no parent, since theirs is not to be had.

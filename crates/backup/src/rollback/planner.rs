@@ -149,6 +149,7 @@ impl Planner<'_> {
             };
             if let Some(verb) = verb {
                 plan.steps.insert(id, Step::new(verb, now.unwrap_or_else(|| &scene.file[&id])));
+                plan.owed.extend((verb == Verb::PutBack).then_some(id));
                 let is_part = is_created && scene.parent_then(id).is_some();
                 plan.orphans.extend((is_part && !self.can_hang(id)).then_some(id));
                 continue;

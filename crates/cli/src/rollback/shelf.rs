@@ -1,18 +1,15 @@
 //! Where a rollback's plan is kept, from before its first deletion until after its last creation.
-//!
-//! The file's first line is the plan. Each later one lists what is owed, and the last whole one counts.
 
 use std::{
-    collections::BTreeSet,
     env,
     fs::{self, File, TryLockError},
-    io::{self, BufRead, BufReader, ErrorKind, Write},
+    io::{BufReader, ErrorKind},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, bail};
 use meridian_backup::Plan;
-use meridian_world::{ObjectId, World};
+use meridian_world::World;
 use serde::{Deserialize, Serialize};
 
 const EXTENSION: &str = "rollback-plan";
@@ -83,7 +80,8 @@ impl Shelf {
                 Err(error) if error.kind() == ErrorKind::NotFound => continue,
                 file => file.with_context(unreadable)?,
             };
-            let (label, plan) = read(&file).with_context(unreadable)?;
+            let (label, plan): (Label, Plan) =
+                serde_json::from_reader(BufReader::new(&file)).with_context(unreadable)?;
             match label.difference(&self.label) {
                 Some(other) => eprintln!(
                     "warning: {name} is the unfinished plan of a rollback for {other}. Objects may \
@@ -120,26 +118,7 @@ impl Shelf {
     }
 }
 
-fn read(file: &File) -> io::Result<(Label, Plan)> {
-    let mut lines = BufReader::new(file).split(b'\n');
-    let (label, mut plan): (Label, Plan) =
-        serde_json::from_slice(&lines.next().transpose()?.unwrap_or_default())?;
-    for line in lines {
-        if let Ok(owed) = serde_json::from_slice(&line?) {
-            plan.owed = owed;
-        }
-    }
-    Ok((label, plan))
-}
-
 impl Saved {
-    /// Appends, since a new file would not have the lock.
-    pub fn note_owed(&self, ids: &BTreeSet<ObjectId>) -> io::Result<()> {
-        let mut file = File::options().append(true).open(&self.path)?;
-        file.write_all(format!("\n{}", serde_json::to_string(ids)?).as_bytes())?;
-        file.sync_data()
-    }
-
     fn lock(path: PathBuf, file: File) -> anyhow::Result<Self> {
         // Some network disks have no locks. Two runs at once only repeat each other's work.
         if let Err(TryLockError::WouldBlock) = file.try_lock() {

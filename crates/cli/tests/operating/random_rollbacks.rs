@@ -54,18 +54,20 @@ impl<'a> Plot<'a> {
         (*OWNERS.choose(&mut self.random).unwrap()).into()
     }
 
-    /// Many are refused, as their objects are missing.
-    async fn edit(&mut self, rounds: usize, kinds: std::ops::Range<u32>) {
+    /// Many are refused, as their objects are missing. Returns the ids that it has deleted.
+    async fn edit(&mut self, rounds: usize, kinds: std::ops::Range<u32>) -> BTreeSet<ObjectId> {
+        let mut deleted = BTreeSet::new();
         for _ in 0..rounds {
             let edits = Vec::from_iter((0..7).map(|_| {
                 let kind = self.random.random_range(kinds.clone());
                 self.one_edit(kind)
             }));
-            join_all(edits).await;
+            deleted.extend(join_all(edits).await.into_iter().flatten());
         }
+        deleted
     }
 
-    fn one_edit(&mut self, kind: u32) -> impl Future<Output = ()> + use<'a> {
+    fn one_edit(&mut self, kind: u32) -> impl Future<Output = Option<ObjectId>> + use<'a> {
         let (client, avatar) = (self.client, self.avatar());
         let (id, other, pose, owner) = (self.id(), self.id(), self.pose(), self.owner());
         let (x_m, byte) = (self.random.random_range(-9..9), self.random.random::<u8>());
@@ -99,10 +101,11 @@ impl<'a> Plot<'a> {
                         .update(id, Patch { data: Some([byte][..].into()), ..Patch::default() })
                         .await
                 }
-                20..22 => client.delete(id).await,
+                20..22 => return client.delete(id).await.ok().map(|_| id),
                 22 if byte % 2 == 0 => client.update(id, Patch::attach(avatar)).await,
                 _ => client.update(avatar, Patch::attach(id)).await,
             };
+            None
         }
     }
 
@@ -147,28 +150,24 @@ impl<'a> Plot<'a> {
         let before = self.items().await;
         let rollback = target.plan_since(client, read().await, None).await.unwrap();
         let plan = target.plan(read().await, None).await.unwrap().plan().clone();
+        let plan = Plan { read_at: rollback.plan().read_at.clone(), ..plan };
         assert_eq!(rollback.plan(), &plan, "all is left of a plan that hasn't begun");
         let story = Story { file, before, area, scope, plan };
         let patience = Duration::from_millis(self.random.random_range(0..150));
-        let mut saved: Plan = serde_json::from_value(serde_json::json!(story.plan)).unwrap();
-        let note_owed = |ids: &BTreeSet<_>| {
-            saved.owed = ids.clone();
-            Ok(())
-        };
-        let run = rollback.carry_out_noting(client, note_owed, |_| ());
+        let saved: Plan = serde_json::from_value(serde_json::json!(story.plan)).unwrap();
+        let run = rollback.carry_out(client, |_| ());
         match tokio::time::timeout(patience, run).await {
             Ok(done) => assert_eq!(done.unwrap().spared, BTreeMap::new(), "{story:#?}"),
             Err(_) => {
                 let is_edited = self.random.random_ratio(1, 3);
-                let mut deleted = self.items().await;
-                self.edit(is_edited.into(), 0..23).await;
+                let mut deleted = self.edit(is_edited.into(), 0..23).await;
                 let between = self.items().await;
-                deleted.retain(|id, _| !between.contains_key(id) && !saved.owed.contains(id));
+                deleted.retain(|id| !between.contains_key(id));
                 let rest = target.plan_since(client, read().await, Some(&saved)).await.unwrap();
                 let put_down = rest.plan().put_down.clone();
                 rest.carry_out(client, |_| ()).await.unwrap();
                 if is_edited {
-                    story.check_repeat([&between, &deleted], &put_down, &self.items().await);
+                    story.check_repeat((&between, &deleted), &put_down, &self.items().await);
                     return story.plan.steps.len();
                 }
             }
@@ -301,7 +300,7 @@ impl Story {
     /// The second has `put_down` what was hung on doomed things by then.
     fn check_repeat(
         &self,
-        [between, deleted]: [&Items; 2],
+        (between, deleted): (&Items, &BTreeSet<ObjectId>),
         put_down: &BTreeSet<ObjectId>,
         after: &Items,
     ) {
@@ -314,7 +313,7 @@ impl Story {
         }
         for id in self.plan.ids(Verb::PutBack) {
             assert!(
-                after.contains_key(&id) != deleted.contains_key(&id),
+                after.contains_key(&id) != deleted.contains(&id),
                 "{id} is lost or back after {between:#?} in {self:#?}"
             );
         }

@@ -8,7 +8,10 @@ use std::{
 
 use meridian_backup::{Doubt, Export};
 use meridian_client::Client;
-use meridian_world::{Area, ObjectId, Offset, Parcel, Patch, Pose, RulesPatch, Ruling, SavedRule};
+use meridian_world::{
+    Area, Change, Edit, ObjectId, Offset, Parcel, Patch, Pose, Proviso, RulesPatch, Ruling,
+    SavedRule, Stake,
+};
 
 use crate::{
     one_area::{at, carry_out, left, plan, states},
@@ -220,6 +223,15 @@ fn plans_in(folder: PathBuf) -> usize {
         .count()
 }
 
+/// Deletes the rack and its sword to put them back, unless a run has done that.
+async fn delete_as_a_rollback(client: &Client) {
+    let items = Export::take(client, |_| ()).await.unwrap().load().unwrap().items;
+    let stakes = items.iter().map(|(&id, it)| (id, Stake::of(&it.object, it.life))).collect();
+    let proviso = Proviso::Untraded { stakes, likeness: None, owed: items.into_keys().collect() };
+    let deletion = Change { id: RACK, edit: Edit::DeleteInArea(PLOT), expected: None };
+    _ = client.write_with(deletion, proviso).await;
+}
+
 /// The rack has been hidden on layer 7, so it passes that filter only as it is in the world.
 fn check_a_repeat_finishes_the_plan(is_piped: bool) {
     let (mut stage, client) = edited(async |client| hide(client, RACK.0).await);
@@ -233,23 +245,19 @@ fn check_a_repeat_finishes_the_plan(is_piped: bool) {
         command
     };
     let shelf = if is_piped { folder.join("state/meridian") } else { folder.clone() };
-    let is_noted = || {
-        let mut files = shelf.read_dir().into_iter().flatten().flatten();
-        files.any(|it| fs::read(it.path()).is_ok_and(|it| it.ends_with(b"\n[1,2]")))
-    };
-    // A run is killed once it has noted that it is deleting the rack. It may have ended by then, on a busy machine.
+    // A run is killed once it has saved its plan. It may have ended by then, on a busy machine.
     eventually("an interrupted run", || {
         stage.runtime.block_on(hide(&client, RACK.0));
         let mut run = command("7").stdout(Stdio::null()).spawn().unwrap();
-        while !is_noted() && run.try_wait().unwrap().is_none() {
+        while plans_in(shelf.clone()) == 0 && run.try_wait().unwrap().is_none() {
             std::thread::yield_now();
         }
         run.kill().and_then(|()| run.wait()).unwrap();
-        plans_in(shelf.clone()) == 1 && is_noted()
+        plans_in(shelf.clone()) == 1
     });
     // However far it got, its deletions are now made.
     stage.runtime.block_on(async {
-        _ = client.delete_with_children(RACK).await;
+        delete_as_a_rollback(&client).await;
         client.create(JUNK, at(25), b"").await.unwrap();
         hide(&client, JUNK.0).await;
     });

@@ -1,13 +1,11 @@
 //! What the game sells, loots or deletes after a rollback has made its plan.
 
-use std::{collections::BTreeSet, io::ErrorKind};
-
-use meridian_backup::{Baseline, Doubt, Export, Scope, Target};
+use meridian_backup::{Baseline, Doubt, Export, Plan, Rollback, Scope, Target};
 use meridian_client::Client;
 use meridian_world::{Area, ObjectId, Parcel, Patch, Ruling, SavedRule};
 
 use crate::{
-    one_area::{at, carry_out, left, plan},
+    one_area::{at, carry_out, left, plan, states},
     rollback::{PLOT, sell},
     rollback_plans::{RACK, SWORD, edited, fill},
     slow_imports::try_slowly,
@@ -21,6 +19,11 @@ async fn shoved(client: &Client, filled: ObjectId) -> Export {
     let file = Export::take(client, |_| ()).await.unwrap();
     client.move_to(RACK, at(22).place).await.unwrap();
     file
+}
+
+async fn repeat(client: &Client, file: &Export, saved: &Plan) -> Rollback {
+    let target = Target::new(file, PLOT, Scope::default(), &client.world().land).await.unwrap();
+    target.plan(Baseline::read(client).await.unwrap(), Some(saved)).await.unwrap()
 }
 
 #[test]
@@ -43,10 +46,7 @@ fn so_does_one_that_it_deletes_once_the_plan_is_made_or_before_a_repeat() {
             let mut rollback = plan(&client, &file, PLOT).await;
             client.delete_with_children(looted).await.unwrap();
             if is_repeated {
-                let land = client.world().land;
-                let target = Target::new(&file, PLOT, Scope::default(), &land).await.unwrap();
-                let world = Baseline::read(&client).await.unwrap();
-                rollback = target.plan(world, Some(rollback.plan())).await.unwrap();
+                rollback = repeat(&client, &file, rollback.plan()).await;
             }
             let done = carry_out(rollback, &client).await;
             assert!(client.read(looted).await.is_err(), "{looted}, {is_repeated}");
@@ -102,23 +102,28 @@ fn a_parcel_is_not_set_over_land_that_is_sold_once_the_plan_is_made() {
 }
 
 #[test]
-#[should_panic(expected = "known issue L330")]
-fn a_repeat_does_not_refill_what_the_first_run_was_just_about_to_delete() {
-    let (stage, client) = edited(async |_| ());
-    stage.runtime.block_on(async {
-        let file = shoved(&client, RACK).await;
-        let rollback = plan(&client, &file, PLOT).await;
-        let mut saved = rollback.plan().clone();
-        let note_and_die = |ids: &BTreeSet<_>| {
-            saved.owed = ids.clone();
-            Err(ErrorKind::Interrupted.into())
-        };
-        rollback.carry_out_noting(&client, note_and_die, |_| ()).await.unwrap_err();
-        client.delete_with_children(RACK).await.unwrap();
-        let land = client.world().land;
-        let target = Target::new(&file, PLOT, Scope::default(), &land).await.unwrap();
-        let world = Baseline::read(&client).await.unwrap();
-        carry_out(target.plan(world, Some(&saved)).await.unwrap(), &client).await;
-        assert!(client.read(RACK).await.is_err(), "known issue L330");
-    });
+fn a_repeat_does_not_refill_what_the_game_has_deleted_before_or_after_the_first_run_reached_it() {
+    for first_run in ["nothing", "puts it back", "creates it"] {
+        let (stage, client) = edited(async |_| ());
+        stage.runtime.block_on(async {
+            let file = shoved(&client, RACK).await;
+            if first_run == "creates it" {
+                client.delete_with_children(RACK).await.unwrap();
+            }
+            let rollback = plan(&client, &file, PLOT).await;
+            let saved = rollback.plan().clone();
+            if first_run != "nothing" {
+                assert_eq!(carry_out(rollback, &client).await.imported.created, 2);
+            }
+            client.delete_with_children(RACK).await.unwrap();
+            let done = carry_out(repeat(&client, &file, &saved).await, &client).await;
+            assert_eq!(left(&done), [1, 2].map(|it| (it, Doubt::Overtaken)), "{first_run}");
+            assert_eq!(states(&client).await, [], "{first_run}");
+            // A new plan is the operator's wish to have it back.
+            assert_eq!(
+                carry_out(plan(&client, &file, PLOT).await, &client).await.imported.created,
+                2
+            );
+        });
+    }
 }

@@ -280,6 +280,10 @@ impl<S: Holder> Session<S> {
             self.events.push_back(Event::Answered { sequence, id, outcome });
         }
         for reading in notice.readings.drain(..) {
+            if reading.request == GUARD_REQUEST {
+                self.outbox.answer_probe()?;
+                continue;
+            }
             self.outbox.answer_query(reading.request)?;
             self.events.push_back(reading.into());
         }
@@ -319,7 +323,7 @@ impl<S: Holder> Session<S> {
         }
         if !notice.stopped_regions.is_empty() {
             let regions = notice.stopped_regions.drain(..).map(RegionId).collect();
-            self.outbox.lift_backlogs();
+            self.outbox.note_stopped_region();
             self.tell(Status::RegionsStopped(regions));
         }
         self.current.iter_mut().for_each(|it| it.pulse.allow_silence(notice.max_silence_ms));

@@ -3,7 +3,7 @@
 use meridian_client::{Event, ObjectId};
 use meridian_protocol::{
     Features,
-    wire::{Notice, request::Kind},
+    wire::{self, Notice, request::Kind},
 };
 use meridian_world::{Change, Edit, Expected, Patch, Place, Proviso, Rotation};
 
@@ -193,5 +193,10 @@ fn only_a_megabyte_is_sent_beyond_what_the_server_is_known_to_have_read() {
     stage.say("a", answers(sent.last().copied()));
     assert!(is_a_megabyte(&stage.sequences("a")));
     stage.say("a", Notice { stopped_regions: vec![1], ..Notice::default() });
+    assert!(matches!(stage.inbox("a")[..], [Kind::Read(wire::Read { request: 0, .. })]));
+    let probe = || Notice { readings: vec![wire::Reading::default()], ..Notice::default() };
+    stage.say("a", probe());
+    assert!(is_a_megabyte(&stage.sequences("a")));
+    stage.say("a", probe());
     assert_eq!(stage.sequences("a").last(), Some(&1000), "a stopped region holds up no others");
 }

@@ -28,7 +28,7 @@ impl wire::Journal {
             JournalRequest::Keep(bytes) => (None, Some(bytes)),
             JournalRequest::Read(after) => (after.map(|it| it.to_string()), None),
         };
-        Self { request, region, after: after.unwrap_or_default(), keep_bytes }
+        Self { request, region, after: after.unwrap_or_default(), keep_bytes, attempt: None }
     }
 
     /// What it asks.

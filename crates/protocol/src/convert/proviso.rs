@@ -1,7 +1,8 @@
 //! Between the world's types and the schema's, for the conditions of a service's changes.
 
 use meridian_world::{
-    Account, Edit, Expected, Likeness, ObjectId, Provenance, Proviso, Stake, Stamp, Version,
+    Account, Claim, Edit, Expected, Likeness, ObjectId, Provenance, Proviso, Stake, Stamp, Support,
+    Version,
 };
 
 use super::{gather, list};
@@ -51,12 +52,23 @@ impl From<&Proviso> for wire::Proviso {
                 })
             }
             Proviso::Alike(it) => Kind::Alike(it.into()),
-            Proviso::Untraded { stakes, likeness } => {
+            Proviso::Untraded { stakes, likeness, owed } => {
                 let stake = |&(ObjectId(id), Stake(checksum))| proviso::Stake { id, checksum };
                 let (stakes, alike) =
                     (stakes.iter().map(stake).collect(), likeness.as_ref().map(Into::into));
-                Kind::Untraded(proviso::Untraded { stakes, alike })
+                Kind::Untraded(proviso::Untraded {
+                    stakes,
+                    alike,
+                    owed: owed.iter().map(|it| it.0).collect(),
+                })
             }
+            Proviso::Restored(life, past, claim, support) => Kind::Restored(proviso::Restored {
+                life: life.0,
+                provenance: Some(past.into()),
+                read_at: if let Claim::MissingSince(it) = claim { Some(it.0) } else { None },
+                supports: support.stakes.iter().map(|it| it.0).collect(),
+                area: support.area.map(Into::into),
+            }),
         };
         Self { kind: Some(kind) }
     }
@@ -96,7 +108,17 @@ impl wire::Proviso {
             Kind::Untraded(it) => Proviso::Untraded {
                 stakes: it.stakes.iter().map(|it| (ObjectId(it.id), Stake(it.checksum))).collect(),
                 likeness: it.alike.map(Into::into),
+                owed: it.owed.into_iter().map(ObjectId).collect(),
             },
+            Kind::Restored(it) => Proviso::Restored(
+                Version(it.life),
+                it.provenance.unwrap_or_default().into(),
+                it.read_at.map(Stamp).map_or(Claim::Owed, Claim::MissingSince),
+                Support {
+                    stakes: it.supports.into_iter().map(Stake).collect(),
+                    area: it.area.map(Into::into),
+                },
+            ),
         };
         let problem = "a proviso is too long, or is for another kind of change";
         Ok(Some(proviso).filter(|it| it.suits(edit)).ok_or(problem)?)

@@ -10,7 +10,7 @@ use crate::{Command, Entry, Gaps, Marks, Region, Unheard};
 /// The fields that only format 13 has, and those that are worked out from others.
 const DROPPED: [&str; 3] = ["cargo", "asked_at", "pauses"];
 /// Those that only the current format has, as a conversion leaves them.
-const ADDED: [&str; 13] = [
+const ADDED: [&str; 14] = [
     ", ties: []",
     ", stretch: Stretch(0)",
     ", awaits_former: false",
@@ -22,6 +22,7 @@ const ADDED: [&str; 13] = [
     ", last_use: None",
     ", leapt_move: None",
     ", unset: 0",
+    ", mark: None",
     ", token_ids: None",
     ", imported_at: Stamp(0)",
 ];
