@@ -1,4 +1,4 @@
-//! Making an object's changes wait for a moment, for the sake of an attachment across regions.
+//! Making an object's changes wait for a moment, for the sake of an attachment or of a [check](crate::holder_check) across regions.
 //!
 //! A change that waits has no effect, and its gateway sends it again at once. Every hold ends by
 //! itself, so a region that stops can't keep another region's objects waiting.
@@ -14,6 +14,7 @@ use crate::{
     commit::Commit,
     expiry::Uptime,
     forest::Forest,
+    holder_check,
 };
 
 /// Its turn is kept for a waiting change for so many times as long as the excursions have taken, within
@@ -29,7 +30,11 @@ pub(crate) struct Lease {
 }
 
 impl Lease {
-    fn holds(self, now: Uptime) -> bool {
+    pub fn new(since: Uptime, for_ms: u32) -> Self {
+        Self { since, for_ms }
+    }
+
+    pub fn holds(self, now: Uptime) -> bool {
         now.ms_since(self.since) < self.for_ms
     }
 }
@@ -76,7 +81,10 @@ pub(crate) fn delays(commit: &mut Commit<impl Effects>, id: ObjectId, edit: &Edi
         let is_in_vain = commit.forest[id].body.is_none();
         stay.holds(commit.uptime) && !is_in_vain && edit.place().is_some_and(leaves)
     };
-    links.stay.is_some_and(is_kept) || (edit.takes_a_version() && is_anchored(commit, id))
+    let may_lose_control = links.endings.is_some() && matches!(edit, Edit::Login(..));
+    links.stay.is_some_and(is_kept)
+        || (may_lose_control && holder_check::delays_login(commit, id))
+        || (edit.takes_a_version() && is_anchored(commit, id))
 }
 
 /// Whether something under the object is on an excursion, and may yet be judged by where the object is.

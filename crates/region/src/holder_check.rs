@@ -5,80 +5,76 @@
 //! pointers to the avatar, and comes back only if there is no such avatar. So a lost check, or a
 //! stopped region, makes control last longer and never ends it.
 //!
-//! The holder may have logged in again while the answer was on its way. So the answer says when the avatar was gone, and
-//! ends no term that has been used since.
+//! The holder may come back while the answer is on its way. So its login waits until it is heard that those terms have
+//! ended. No region may keep it waiting for long, so an answer that is too old ends nothing, and the login waits no longer.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use meridian_world::{ControlChange, ObjectId, RegionId, Stamp, Tenure, Version};
+use meridian_world::{ObjectId, RegionId, Stamp, Tenure, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Command, Effects, absence,
     commit::{Before, Commit},
-    hold, passage,
+    hold::{self, Lease},
+    passage,
     record::Record,
     record_notes::Sweep,
-    request::Attempt,
 };
 
 /// The usual way is through the id's home and one pointer that is out of date.
 const HOPS: u8 = 8;
+const ANSWER_LIFE: Duration = Duration::from_secs(2);
+/// It leaves time for the commit of an answer that is only just fresh enough.
+const LONGEST_WAIT_MS: u32 = ANSWER_LIFE.as_millis() as u32 + 500;
+/// A login that waits has been sent again by then.
+const LOGINS_TURN_MS: u32 = 1000;
 
-/// The question whether a holder is still logged in, or the answer that it is not.
+/// An object, and its term of control.
+type Held = (ObjectId, Version);
+
+/// The question whether a holder is still logged in, on its way there, back, and there again.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HolderCheck {
     avatar: ObjectId,
-    /// What it held when the check set out, each with its term.
-    held: Vec<(ObjectId, Version)>,
+    /// What it held when the check set out.
+    held: Vec<Held>,
+    /// The region that has asked, or later the one that has answered.
     origin: RegionId,
-    /// Present in the answer.
-    gone: Option<Gone>,
+    stage: Stage,
     hops_left: u8,
 }
 
-/// A moment at which an avatar was logged out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-struct Gone {
-    at: Stamp,
-    /// Its id's, which any login raises.
-    version: Version,
+enum Stage {
+    Asking,
+    /// The avatar was logged out at this stamp.
+    Gone(Stamp),
+    /// The terms are over.
+    Ended,
 }
 
-/// The last change that a holder has made in its term.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct LastUse {
-    term: Version,
-    at: Stamp,
-    /// The avatar's version in the last answer that a use has outdated, with the time of that use.
-    outdated: Option<Gone>,
+/// What the record of an avatar that is logged out keeps of the answers that have said so.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Endings {
+    /// The terms that they may yet end, while the `lease` lasts.
+    terms: BTreeSet<Held>,
+    lease: Lease,
+    /// When the last was given.
+    pub answered_at: Stamp,
+    /// While this lasts a login is waiting, and no more are given.
+    turn: Option<Lease>,
 }
 
-impl LastUse {
-    /// Whether the holder may have come back since it was `gone`. If the avatar was still logged out after an earlier
-    /// such use, its player is using the object without logging in, which must not keep the term for ever.
-    fn outdates(&mut self, gone: Gone) -> bool {
-        let earlier = self.outdated.filter(|it| it.version == gone.version);
-        let is_outdated = earlier.map_or(self.at, |it| it.at) > gone.at;
-        if is_outdated && earlier.is_none() {
-            self.outdated = Some(Gone { at: self.at, ..gone });
-        }
-        is_outdated
-    }
-}
-
-/// A change is being made `now`.
-#[inline]
-pub(crate) fn note_use(attempt: Attempt, record: &mut Record, now: Stamp) {
-    match attempt.edit().control() {
-        Some(ControlChange::Use(Tenure { term, .. })) if attempt.player().is_some() => {
-            let unused = LastUse { term, at: now, outdated: None };
-            let last = record.links_mut().last_use.get_or_insert_with(|| Box::new(unused));
-            **last = LastUse { at: now, ..if last.term == term { **last } else { unused } };
-        }
-        None | Some(ControlChange::Use(_)) => {}
-        Some(_) => record.links.iter_mut().for_each(|links| links.last_use = None),
-    }
+/// Whether a login as `avatar` must wait.
+pub(crate) fn delays_login(commit: &mut Commit<impl Effects>, avatar: ObjectId) -> bool {
+    let (now, endings) = (commit.uptime, &mut commit.forest[avatar].links_mut().endings);
+    endings.take_if(|it| !it.lease.holds(now));
+    endings.iter_mut().for_each(|it| it.turn = Some(Lease::new(now, LOGINS_TURN_MS)));
+    endings.is_some()
 }
 
 impl HolderCheck {
@@ -99,7 +95,8 @@ impl HolderCheck {
         for (avatar, mut held) in by_holder {
             // Replicas' tables differ in order, and what they publish must not.
             held.sort_unstable();
-            Self { avatar, held, origin: commit.here, gone: None, hops_left: HOPS }.step(commit);
+            Self { avatar, held, origin: commit.here, stage: Stage::Asking, hops_left: HOPS }
+                .step(commit);
         }
     }
 
@@ -109,35 +106,56 @@ impl HolderCheck {
 
     /// Does whatever of the check can be done in this region.
     pub(crate) fn step(self, commit: &mut Commit<impl Effects>) {
-        if let Some(gone) = self.gone {
-            return self.end_tenures(gone, commit);
-        } else if let Some(next) = commit.whereto(self.avatar) {
+        match self.stage {
+            Stage::Asking => self.answer(commit),
+            Stage::Gone(at)
+                if commit.stamp.0 > at.0.saturating_add(ANSWER_LIFE.as_micros() as u64) => {}
+            Stage::Gone(_) => self.end_tenures(commit),
+            Stage::Ended if commit.forest.get(self.avatar).is_some_and(|it| it.links.is_some()) => {
+                let endings = &mut commit.forest[self.avatar].links_mut().endings;
+                endings.iter_mut().for_each(|it| it.terms.retain(|it| !self.held.contains(it)));
+                endings.take_if(|it| it.terms.is_empty());
+            }
+            Stage::Ended => {}
+        }
+    }
+
+    fn answer(self, commit: &mut Commit<impl Effects>) {
+        if let Some(next) = commit.whereto(self.avatar) {
             return self.pass_on(next, commit.effects);
         } else if commit.forest.get(self.avatar).is_some_and(Record::is_avatar) {
             return;
         }
-        let version = commit.forest.get(self.avatar).map_or(Version(0), Record::known_version);
-        let gone = Gone { at: commit.stamp, version };
-        let answer = Self { gone: Some(gone), hops_left: HOPS, ..self };
-        match answer.origin {
-            origin if origin == commit.here => answer.end_tenures(gone, commit),
-            origin => answer.pass_on(origin, commit.effects),
+        let (now, answered_at) = (commit.uptime, commit.stamp);
+        let endings = &mut commit.open(self.avatar).links_mut().endings;
+        if endings.as_ref().and_then(|it| it.turn).is_some_and(|it| it.holds(now)) {
+            return;
         }
+        let earlier = endings.take().filter(|it| it.lease.holds(now));
+        let terms = earlier.into_iter().flat_map(|it| it.terms).chain(self.held.clone()).collect();
+        let lease = Lease::new(now, LONGEST_WAIT_MS);
+        *endings = Some(Box::new(Endings { terms, lease, answered_at, turn: None }));
+        self.reply(Stage::Gone(answered_at), commit);
     }
 
-    fn end_tenures(self, gone: Gone, commit: &mut Commit<impl Effects>) {
+    fn reply(self, stage: Stage, commit: &mut Commit<impl Effects>) {
+        let (to, reply) =
+            (self.origin, Self { origin: commit.here, stage, hops_left: HOPS, ..self });
+        if to == commit.here { reply.step(commit) } else { reply.pass_on(to, commit.effects) }
+    }
+
+    fn end_tenures(self, commit: &mut Commit<impl Effects>) {
+        let mut ended = Vec::new();
         for &(id, term) in &self.held {
             let tenure = Tenure { avatar: self.avatar, term };
             let is_held = commit.forest.get(id).and_then(Record::tenure) == Some(tenure);
-            let links = is_held.then(|| commit.forest[id].links.as_mut()).flatten();
-            let last_use = links.and_then(|it| it.last_use.as_mut()).filter(|it| it.term == term);
-            if last_use.is_some_and(|it| it.outdates(gone)) {
-                continue;
-            }
             let again = (is_held && hold::is_anchored(commit, id)).then_some(commit.here);
             if let Some(next) = commit.whereto(id).or(again) {
                 Self { held: vec![(id, term)], ..self }.pass_on(next, commit.effects);
-            } else if is_held {
+                continue;
+            }
+            ended.push((id, term));
+            if is_held {
                 let before = Before::of(commit.forest, id);
                 let rules = commit.forest[id].rules();
                 let comes_off = commit.forest.comes_off_for(id, None, &rules.owner);
@@ -151,6 +169,9 @@ impl HolderCheck {
                 commit.forest[id].end_tenure(tenure);
                 commit.publish_groups(before);
             }
+        }
+        if !ended.is_empty() {
+            Self { held: ended, ..self }.reply(Stage::Ended, commit);
         }
     }
 

@@ -29,7 +29,6 @@ impl Leap {
     pub fn distrust(self, record: &mut Record, is_lossy: bool) {
         if is_lossy {
             record.raise_term(|term| self.version(term));
-            record.links.iter_mut().for_each(|links| links.last_use = None);
             record.receipts.raise(|version| self.version(version));
         } else {
             let term = record.control().term;
@@ -103,7 +102,7 @@ impl Leap {
         let Links {
             hung_at,
             // It has ended in `distrust`, if its term has leapt.
-            last_use: _,
+            endings: _,
             // It is set afresh.
             leapt_move: _,
             // It counts only on top of the version.

@@ -9,7 +9,7 @@ use crate::{
     expiry::{Silence, Uptime},
     forest::Forest,
     gait::{self, Limit},
-    holder_check, passage, pins,
+    passage, pins,
     plan::{self, Plan, State},
     pledge,
     record::{Body, Links, Login, Record},
@@ -168,7 +168,6 @@ impl<'a> Permit<'a> {
             }
         }
         let (id, record) = (attempt.id(), &mut forest[attempt.id()]);
-        holder_check::note_use(attempt, record, site.stamp);
         record.is_unused &= matches!(plan, Plan::Private(_));
         match plan {
             Plan::Emit => record.version,

@@ -286,7 +286,7 @@ fn links(old: old::record::Links, version: Version) -> Links {
         fell_from,
         sold_at: unchanged(&sold_at),
         hung_at: version,
-        last_use: None,
+        endings: None,
         leapt_move: None,
         cargo: Cargo::Unknown,
     }

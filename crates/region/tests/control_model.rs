@@ -223,79 +223,84 @@ fn control_ends_at_the_first_sweep_after_its_holder_has_gone() {
     }
 }
 
-/// Bob holds the cup and is logged out. Its region hears that only after `meanwhile`. Returns whether he still holds it.
-fn holds_after_a_late_answer(
-    regions: &mut [Region],
-    meanwhile: impl FnOnce(&mut [Region]),
-) -> bool {
-    let there = regions.iter().position(|it| it.has_object(CUP).is_some()).unwrap();
-    let mut last_hop = |(at, command): (RegionId, Command)| {
-        commit(&mut regions[at.index()], &command).passed_on.pop().unwrap()
-    };
-    let question = last_hop((RegionId(there as u32), absence_of(ADA)));
-    let (_, answer) = last_hop(question);
-    catch_up(regions);
-    meanwhile(regions);
-    catch_up(regions);
-    commit(&mut regions[there], &answer);
-    control_of(&(None, cup(regions))).holder == Some(BOB)
-}
-
-/// Every packet carries its sender's clock.
-fn catch_up(regions: &mut [Region]) {
-    let now = regions.iter().map(Region::stamp).max().unwrap();
-    regions.iter_mut().for_each(|it| it.apply(&Entry::encode(now, &[]), &mut Unheard));
-}
-
 fn away_from_bob() -> RegionId {
     if LAND.home_of(BOB) == B { A } else { B }
 }
 
-fn bob_uses_the_cup(regions: &mut [Region], sequence: u64) {
-    let term = control_of(&(None, cup(regions))).term;
-    let edit = with_control(ControlChange::Use(Tenure { avatar: BOB, term }), away_from_bob());
-    let Operation::Change(it) = change(sequence, edit) else { unreachable!() };
-    let it = it.by(Player { avatar: Some(BOB), ..Player::default() });
-    assert!(serve(regions, 7, Operation::Change(it)).outcome().unwrap().0.is_ok());
+/// Commits a message, and returns the one that it leads to.
+fn hop(regions: &mut [Region], (at, command): (RegionId, Command)) -> Option<(RegionId, Command)> {
+    commit(&mut regions[at.index()], &command).passed_on.pop()
 }
 
-#[test]
-fn control_does_not_end_once_its_holder_has_logged_in_again_and_used_it() {
-    let (home, there) = (LAND.home_of(BOB), away_from_bob());
-    let regions = &mut after([create_in(there), give(BOB, there)]);
-    let to_bob = |regions: &mut [Region], sequence, edit| {
-        let change = change_to(BOB, sequence, edit, Default::default());
-        assert!(serve_now(&mut regions[home.index()], 6, change).outcome().unwrap().0.is_ok());
-    };
-    for stay in 1..=3 {
-        assert!(holds_after_a_late_answer(regions, |regions| {
-            to_bob(regions, 2 * stay, Edit::Login(pose_in(home), Data::default()));
-            bob_uses_the_cup(regions, stay);
-        }));
-        to_bob(regions, 2 * stay + 1, Edit::Delete);
-    }
-    assert!(!holds_after_a_late_answer(regions, |_| {}));
+/// The answer to a check on Bob, who holds the cup and is logged out.
+fn answer_about_bob(regions: &mut [Region]) -> Option<(RegionId, Command)> {
+    let question = hop(regions, (away_from_bob(), absence_of(ADA))).unwrap();
+    hop(regions, question)
 }
 
-#[test]
-#[should_panic(expected = "known issue W235")]
-fn control_does_not_end_once_its_holder_has_logged_in_again() {
+fn bob_gets_in(regions: &mut [Region]) -> bool {
     let home = LAND.home_of(BOB);
+    let login = change_to(BOB, 1, Edit::Login(pose_in(home), Data::default()), Default::default());
+    serve_now(&mut regions[home.index()], 6, login).outcome().is_some_and(|it| it.0.is_ok())
+}
+
+fn bob_holds(regions: &[Region]) -> bool {
+    control_of(&(None, cup(regions))).holder == Some(BOB)
+}
+
+fn let_pass(regions: &mut [Region], ms: u32) {
+    let now = Stamp(regions.iter().map(Region::stamp).max().unwrap().0 + 1000 * u64::from(ms));
+    for region in regions {
+        region.apply(&Entry::encode(now, &[]), &mut Unheard);
+        elapse(region, ms);
+    }
+}
+
+#[test]
+fn control_does_not_end_once_its_holder_has_logged_in_again() {
+    for delay_ms in [0, 500, 1999, 2001, 2499, 2501, 60_000] {
+        let regions = &mut after([create_in(away_from_bob()), give(BOB, away_from_bob())]);
+        let answer = answer_about_bob(regions).unwrap();
+        let_pass(regions, delay_ms);
+        let is_in = bob_gets_in(regions);
+        assert_eq!(is_in, delay_ms > 2500, "no region keeps a login waiting for long");
+        hop(regions, answer);
+        assert!(bob_holds(regions) || !is_in, "{delay_ms}");
+    }
+}
+
+#[test]
+fn a_login_waits_only_until_it_is_heard_that_its_term_has_ended() {
     let regions = &mut after([create_in(away_from_bob()), give(BOB, away_from_bob())]);
-    let holds = holds_after_a_late_answer(regions, |regions| {
-        let login = Edit::Login(pose_in(home), Data::default());
-        let login = change_to(BOB, 1, login, Default::default());
-        assert!(serve_now(&mut regions[home.index()], 6, login).outcome().unwrap().0.is_ok());
+    let answer = answer_about_bob(regions).unwrap();
+    let receipt = hop(regions, answer).unwrap();
+    assert!(!bob_holds(regions) && !bob_gets_in(regions));
+    hop(regions, receipt);
+    assert!(bob_gets_in(regions));
+}
+
+#[test]
+fn checks_whose_answers_are_all_lost_do_not_keep_a_login_waiting() {
+    let regions = &mut after([create_in(away_from_bob()), give(BOB, away_from_bob())]);
+    let gets_in = (0..6).any(|_| {
+        answer_about_bob(regions);
+        let_pass(regions, 500);
+        bob_gets_in(regions)
     });
-    assert!(holds, "known issue W235");
+    assert!(gets_in && bob_holds(regions));
 }
 
 #[test]
 fn a_holder_that_stays_logged_out_does_not_keep_its_term_by_using_it() {
     let regions = &mut after([create_in(away_from_bob()), give(BOB, away_from_bob())]);
-    let holds =
-        [1, 2].map(|it| holds_after_a_late_answer(regions, |all| bob_uses_the_cup(all, it)));
-    assert!(!holds[1]);
+    let answer = answer_about_bob(regions).unwrap();
+    let term = control_of(&(None, cup(regions))).term;
+    let edit = with_control(ControlChange::Use(Tenure { avatar: BOB, term }), away_from_bob());
+    let Operation::Change(it) = change(1, edit) else { unreachable!() };
+    let it = it.by(Player { avatar: Some(BOB), ..Player::default() });
+    assert!(serve(regions, 7, Operation::Change(it)).outcome().unwrap().0.is_ok());
+    hop(regions, answer);
+    assert!(!bob_holds(regions));
 }
 
 #[test]

@@ -19,7 +19,7 @@ const ADDED: [&str; 14] = [
     ", last_loss: (0, Stamp(0))",
     ", journal_sizes: Sizes({})",
     ", stints: Stints { kept: [] }",
-    ", last_use: None",
+    ", endings: None",
     ", leapt_move: None",
     ", unset: 0",
     ", mark: None",
