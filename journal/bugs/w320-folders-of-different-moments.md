@@ -1,6 +1,6 @@
 # W320. Folders of different moments run as one world, with a deal half made
 
-State: open. A model tester found it on 0.3.0. No fix has been built.
+State: partly fixed. A model tester found it on 0.3.0.
 
 **How it shows.** Five servers' folders were copied one after another, with a deal in between, and the site was put back. Nothing stopped, and the seller had her gold while the buyer still had his. A parcel split in the same way.
 
@@ -14,4 +14,15 @@ State: open. A model tester found it on 0.3.0. No fix has been built.
   But a verdict names its pledges without their regions, an `Honour` and a ruling's copy don't name their source's commit, and a region knows only which stamps it has *lately* passed over.
   A false alarm stops the whole world, so it needs the simulator's restores to have deals first.
 
-**The test** is `a_region_that_is_put_back_to_before_its_part_of_a_deal_is_found_at_odds`, in `region/tests/deals.rs`, which is expected to fail.
+- **Send a handoff that carries nothing.** A region that honours a pledge sends the verdict's keeper a note, and one that keeps a ruling sends its arbiter one. Those are tallied like any handoff. No rule of the tallies changes, so there is no new way to a false alarm. This was built.
+
+If the keeper's folder is from after the deal, it is at odds with a part's folder from before. If it is from before, it is at odds with a part's folder from after.
+
+**Tests.** The two in `region/tests/deals.rs` that end in `is_found_at_odds`, and the last in `region/tests/rulings.rs`.
+
+**Cost.** One note for each entry that honours pledges of another region's keeper, or keeps its rulings. That region commits the note, and the sender its confirmation. No answer waits for either.
+
+## What is left
+
+A note takes two or three commits. A folder that is copied between the verdict and the note's confirmation has nothing to compare, so that deal alone can go unnoticed. Any other deal, ruling or handoff of those regions between the two moments gives it away.
+A note at each pledge too would narrow that to one commit, for twice the cost. Only a deal that waits for its notes could close it.

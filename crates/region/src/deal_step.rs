@@ -95,7 +95,15 @@ impl DealStep {
             }
             Self::Decide(proposal, born) => decide(commit, proposal, *born),
             Self::Honour(deal, id, given) => match pledge::take(commit, deal, *id, *given) {
-                Some(it) => pledge::honour(commit, it),
+                Some(it) => {
+                    let answer = pledge::honour(commit, it);
+                    if answer == DealAnswer::Done {
+                        commit
+                            .exchange
+                            .note_obeyed(commit.land.home_of(keeper_of(deal)), commit.stamp);
+                    }
+                    answer
+                }
                 None if commit.horizon.may_have_lost(*given) => DealAnswer::Lost,
                 None => DealAnswer::Done,
             },

@@ -108,6 +108,14 @@ impl Exchange {
         self.outbox.post(target, handoff);
     }
 
+    /// This region has acted `now` on what the `decider` has committed. One note stands for all such steps of an entry.
+    pub fn note_obeyed(&mut self, decider: RegionId, now: Stamp) {
+        let note = Handoff::Note(Note::Obeyed(now));
+        if decider != self.here && self.outbox.last_for(decider) != Some(&note) {
+            self.outbox.post(decider, note);
+        }
+    }
+
     /// Returns the handoffs of `shipment` that are next in line, unless it is from another epoch.
     pub fn admit(
         &mut self,
@@ -150,6 +158,7 @@ impl Exchange {
             Note::JournalSize(size) if size.region == self.here && !self.may_lack_rulings() => {}
             Note::JournalSize(size) => self.journal_sizes.note(size),
             Note::ParcelsInUse | Note::Ruling(..) if !self.may_lack_rulings() => {}
+            Note::Obeyed(_) => {}
             Note::ParcelsInUse => rulebook.expect_parcels(),
             Note::Ruling(stamp, ruling) => rulebook.regain(stamp, &ruling, now),
         }

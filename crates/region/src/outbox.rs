@@ -124,6 +124,11 @@ impl Outbox {
         self.waiting.entry(target).or_default().push_back(handoff);
     }
 
+    /// The newest handoff for `target`, unless that is confirmed.
+    pub fn last_for(&self, target: RegionId) -> Option<&Handoff> {
+        self.waiting.get(&target)?.back()
+    }
+
     /// Removes and returns the handoffs numbered below `admitted`.
     pub fn confirm(&mut self, target: RegionId, admitted: u64) -> Vec<Handoff> {
         // Any other number is a repeat, or belongs to another epoch.

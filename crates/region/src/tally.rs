@@ -4,6 +4,8 @@
 //! put back to a later moment, or not at all. Each log is sound by itself. But the earlier one gives
 //! its next handoffs numbers that the later one has admitted already, and both may own one object.
 //!
+//! A deal and a ruling move no record, so a region that acts on another's verdict or ruling sends that a note to count.
+//!
 //! A tally says only what its region has committed, and the other region judges it in its own log.
 //! So in a world that has lost nothing, no tally is ever at odds with it, however late it comes.
 

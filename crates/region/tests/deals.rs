@@ -395,6 +395,18 @@ fn distant_purses() -> ([u64; 2], RegionId) {
 }
 
 #[test]
+fn a_keeper_that_is_put_back_to_before_a_verdict_that_was_honoured_is_found_at_odds() {
+    let (mut town, (purses, apart)) = (market(), distant_purses());
+    let pledges = purses.map(|it| pledge(&mut town, part(it, Edit::Update(giving(1)))).unwrap());
+    let keeper = WIDE.home_of(deal().keeper());
+    let old_copy = town.stage.regions[keeper.index()].clone();
+    finish(&mut town, &pledges).unwrap();
+    let tally = town.stage.regions[apart.index()].tally_for(keeper);
+    assert!(old_copy.is_at_odds_with(&tally));
+    assert!(!town.stage.regions[keeper.index()].is_at_odds_with(&tally));
+}
+
+#[test]
 fn a_deal_whose_pledge_a_recovery_has_lost_is_never_said_to_be_made() {
     let (mut town, (purses, apart)) = (market(), distant_purses());
     let old_copy = town.stage.regions[apart.index()].clone();
@@ -418,7 +430,6 @@ fn a_safe_recovery_puts_no_deal_in_doubt() {
 }
 
 #[test]
-#[should_panic(expected = "known issue W320")]
 fn a_region_that_is_put_back_to_before_its_part_of_a_deal_is_found_at_odds() {
     let (mut town, (purses, apart)) = (market(), distant_purses());
     let old_copy = town.stage.regions[apart.index()].clone();
@@ -429,7 +440,7 @@ fn a_region_that_is_put_back_to_before_its_part_of_a_deal_is_found_at_odds() {
         .regions
         .iter()
         .any(|it| it.id() != apart && old_copy.is_at_odds_with(&it.tally_for(apart)));
-    assert!(is_at_odds, "known issue W320");
+    assert!(is_at_odds);
 }
 
 #[test]

@@ -114,3 +114,16 @@ fn a_snapshot_of_large_parcels_is_taken_in_parts_and_has_them_as_they_were() {
         snapshot = region.continue_snapshot();
     }
 }
+
+#[test]
+fn the_arbiter_and_a_keeper_of_a_parcel_are_at_odds_if_either_is_put_back_to_before_it() {
+    let (old, world) = (regions(), &mut regions());
+    decide(&mut world[0], (2, 1), &parcel(Some("ada")));
+    settle(world);
+    kit::settle(world);
+    for (one, other) in [(A, B), (B, A)] {
+        let tally = world[other.index()].tally_for(one);
+        assert!(old[one.index()].is_at_odds_with(&tally));
+        assert!(!world[one.index()].is_at_odds_with(&tally));
+    }
+}

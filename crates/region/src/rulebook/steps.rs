@@ -35,15 +35,23 @@ pub fn take(commit: &mut Commit<impl Effects>, writer: WriterId, step: &RulingSt
 }
 
 pub fn keep(commit: &mut Commit<impl Effects>, copy: &RulingCopy) -> Answer {
-    let Commit { rulebook, here, land, stamp: now, .. } = commit;
+    let Commit { rulebook, here, land, .. } = commit;
     if let Ruling::Parcel(_) = copy.ruling {
         rulebook.expect_parcels();
     }
     if !copy.ruling.is_kept_by(*here, land) {
         Answer::Ruled(true)
     } else {
-        rulebook.keep(copy, *now).map_or(Answer::Unavailable, Answer::Ruled)
+        obey(commit, copy).map_or(Answer::Unavailable, Answer::Ruled)
     }
+}
+
+fn obey(commit: &mut Commit<impl Effects>, copy: &RulingCopy) -> Option<bool> {
+    let stands = commit.rulebook.keep(copy, commit.stamp)?;
+    if stands {
+        commit.exchange.note_obeyed(copy.ruling.arbiter(&commit.land), commit.stamp);
+    }
+    Some(stands)
 }
 
 /// Starts the arbiter's unsettled rulings on a round of their keepers.
@@ -57,7 +65,7 @@ pub fn begin_rounds(commit: &mut Commit<impl Effects>) {
 pub fn continue_round(commit: &mut Commit<impl Effects>, copy: Arc<RulingCopy>) {
     if copy.ruling.arbiter(&commit.land) == commit.here {
         commit.rulebook.settle(&(&copy.ruling).into(), copy.stamp);
-    } else if commit.rulebook.keep(&copy, commit.stamp).is_some() {
+    } else if obey(commit, &copy).is_some() {
         pass_on(commit, copy, Some(commit.here));
     }
 }
