@@ -5,7 +5,7 @@
 **The choice.** An owner's first entry draws a random name for its *stint*. A region keeps its last 32, with where each ended, and tells every mirror. A *milestone* is a region, a stint and a stamp, and means one entry in any history. A floor has:
 
 1. The newest entry that its mirror has had. A site is put back to one moment, so if that one stands, all do.
-2. The newest entry of the avatar's region, or of the runner-up if that is the same. It decides when the first one's region has stopped, or may have lost it in a recovery. A quiet region with viewers is asked to commit when it is 2 s behind the others. A stopped region's milestone stays in the floor until that region has spoken.
+2. The newest entry of the avatar's region, or of the runner-up if that is the same or over 2 s newer. It decides when the first one's region has stopped, or may have lost it in a recovery. A quiet region with viewers is asked to commit when it is 2 s behind the others. A stopped region's milestone stays in the floor until that region has spoken.
 3. A stamp since which every region has had an entry. A region whose log passes over all the time from there to the floor proves a restore. This never proves that a floor is good, so a wrong clock can't mislead it.
 
 A mirror also trusts any stint that has fed it, since no site is put back under a running process. So viewers outlast a lossy recovery on the servers that have.
@@ -34,3 +34,13 @@ A region's stints take up to 640 bytes, in its snapshot and once for each mirror
 - An entry that was still being committed as the copy was taken can go unnoticed, if the viewer's last frame came before any later entry.
 - A floor of 0.3.0 names nothing, and is believed.
 - Machines that are put back with their memory go on in the same stints. The guide has the servers stopped first.
+
+## The false close after a lossy recovery
+
+**If every server has started since, no floor of bounded size can tell.** Take a viewer whose floor names two regions, and two pasts. In one, a power cut lost those regions' last entries, and a third region was quiet. In the other, the viewer also saw a change in the third, and then the whole site was put back to before all three, with the same two regions recovered.
+The disks are the same in both, and so is the floor. Resuming is right in the first, and leaves an undone state in the second. Naming the third region only moves the example to a fourth. So the viewer is closed.
+
+**If some server has kept running, it could vouch**, and today only its own mirror does. Two ways were worked out, and neither was built.
+
+- *Believe any region whose stint spans the floor's stamp.* A restore with clocks that went back makes such a stint too. That trades a needless login for a wrong state.
+- *Have the recovery say that its process had followed the lost stint.* This looks sound. The host would have to know that a live leader told it of that stint, and not its own disk, and `replication` doesn't say which.

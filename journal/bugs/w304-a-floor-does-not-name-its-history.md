@@ -12,4 +12,5 @@ State: fixed, with the limits in [the design](../floors-name-their-history.md#wh
 
 **The cost** is in the design.
 
-**What a tester of the fix found, and is open.** In a quiet world, two regions changed in a viewer's last frame. The site was put back to a copy of 15 s before, with two servers gone, and recovered with `--accept-loss`. In 2 of 4 runs the viewer resumed, and kept an undone state. `keep_abreast`'s commit brings no frame, so the floor's second milestone stays old. No fix was tried, and no test has it.
+**What a tester of the fix found.** In a quiet world, two regions changed in a viewer's last frame. The site was put back to a copy of 15 s before, with two servers gone, and recovered with `--accept-loss`. In 2 of 4 runs the viewer resumed, and kept an undone state. `keep_abreast`'s commit brings no frame, so the floor's second milestone stays old. An empty frame alone would leave a gap until it came. So the floor names the runner-up while the avatar's region is over 2 s behind that, and an empty frame follows once it has caught up.
+The test is `the_floor_of_a_viewer_in_a_quiet_world_names_no_entry_that_is_long_outdated`.

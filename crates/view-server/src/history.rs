@@ -82,9 +82,17 @@ impl History {
             }
             _ => newest,
         };
-        let mut others = [mirror.newest_entry_of(region), newest, runner_up].into_iter().flatten();
+        let mut others = [mirror.recent_entry_of(region), newest, runner_up].into_iter().flatten();
         let other = others.find(|it| first.is_some_and(|first| first.region != it.region));
         Milestones { newest: first, other, all_since }
+    }
+
+    /// Whether a frame would now name `region`, which was too far behind for the last one, that `told` these.
+    #[inline]
+    pub fn has_caught_up(&self, told: &Milestones, mirror: &Mirror<Key>, region: RegionId) -> bool {
+        let names_it =
+            |it: &Milestones| [it.newest, it.other].iter().flatten().any(|it| it.region == region);
+        !names_it(told) && names_it(&self.milestones(mirror, region))
     }
 }
 
