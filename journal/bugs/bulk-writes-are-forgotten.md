@@ -8,7 +8,7 @@
 
 **Cause.** The window counted changes, and not bytes. A change was dated as it went onto the socket, and aged there.
 
-**Fix.** The SDKs send at most 1 MiB of changes, and 1 MiB of deals and rules, beyond the newest one that has been answered. A server reads in order, so that answer shows that all before it have been read. News of a stopped region clears the count, since what waits for that may get no answer.
+**Fix.** The SDKs send at most 1 MiB of changes, and 1 MiB of deals and rules, beyond the newest one that has been answered. A server reads in order, so that answer shows that all before it have been read.
 
 | option | verdict, on paper |
 | --- | --- |
@@ -20,4 +20,5 @@
 
 **Cost.** One session writes at most 1 MiB for each answer's delay, which is 20 MB/s at 50 ms. If a whole megabyte in a row waits for a failover, later changes wait too.
 
-**What a tester of the fix found.** With 2.9 MB of resent changes in doubt for a stopped region, a write to a healthy region was never sent. The notice of a stop freed only one more megabyte. It now lifts the bound for the rest of that connection, on which a slow link can again lead to `FORGOTTEN`.
+**What a tester of the fix found.** With 2.9 MB of resent changes in doubt for a stopped region, a write to a healthy region was never sent. The notice of a stop freed only one more megabyte. Lifting the bound for the rest of that connection brought `FORGOTTEN` back on slow links.
+So after such a notice, a full megabyte is followed by a read of the id 0. Any server answers or refuses that without the stopped region, and so shows that it has read all before it. That costs one round trip a megabyte.

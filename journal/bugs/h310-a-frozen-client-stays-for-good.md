@@ -1,6 +1,6 @@
 # H310. A frozen or vanished client stays for good
 
-**State:** partly fixed.
+**State:** fixed.
 
 **Found by** a model tester of the clients.
 
@@ -8,12 +8,13 @@
 
 **Cause.** Pings went only with frames, so the only test of an idle client was its socket, which a proxy or the client's kernel keeps alive. A drain waited for clients to follow its Redirects. One server refused a ninth connection, so the cluster never counted more than eight, and never closed the oldest.
 
-**Fix.** An idle viewer is pinged every 6 s. One that has ever answered a ping, and says nothing through four, is closed. No ping counts while long notices may still be on their way. A drain closes a client that it has asked to leave for 20 s, once that has no call open. A server closes its own oldest connection of a player.
+**Fix.** An idle viewer is pinged every 6 s. One that has ever answered a ping, and says nothing through four, is closed. A drain closes a client that it has asked to leave for 20 s, once that has no call open. A server closes its own oldest connection of a player.
 
-**Tests.** The last two in `node/src/front/talk_tests.rs`, and `a_ninth_connection_to_one_server_is_let_in_and_the_oldest_makes_room`. An older test of the cap now needs 16 connections of one instant for its refusal.
+**Tests.** Those of idle and frozen clients in `node/src/front/talk_tests.rs`, and `a_ninth_connection_to_one_server_is_let_in_and_the_oldest_makes_room`. An older test of the cap now needs 16 connections of one instant for its refusal.
 
 **Cost.** A ping and a pong every 6 s for an idle viewer, as a busy one has every 5.
 
 **What a tester of the fix found.** A client that vanished before its first pong still stayed, and so did a paced one whose frames had all been reported. Both are now probed. Only the first has a test in the project.
 
-**What is open.** A healthy client on a link of 20 kbit/s is closed behind 100 kB of messages, and connects again. Taking the narrowest link to be 8 kbit/s mended that, but a frozen client then stayed for minutes after such a burst, so it was taken back. The time that notices may take should end at any proof that they were read.
+**A healthy client on 20 kbit/s** was closed behind 100 kB of messages, since the server guessed how long notices take. Taking the narrowest link to be 8 kbit/s mended that, but a frozen client then stayed for minutes after such a burst.
+Now a ping follows every 8 kB of notices, so a slow reader shows that it reads. It is given time only for the longest run between two pings, up to a minute, and a pong for the latest ping ends that. The tests are the last two in `talk_tests.rs`.

@@ -12,4 +12,5 @@ State: fixed. It was found by `clients`, a model-run check of 0.3.0.
 
 **The cost.** About 20 bytes a session in each region, for the retry limit, and for the last 256 sessions beyond it. A client of one's own must number these requests in rising order.
 
-**What that costs.** On a resumed connection, such a request for a stopped region now waits for the region, and is not refused. The request should say whether it is resent.
+**What that broke.** On a resumed connection, a new request for a stopped region waited for the region, and was not refused. A `Journal` now has an `attempt`, as a `SetRule` does, and only a client that names none is judged by its connection.
+The test is `a_new_request_for_a_stopped_regions_journal_is_refused_though_its_session_has_reconnected`.

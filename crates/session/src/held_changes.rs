@@ -248,6 +248,15 @@ impl HeldChanges {
         }
     }
 
+    /// Another session has taken the `avatar`, so no view will answer for its changes. Its region refuses them, unless it has made a copy.
+    pub fn give_up_sight_for(&mut self, avatar: ObjectId) {
+        for (accepted, _, check) in &mut self.queue {
+            if accepted.change.id == avatar && matches!(check, Check::Waiting(_)) {
+                *check = Check::Done { veto: Some(Refusal::Superseded) };
+            }
+        }
+    }
+
     /// Gives up the changes that wait at the `fence`, since the avatar's region has stopped.
     pub fn refuse_fenced(&mut self, fence: Fence) {
         for (_, came, check) in &mut self.queue {

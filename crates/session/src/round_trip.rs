@@ -13,6 +13,8 @@ const PING_EVERY: Duration = Duration::from_secs(5);
 const WAIT_FOR_A_FRAME: Duration = Duration::from_secs(1);
 /// The last of so many is sent 18 s after the first.
 const MOST_UNANSWERED_PROBES: u8 = 4;
+/// No client is given longer for the notices between two pings.
+const LONGEST_READING: Duration = Duration::from_secs(60);
 /// These pings count from 1 to this. Higher ones are the pacer's.
 pub(crate) const LAST_PING: u32 = 127;
 
@@ -90,9 +92,16 @@ impl RoundTrip {
         self.unanswered_probes.iter_mut().for_each(|it| *it = 0);
     }
 
-    /// Whether it should answer pings, and doesn't.
-    pub fn is_dead(&self) -> bool {
-        self.unanswered_probes >= Some(MOST_UNANSWERED_PROBES)
+    /// Whether it should answer pings, and doesn't, though it has had this much more time to read up to one.
+    pub fn is_dead(&self, reading: Duration) -> bool {
+        let more =
+            reading.min(LONGEST_READING).as_secs() / (PING_EVERY + WAIT_FOR_A_FRAME).as_secs();
+        self.unanswered_probes >= Some(MOST_UNANSWERED_PROBES + more as u8)
+    }
+
+    /// Whether that is the last ping that was sent.
+    pub fn is_latest(&self, ping: u32) -> bool {
+        ping == self.last_ping
     }
 
     /// Returns the measurement, if it is believed.

@@ -42,7 +42,6 @@ export class Outbox<T> {
   #sentBytes = 0;
   /** A server reads in order, so an answer shows that all earlier requests have been read. */
   #readBytes = 0;
-  #maxUnreadBytes = MAX_UNREAD_BYTES;
 
   /** Its requests have other numbers than those of a `sibling`. */
   constructor(sibling?: Outbox<T>) {
@@ -100,7 +99,7 @@ export class Outbox<T> {
   *take(window: number): Generator<Omit<Waiting<T>, "resolve" | "reject">> {
     for (const [number, waiting] of this.#unsent) {
       if (this.#inFlight.size + this.#replacedInFlight + waiting.replaced.length >= window) return;
-      if (this.#sentBytes - this.#readBytes >= this.#maxUnreadBytes) return;
+      if (this.isBackedUp) return;
       waiting.sentThrough = this.#sentBytes += sizeOf(waiting.encoded);
       this.#replacedInFlight += waiting.replaced.length;
       this.#unsent.delete(number);
@@ -122,15 +121,21 @@ export class Outbox<T> {
     this.#inFlight.clear();
     this.#replacedInFlight = 0;
     this.#readBytes = this.#sentBytes;
-    this.#maxUnreadBytes = MAX_UNREAD_BYTES;
   }
 
-  /**
-   * For the rest of the connection. Any amount may wait for a stopped region, with no answer to show
-   * that it has been read.
-   */
-  allowAnyUnread(): void {
-    this.#maxUnreadBytes = Infinity;
+  /** Whether so much may be unread that no more is sent. */
+  get isBackedUp(): boolean {
+    return this.#sentBytes - this.#readBytes >= MAX_UNREAD_BYTES;
+  }
+
+  get inFlight(): number {
+    return this.#inFlight.size;
+  }
+
+  /** Returns what to call once the server is known to have read all that has been sent so far. */
+  mark(): () => void {
+    const sentBytes = this.#sentBytes;
+    return () => (this.#readBytes = Math.max(this.#readBytes, sentBytes));
   }
 
   /** The connection's Hello was refused, so what has been on no other is as good as unsent. */

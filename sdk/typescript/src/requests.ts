@@ -283,6 +283,12 @@ export function withTimestamp(deal: Encoded, timestamp: Uint8Array | undefined):
   return deal.concat(message(80, bytes(4, timestamp ?? [])));
 }
 
+/** The same for the `attempt` of a query that is a Journal. Any other query stays as it is. */
+export function withJournalAttempt(query: Encoded, isResent: boolean): Encoded {
+  const attempt = message(85, optional(5, Number(isResent)));
+  return query[0] === attempt[0] && query[1] === attempt[1] ? query.concat(attempt) : query;
+}
+
 /** Whether a query is a Transact. */
 export function isDeal([low, high]: Encoded): boolean {
   return low === DEAL_TAG[0] && high === DEAL_TAG[1];

@@ -1,5 +1,6 @@
 import type { Connection } from "./connection.js";
 import { MalformedError } from "./errors.js";
+import { GUARD_REQUEST } from "./guard.js";
 import { Merges } from "./merges.js";
 import type { Welcome } from "./notices.js";
 import type { Outbox } from "./outbox.js";
@@ -23,6 +24,10 @@ export class Sender {
   readonly merges = new Merges();
   window = LEAST_WINDOW;
   answersRead = 0;
+  /** Any amount may wait for a stopped region, with no answer to show that it has been read. */
+  hasMetAStop = false;
+  /** Present while a probe is out: a read whose answer shows just that. */
+  #probed?: (() => void)[];
   #answersReported = 0;
   #lastChangeSent = 0;
   #namedTimestamp?: Uint8Array;
@@ -80,7 +85,22 @@ export class Sender {
           : requests.withAttempt(encoded, isResent ? this.#rulings.attempts : 0),
       );
     }
-    for (const { encoded } of this.#queries.take(QUERY_WINDOW)) this.#connection.send(encoded);
+    for (const { encoded, isResent } of this.#queries.take(QUERY_WINDOW - Number(!!this.#probed))) {
+      this.#connection.send(requests.withJournalAttempt(encoded, isResent));
+    }
+    if (this.hasMetAStop && !this.#probed && this.#queries.inFlight < QUERY_WINDOW) this.#probe();
+  }
+
+  #probe(): void {
+    const outboxes = [this.#changes, this.#rulings];
+    if (!outboxes.some((it) => it.isBackedUp)) return;
+    this.#probed = outboxes.map((it) => it.mark());
+    this.#connection.send(requests.read(GUARD_REQUEST, 0));
+  }
+
+  answerProbe(): void {
+    for (const noteRead of this.#probed ?? []) noteRead();
+    this.#probed = undefined;
   }
 
   /** All that is sent on a connection that the session has left. Its server would close it for want of reports. */

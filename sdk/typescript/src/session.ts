@@ -367,6 +367,7 @@ export class Session {
       if (number === this.loginNumber && typeof outcome === "number") this.loginVersion = outcome;
       this.changes.answer(answer);
     }
+    if (notice.readings.some((it) => it.number === GUARD_REQUEST)) sender.answerProbe();
     const scans = notice.scans.flatMap((page) => pieces.addPage(page) ?? []);
     for (const answer of [...notice.readings, ...scans]) {
       if (answer.number === GUARD_REQUEST) continue;
@@ -382,7 +383,7 @@ export class Session {
     const isServed = notice.welcome ? !isStale : wasSilent && !notice.close;
     if (isServed) this.#tellConnected(connection.url);
     if (notice.stoppedRegions) {
-      for (const outbox of [this.changes, this.rulings]) outbox.allowAnyUnread();
+      sender.hasMetAStop = true;
       this.listeners.tell("regionsStopped", notice.stoppedRegions);
     }
     this.#takeFlags(notice);

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate as flushed } from "node:timers/promises";
 
-import { answer, credit, entering, REPORT, stage, STOPPED } from "./stage.js";
+import { answer, credit, entering, READING_0, REPORT, stage, STOPPED } from "./stage.js";
 
 const to = (x: number) => ({ place: { x, y: 0, z: 0 } });
 
@@ -62,5 +62,7 @@ test("only a megabyte is sent beyond what the server is known to have read", asy
   end("a").say(answer(50, 1));
   assert.equal(lastSent(), 255);
   end("a").say(STOPPED);
+  assert.equal(end("a").heard().length, 1, "a read is to show what has been read");
+  end("a").say(READING_0);
   assert.equal(lastSent(), 290);
 });

@@ -20,6 +20,7 @@ export const page = (away: number, moreFollow: boolean) =>
   field(8, [...number(1, 1), ...field(5, [away]), ...number(9, Number(moreFollow))]);
 /** An empty answer to a scan, or to a read of a journal. */
 export const scanned = (request: number) => field(8, number(1, request));
+export const READING_0 = field(7, []);
 export const STOPPED = field(10, [1]);
 export const UNKNOWN_KIND = field(6, [
   ...number(1, 1),

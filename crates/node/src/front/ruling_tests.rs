@@ -1,7 +1,9 @@
 //! A parcel or a ban is made once, in all its regions, and its answer is true.
 
 use meridian_client::Event;
-use meridian_world::{Area, Ban, Data, Edit, ObjectId, Parcel, Refusal, Ruling};
+use meridian_world::{
+    Area, Ban, Data, Edit, JournalRequest, ObjectId, Parcel, Refusal, RegionId, Ruling,
+};
 
 use super::{
     ban_tests::{ban, gets_in, listed},
@@ -60,7 +62,7 @@ fn in_a_split_a_ruling_either_waits_or_is_refused_and_never_made() {
     town.run(300);
     assert_eq!(outcomes(town), [Ok(()); 2]);
     for region in 0..4 {
-        town.guests[SERVICE].session.scan(meridian_world::RegionId(region)).unwrap();
+        town.guests[SERVICE].session.scan(RegionId(region)).unwrap();
     }
     town.run(20);
     let count = |event| match event {
@@ -95,4 +97,23 @@ fn a_parcel_whose_client_gives_up_half_way_reaches_all_its_regions() {
         4,
         "{answers:?}"
     );
+}
+
+#[test]
+fn a_new_request_for_a_stopped_regions_journal_is_refused_though_its_session_has_reconnected() {
+    let town = &mut Town::quiet();
+    town.hang_up(SERVICE);
+    for _ in 0..150 {
+        town.guests[SERVICE].session.handle_timeout(town.now);
+        town.step();
+    }
+    town.step_apart(100);
+    for region in 0..4 {
+        town.guests[SERVICE].session.journal(RegionId(region), JournalRequest::Keep(0)).unwrap();
+    }
+    town.step_apart(400);
+    let events = std::iter::from_fn(|| town.guests[SERVICE].session.poll_event());
+    let is_refused =
+        |it: &Event| matches!(it, Event::Journal { result: Err(Refusal::Unavailable), .. });
+    assert_eq!(events.filter(is_refused).count(), 2);
 }

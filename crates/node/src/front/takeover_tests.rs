@@ -90,3 +90,32 @@ fn a_superseded_session_that_never_read_its_welcome_changes_nothing_when_it_retu
     town.run(25);
     assert_eq!(town.answers(SERVICE).pop(), Some(Ok(Version(1))));
 }
+
+#[test]
+fn a_boarding_that_is_resent_after_a_takeover_does_not_wait_for_a_view() {
+    let (ada, bus, town) = (ObjectId(200), ObjectId(50), &mut Town::quiet());
+    town.submit(SERVICE, bus, Edit::Create(pose(10, 10, 5000), Data::default()));
+    let [old, new] = [(); 2].map(|()| town.invite(grant_of(ada)));
+    let login = || Edit::Login(pose(11, 10, 1800), Data::default());
+    town.guests[new].is_asleep = true;
+    town.submit(old, ada, login());
+    town.run(50);
+    town.answers(old);
+    town.hang_up(old);
+    (town.guests[old].is_asleep, town.guests[new].is_asleep) = (true, false);
+    town.submit(new, ada, login());
+    town.run(25);
+    town.guests[old].is_asleep = false;
+    town.submit(old, ada, Edit::Update(Patch::attach(bus)));
+    let woke_at = town.now;
+    town.farewells.clear();
+    while town.guests[old].session.end().is_none() {
+        town.guests[old].session.handle_timeout(town.now);
+        town.step();
+        let closes = town.farewells.iter().filter_map(|it| it.last_notice()?.close);
+        if closes.into_iter().any(|it| it.reason() == CloseReason::Superseded) {
+            break;
+        }
+        assert!(town.now - woke_at < Duration::from_millis(800), "it has yet to be told");
+    }
+}

@@ -1,10 +1,16 @@
 //! Calls and messages between clients that have tokens.
 
+use std::collections::VecDeque;
+
 use meridian_access::{Grant, Role};
 use meridian_client::{CloseReason, Error, Event, Failure, Status};
 use meridian_placement::{Map, Standing};
-use meridian_protocol::split_message;
+use meridian_protocol::{
+    split_message,
+    wire::{Part, Pong, Request, request::Kind},
+};
 use meridian_world::{Data, Edit, ObjectId, ServerId};
+use prost::Message;
 
 use super::script::{SERVICE, grant_of, move_to};
 use crate::town::{Pipe, Town, pose};
@@ -260,4 +266,48 @@ fn a_viewer_that_stops_answering_before_its_first_ping_is_closed_too() {
     town.guests[ada].is_asleep = true;
     town.run(1500);
     assert!(!is_connected(&mut town, ada));
+}
+
+/// Ada is sent 200 kB of messages through a proxy that takes them all, and reads so many bytes a step for so many steps.
+/// Returns for how many steps she stays connected, up to 100 s.
+fn steps_connected(bytes_a_step: usize, reading_steps: usize) -> usize {
+    let (mut town, ada) = town_with_an_idle_player();
+    town.guests[ada].is_asleep = true;
+    let end = town.guests[ada].lines.values().last().unwrap().end;
+    let (mut proxy, mut parts, mut credit) = (VecDeque::new(), Vec::new(), 0);
+    for step in 0..5000 {
+        if step < 50 {
+            town.guests[SERVICE].session.send_message(ADA.into(), &[0; 4000]).unwrap();
+        }
+        town.step();
+        let Some(pipe) = town.fronts[0].outlet_mut(end) else { return step };
+        proxy.extend(pipe.take());
+        credit += if step < reading_steps { bytes_a_step } else { 0 };
+        while let Some(message) = proxy.pop_front_if(|it| it.len() <= credit) {
+            credit -= message.len();
+            let (mut notice, rest) = split_message(&message).unwrap();
+            if notice.part != 0 {
+                parts.extend(rest);
+            }
+            if notice.part() == Part::Last {
+                notice = split_message(&std::mem::take(&mut parts)).unwrap().0;
+            }
+            if let ping @ 1.. = notice.ping {
+                let pong = Request { kind: Some(Kind::Pong(Pong { ping })) };
+                town.fronts[0].handle_message(town.now, end, &pong.encode_to_vec());
+            }
+        }
+        credit *= usize::from(!proxy.is_empty());
+    }
+    5000
+}
+
+#[test]
+fn a_viewer_that_reads_its_messages_at_12_kbit_a_second_is_not_closed() {
+    assert_eq!(steps_connected(30, usize::MAX), 5000);
+}
+
+#[test]
+fn a_viewer_that_has_read_many_messages_and_then_freezes_is_closed_as_soon_as_any() {
+    assert!(steps_connected(1 << 20, 100) < 100 + 1550);
 }

@@ -139,6 +139,9 @@ impl Gate {
         shared: &mut Shared,
     ) {
         let is_blind = client.viewing().is_some_and(|viewing| viewing.avatar.is_gone());
+        if let Some(viewing) = client.viewing().filter(|it| it.avatar.is_ousted()) {
+            self.changes.give_up_sight_for(viewing.avatar.id());
+        }
         for (accepted, veto) in self.changes.release(cx.now, is_blind, client.fence()) {
             client.requests.begin(accepted.submit, [].into_iter(), cx);
             let id = accepted.change.id;

@@ -116,8 +116,7 @@ impl Gate {
         client.requests.begin_read(client.notice)?;
         match journal_size(asked, client.who.grant(), &cx.map.world.land) {
             Ok(bytes) => {
-                // A Journal doesn't say whether it is resent.
-                let may_be_resent = self.is_resumed;
+                let may_be_resent = asked.attempt.map_or(self.is_resumed, |it| it > 0);
                 let write = Write::JournalSize { request, region, bytes, may_be_resent };
                 self.admit(write, client, cx, shared);
             }
