@@ -1538,3 +1538,17 @@ A model tester read these, and had written neither.
 | A thing that a service lets go onto a named layer is judged by that layer's parcels | `931000793 --rules --economy --instances --journal` was a false alarm |
 | protocol.md owes no event of an emitter that had gone before a viewer logged in or teleported there | This narrows what it said after W301's fix, so that the first frame has the nearest objects |
 | The checker doesn't take a pin's layer for a camera's | It stays a camera (W305). `931002581` and `931003102`, with `--rules --economy --instances --journal`, were false alarms |
+
+## Rollbacks' marks, late logouts and five seeds
+
+| change | why |
+| --- | --- |
+| The expected failures of S330, L330, W235 and W320 are plain tests | They pass |
+| W235's test lets the login wait, and tries seven delays of the answer. The test of a term that was used again is gone with its rule | The promise is the same, and is now asked of an idle holder too |
+| `random_rollbacks` expects just the objects that the game has deleted to stay deleted | Stricter. It used to demand that an owed one came back |
+| The test of a repeat makes the interrupted run's deletion with that run's proviso | It made it as the game would, and such a deletion now stays |
+| `only_a_megabyte_is_sent...` expects the bound after a stop again, in both SDKs | Stricter |
+| The checker believes a `DuplicateId` right behind its writer's own creation, if that was accepted at a version that leapt | `931101702` was [a false alarm](bugs/w331-five-seeds-with-every-rule.md) |
+| A rider may shed its load if an ancestor is off the land, and not only if it is itself | So was `931000678` |
+| The simulator believes an `Unavailable` if a cut from clients began between that change and its writer's next to the same object, and outlasted the start of a forced recovery | So was `931002266` |
+| A vehicle may go back in the version of a service's change that makes it public, in a run that has pins | So was `950002236` |

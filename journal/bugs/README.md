@@ -75,7 +75,7 @@ Before you change a crate, search this page for its name. The last column has th
 | | [After a second recovery, `salvage` can't read what the first one lost](a-second-recovery-hides-an-old-copy.md). | fixed | |
 | | [An import undoes a deletion or a change of access, and skips reserved values](an-import-undoes-or-skips-three-more-things.md). | fixed | `cli` |
 | [L300](l300-a-rollback-destroys-what-it-was-not-asked-to.md) | A rollback destroys things that it wasn't asked to. | fixed | `cli` |
-| [L330](l330-six-faults-of-the-new-rollback.md) | Six faults of the new rollback. | partly fixed | `cli` |
+| [L330](l330-six-faults-of-the-new-rollback.md) | Six faults of the new rollback. | fixed | `cli` |
 | [L301](l301-an-import-drops-gold-without-a-word.md) | An import drops a player's gold, and exits with 0. | fixed | |
 | [L302](l302-a-backup-can-be-useless.md) | A backup can be useless. | fixed | |
 | [L302](l302-saved-values-outgrow-their-limit.md) | One avatar's saved values make `import` refuse every export. | fixed | `region` |
@@ -167,7 +167,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [W232](w232-a-failed-condition-waits-for-a-child.md) | A change whose condition had failed was refused as `UNAVAILABLE`. | fixed | `region` |
 | [W233](w233-an-event-from-three-frames-ago.md) | An event came from out of range after a run of frames. | fixed | `view` |
 | [W234](w234-a-pin-is-one-layer-too-many.md) | A pinned player whose token names 64 layers can't log in. | fixed | `region`, `world` |
-| [W235](w235-a-logout-ends-control-late.md) | A logout ends control after its holder is back. | partly fixed | `region` |
+| [W235](w235-a-logout-ends-control-late.md) | A logout ends control after its holder is back. | fixed | `region` |
 | | [Bulk writes on a slow link are forgotten](bulk-writes-are-forgotten.md). | fixed | |
 | | [Older servers misread the requests of 0.3.0](old-servers-misread-new-sdks.md). | fixed | `client` |
 | [W300](w300-csharp-drops-a-condition-on-no-owner.md) | C# drops a condition on no owner. | fixed | |
@@ -181,9 +181,10 @@ Before you change a crate, search this page for its name. The last column has th
 | [W306](w306-journal-authors.md) | The journal names the wrong deal, and omits a second login. | fixed | `region` |
 | [W308](w308-the-guides-promise-too-much.md) | The guides promise what the product doesn't do. | fixed | |
 | [W309](w309-the-town-and-the-inspector.md) | Faults of the town and the inspector. | fixed | |
-| [W320](w320-folders-of-different-moments.md) | Folders of different moments run as one world, with a deal half made. | open | `region` |
+| [W320](w320-folders-of-different-moments.md) | Folders of different moments run as one world, with a deal half made. | partly fixed | `region` |
 | [W321](w321-deal-confirmed-after-its-pledge-was-lost.md) | A deal is answered as made after a recovery has lost its pledge. | fixed | `region` |
 | [W330](w330-seeds-that-lose-events.md) | Seeds that lose or drop events, and others that are not traced. | open | |
+| [W331](w331-five-seeds-with-every-rule.md) | Five seeds with every rule. | fixed | `node` |
 | **Security** | | | |
 | [S1](s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed | `node`, `view`, `world` |
 | [S2](s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed | `node`, `view-server` |
@@ -219,7 +220,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [S303](s303-a-parcel-on-one-layer-keeps-nobody-out.md) | A parcel on one layer keeps nobody out. | partly fixed | `region` |
 | [S304](s304-a-seller-keeps-control-and-locks-are-passed.md) | A seller keeps control, and locks are got round. | fixed | `region` |
 | [S305](s305-an-empty-private-update-is-seen.md) | An empty update of private properties reaches bystanders. | fixed | |
-| [S330](s330-two-ways-round-a-parcel-on-one-layer.md) | Two ways round the rules for going back to a layer. | open | `region` |
+| [S330](s330-two-ways-round-a-parcel-on-one-layer.md) | Two ways round the rules for going back to a layer. | fixed | `region` |
 | **Crashes and hangs** | | | |
 | [H1](h1-large-entry-sets-off-elections.md) | One large entry sets off elections without end. | fixed | `gateway`, `host` |
 | [H2](h2-snapshot-is-one-packet.md) | A snapshot is one packet, and one write. | fixed | `replication` |
@@ -293,7 +294,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [H303](h303-bursts-of-deals.md) | A burst of deals stalls others, and a pledge outlasts an unrelated stop. | fixed | `region`, `session` |
 | [H307](h307-a-journals-reader-crashes.md) | The end of a session kills a journal's reader, and two small faults of the SDKs. | fixed | |
 | [H308](h308-a-find-begins-again-for-ever.md) | A large find on a slow link began again for ever. | fixed | `session` |
-| [H310](h310-a-frozen-client-stays-for-good.md) | A frozen or vanished client stays for good. | partly fixed | `node` |
+| [H310](h310-a-frozen-client-stays-for-good.md) | A frozen or vanished client stays for good. | fixed | `node` |
 | [H306](h306-kubernetes.md) | The Kubernetes manifests are not safe. | open | |
 | **Deadlines, and other promises** | | | |
 | [D1](d1-attachments-wait-a-step-at-each-hop.md) | Attachments missed the 250 ms on an idle cluster. | partly fixed | `gateway`, `host`, `simulator` |

@@ -19,9 +19,6 @@
 | seed | what it showed |
 | --- | --- |
 | `938000340 --tumble` | A childless parent stays for one extra frame |
-| `931000064 --rules --economy --instances --journal` | Three changes of a session wait 1.2 s, until it is told that it is superseded |
-| `931000678`, with the same flags | A rider comes off a thing that falls at the land's edge, for no cause that the checker knows. It stays where it was |
-| `931002266`, with the same flags | A change is refused as `UNAVAILABLE` after several faults, though the simulator saw no region stop |
 | `930007915 --tumble` | An event is dropped, as W301's account says |
 | `--tumble` 930000497, 930001705, 930002228, 930002534 and 930004128 | Commits are up to 300 ms late behind attachments, which looks like D1 and D2 |
 | `933100019 --hostile --economy --instances --journal` | Events are dropped with no budget behind that |

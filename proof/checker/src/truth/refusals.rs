@@ -10,7 +10,7 @@ use super::{
     End, Instant, State, Track, Truth,
     eyesight::Eyesight,
     guess::flaws,
-    ledger::{Submission, Verb, Writer},
+    ledger::{Answer, Submission, Verb, Writer},
     oracle::{self, Case},
     rights::{CAMERA, PUBLIC},
     rulings::Certainty,
@@ -199,6 +199,7 @@ impl Request<'_> {
             (Refusal::Forbidden, Some(player)) => {
                 player.objection(id, change, |it| self.truth.has_rules(it)).is_some()
             }
+            (Refusal::DuplicateId, _) => self.follows_own_leapt_creation(),
             (Refusal::InDeal, None) => change.was_in_deal,
             (Refusal::OverLimit, Some(player)) => player.cap_passed(id, change, caps).is_some(),
             _ => false,
@@ -239,6 +240,17 @@ impl Request<'_> {
                     })
             })
             || refusal == Refusal::Forbidden && may_hold(&|at| case.may_send_anothers_group(at))
+    }
+
+    /// Whether it is a creation, and its writer's last change to the id was one too, which was accepted in a life that
+    /// only a recovery has told of. Such a life may have no `commit` line.
+    fn follows_own_leapt_creation(&self) -> bool {
+        let Submission { writer, sequence, verb, .. } = *self.change;
+        let earlier =
+            self.changes.iter().filter(|it| it.writer == writer && it.sequence < sequence);
+        let last = earlier.max_by_key(|it| it.sequence);
+        verb == Verb::Create
+            && last.is_some_and(|it| it.verb == Verb::Create && it.answer == Answer::Leapt)
     }
 
     /// A session may create a parent and then name it, without waiting for the answer.

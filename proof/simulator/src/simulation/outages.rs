@@ -198,6 +198,7 @@ impl Simulation<'_> {
         };
         if is_player && (may_wait_for_a_view(&refused.change) || next.is_some_and(is_merged))
             || names_a_refused_creation(refused, own)
+            || self.may_have_been_overtaken(refused, next)
         {
             return;
         }
@@ -211,6 +212,21 @@ impl Simulation<'_> {
         }
         let what = format!("change {sequence} of client {client} to {}", refused.change.id);
         self.complaints.extend(self.find_fault_with(client, refused, own, &what));
+    }
+
+    /// A recovery may undo a change whose answer never came. If the connection that its client had left then delivers the
+    /// `next` change to that object, the first can no longer be made in its order.
+    fn may_have_been_overtaken(&self, refused: &Submitted, next: Option<&Submitted>) -> bool {
+        let is_cut_off = |next: &Submitted, recovered: Moment| {
+            self.scenario.faults.iter().any(|(span, fault)| {
+                matches!(fault, Fault::CutFromClients { .. })
+                    && (refused.at..=next.at).contains(&span.start)
+                    && span.end > recovered
+            })
+        };
+        let forced = self.operator.forced.as_ref();
+        next.zip(forced)
+            .is_some_and(|(next, it)| next.at < *it.start() && is_cut_off(next, *it.start()))
     }
 
     /// A read needs what an empty update would. But a player's may also have waited for its view.
