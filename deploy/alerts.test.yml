@@ -70,6 +70,7 @@ tests:
   - name: server a is overloaded, and b only busy
     interval: 15s
     input_series:
+      - { series: 'meridian_metrics_age_seconds{job="meridian",instance="b"}', values: 0x80 }
       - { series: 'meridian_commit_seconds_bucket{job="meridian",instance="a",le="0.1"}', values: 0+980x80 }
       - { series: 'meridian_commit_seconds_bucket{job="meridian",instance="a",le="0.25"}', values: 0+1000x80 }
       - { series: 'meridian_commit_seconds_bucket{job="meridian",instance="a",le="+Inf"}', values: 0+1000x80 }
@@ -100,6 +101,7 @@ tests:
   - name: a region meets two records for one id
     interval: 15s
     input_series:
+      - { series: 'meridian_metrics_age_seconds{job="meridian",instance="b"}', values: 0x80 }
       - { series: 'meridian_duplicate_records{job="meridian",instance="a"}', values: 0 1x8 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -110,6 +112,7 @@ tests:
   - name: one certificate is short-lived, and another has not been renewed
     interval: 15s
     input_series:
+      - { series: 'meridian_metrics_age_seconds{job="meridian",instance="b"}', values: 0x80 }
       - { series: 'meridian_certificate_days_left{job="meridian",instance="a"}', values: 3x40 }
       - { series: 'meridian_certificate_overdue{job="meridian",instance="a"}', values: 0x40 }
       - { series: 'meridian_certificate_days_left{job="meridian",instance="b"}', values: 9x40 }
@@ -118,3 +121,18 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples: [{ labels: '{alertname="CertificateOverdue",instance="b"}', value: 1 }]
+
+  - name: one pod vanishes with its target, and five minutes later the rest
+    interval: 15s
+    input_series:
+      - { series: 'up{job="meridian",instance="a"}', values: 1 stale }
+      - { series: 'up{job="meridian",instance="b"}', values: 1x20 stale }
+      - { series: 'meridian_metrics_age_seconds{job="meridian",instance="b"}', values: 0x20 stale }
+      - { series: 'meridian_servers_unreachable{job="meridian",instance="b"}', values: 0 1x19 stale }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{ labels: '{alertname="ServersUnreachable"}', value: 1 }]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{ labels: '{alertname="ClusterDown"}', value: 1 }]

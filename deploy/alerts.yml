@@ -4,8 +4,11 @@ groups:
   - name: promises
     rules:
       # Only a server that takes part in a world has this series, and the alerts below need one.
+      # A pod that has gone is no target, so it has not even an `up` of 0.
       - alert: ClusterDown
-        expr: count by (job) (up{job="meridian"}) unless count by (job) (meridian_metrics_age_seconds <= 5)
+        expr: >-
+          (count by (job) (up{job="meridian"}) or absent(up{job="meridian"}))
+          unless on (job) count by (job) (meridian_metrics_age_seconds <= 5)
         for: 30s
         labels: { severity: page }
         annotations:
@@ -69,6 +72,13 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} is down or stuck"
+
+      - alert: ServersUnreachable
+        expr: max by (job) (meridian_servers_unreachable) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} members can't be reached"
 
       - alert: ServerHalted
         expr: meridian_halted == 1

@@ -1,4 +1,4 @@
-# A cluster of four servers. docs/operating/kubernetes.md says what it needs, and how to replace a server.
+# A cluster of servers. docs/operating/kubernetes.md says what it needs, and how to size and restart it.
 apiVersion: v1
 kind: ConfigMap
 metadata:
@@ -27,6 +27,8 @@ metadata:
   name: meridian-clients
 spec:
   type: LoadBalancer
+  # Otherwise players also pass through nodes that run no server, and are dropped when one of those fails.
+  externalTrafficPolicy: Local
   selector: { app.kubernetes.io/name: meridian }
   ports:
     - { name: clients, port: 7400 }
@@ -40,16 +42,49 @@ spec:
   selector:
     matchLabels: { app.kubernetes.io/name: meridian }
 ---
+# The budget guards only evictions. This guards scaling, which would end all the spare pods at once.
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+metadata:
+  name: meridian-scaling
+spec:
+  matchConstraints:
+    resourceRules:
+      - { apiGroups: [apps], apiVersions: [v1], operations: [UPDATE], resources: [statefulsets, statefulsets/scale] }
+  matchConditions:
+    # A scale has no labels, and gives its selector as text.
+    - name: servers
+      expression: >-
+        request.kind.kind == 'Scale'
+        ? 'app.kubernetes.io/name=meridian' in oldObject.status.?selector.orValue('').split(',')
+        : object.spec.template.metadata.?labels[?'app.kubernetes.io/name'].orValue('') == 'meridian'
+  variables:
+    - { name: wanted, expression: "object.?spec.?replicas.orValue(0)" }
+  validations:
+    - expression: >-
+        variables.wanted == 0 || variables.wanted >= oldObject.?spec.?replicas.orValue(0)
+        || variables.wanted + 1 >= oldObject.spec.replicas && variables.wanted + 1 >= oldObject.status.replicas
+      message: Regions stop if two servers go at once. Drain the last pod, scale down by one, and wait until it has gone. To stop all, scale to 0.
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+metadata:
+  name: meridian-scaling
+spec:
+  policyName: meridian-scaling
+  validationActions: [Deny]
+---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
   name: meridian
+# It names no number of replicas, so that applying it never undoes a scaling.
 spec:
-  # With three, no server could be drained.
-  replicas: 4
   serviceName: meridian
-  # No server becomes ready by itself. An update still takes one pod at a time.
+  # No server becomes ready by itself.
   podManagementPolicy: Parallel
+  # A rolling update ignores the budget, and would end a pod while another is away. Use deploy/roll.
+  updateStrategy: { type: OnDelete }
   persistentVolumeClaimRetentionPolicy: { whenDeleted: Retain, whenScaled: Retain }
   selector:
     matchLabels: { app.kubernetes.io/name: meridian }
@@ -122,10 +157,13 @@ spec:
           # With a subPath, a renewed certificate would not show.
           volumeMounts:
             - { name: data, mountPath: /data }
+            - { name: scratch, mountPath: /tmp }
             - { name: keys, mountPath: /etc/meridian/keys, readOnly: true }
             - { name: tls, mountPath: /etc/meridian/tls, readOnly: true }
             - { name: etcd, mountPath: /etc/meridian/etcd, readOnly: true }
       volumes:
+        # Exports and imports sort large worlds here.
+        - { name: scratch, emptyDir: {} }
         - { name: keys, secret: { secretName: meridian-keys } }
         - { name: tls, secret: { secretName: meridian-tls } }
         - { name: etcd, secret: { secretName: meridian-etcd } }

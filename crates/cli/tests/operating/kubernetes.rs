@@ -24,6 +24,14 @@ fn a_server_has_every_flag_and_variable_that_the_manifests_name() {
     }
 }
 
+/// `scripts/rehearse-kubernetes` shows what each of these does.
+#[test]
+fn the_manifests_end_pods_only_by_ways_that_are_guarded() {
+    assert_says(MANIFESTS, "updateStrategy: { type: OnDelete }");
+    assert_says(MANIFESTS, "resources: [statefulsets, statefulsets/scale]");
+    assert!(!MANIFESTS.contains("replicas:"), "applying the file would undo a scaling");
+}
+
 #[test]
 fn a_drained_server_that_comes_back_on_a_new_disk_takes_its_share_once_the_drain_is_undone() {
     let mut stage = Stage::new(4);
