@@ -9,6 +9,9 @@ use crate::{Action, ConnectionId, Error, pulse::STALE_AFTER, roster::Roster};
 /// So many servers are dialled at once. No timer could tell a dead server from a distant one in
 /// time for a login, and a cluster has at least this many failure domains.
 const RACERS: usize = 3;
+/// When a server ends its connections, all its clients call the others at once, and each call costs those a handshake.
+/// So such a client dials one server, and the rest of the racers only after this long.
+pub(crate) const HEAD_START: Duration = Duration::from_millis(700);
 /// While nobody answers, another attempt starts this often.
 const ANOTHER_AFTER: Duration = Duration::from_secs(1);
 /// An attempt that has taken this long has failed.
@@ -50,6 +53,8 @@ struct Attempt {
 struct Search {
     /// Nothing is dialled before this.
     starts: Moment,
+    /// Before this, one server is dialled at a time.
+    race_starts: Moment,
     /// When to look at the roster again.
     next_look: Moment,
 }
@@ -86,11 +91,11 @@ impl Dialer {
         self.attempts.iter().any(|attempt| attempt.id == id)
     }
 
-    /// Starts to look for any server, after a `pause` and some jitter.
-    pub fn search(&mut self, now: Moment, pause: Duration) {
+    /// Starts to look for any server, after a `pause` and some jitter. The first that is dialled has a `head_start`.
+    pub fn search(&mut self, now: Moment, pause: Duration, head_start: Duration) {
         self.stop();
         let starts = now + self.roster.jittered(pause);
-        self.search = Some(Search { starts, next_look: starts });
+        self.search = Some(Search { starts, race_starts: starts + head_start, next_look: starts });
         self.unserved_since.get_or_insert(now);
     }
 
@@ -179,7 +184,9 @@ impl Dialer {
             self.open(now, url);
         }
         let another = self.attempts.last().map_or(now, |last| last.began) + ANOTHER_AFTER;
-        let next_look = self.roster.next_rested(now).into_iter().chain([another]);
+        let race_starts = self.search.as_ref().map(|search| search.race_starts);
+        let next_look =
+            self.roster.next_rested(now).into_iter().chain([another]).chain(race_starts);
         let next_look = next_look.filter(|&at| at > now).min().unwrap_or(now + ANOTHER_AFTER);
         self.search.iter_mut().for_each(|search| search.next_look = next_look);
         Ok(())
@@ -198,9 +205,11 @@ impl Dialer {
         let is_stuck = self.attempts.last().is_some_and(|last| now - last.began >= ANOTHER_AFTER);
         let dialled = Vec::from_iter(self.attempts.iter().map(|attempt| attempt.url.as_str()));
         let fresh = || self.roster.choose(now, &dialled);
+        let is_racing = self.search.as_ref().is_some_and(|search| now >= search.race_starts);
+        let most = if is_racing { RACERS } else { 1 };
         match is_stuck {
             true => fresh().or_else(|| self.roster.choose(now, &[])),
-            false => (self.attempts.len() < RACERS).then(fresh)?,
+            false => (self.attempts.len() < most).then(fresh)?,
         }
     }
 

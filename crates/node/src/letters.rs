@@ -111,6 +111,8 @@ pub(crate) struct Report {
     pub busy: Busy,
     /// Whether a login has waited so long for its first frame that no more should join it.
     pub is_line_full: bool,
+    /// How many views lack only time for their first frames. A server that keeps up has none.
+    pub line: u16,
     /// The regions from which all that is seen has been delivered.
     pub mirrored: Vec<RegionId>,
     /// Whether that is all that is to be mirrored.

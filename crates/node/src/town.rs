@@ -299,7 +299,7 @@ impl Town {
             views.take_feeds(now);
             let (to_front, ahead) = std::sync::mpsc::channel();
             views.step(now, &Inline, |part| to_front.send(part).expect("the front is there"));
-            views.admit(&Inline, || true);
+            views.admit(&Inline, Duration::ZERO, || now);
             let frames = self.time_of_a_view * views.server().viewers().count() as u32;
             views.handle_step_times(now, frames, StepTimes { frames, ..StepTimes::default() });
             ahead

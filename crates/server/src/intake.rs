@@ -7,10 +7,12 @@ use std::{collections::VecDeque, time::Duration};
 
 use meridian_world::Moment;
 
-/// So many leave the line together. Their handshakes must all be over before any of them gives up.
+/// So many leave the line together, for each slice. Their handshakes must all be over before any of them gives up.
 const AT_A_TIME: usize = 16;
 /// A round of arrivals should take no longer.
 const SLICE: Duration = Duration::from_millis(4);
+/// Callers who have lost their connections get no frames while they wait. A round of those may take so many slices.
+const SLICES_FOR_RETURNS: f32 = 4.0;
 
 /// A line is long once it has not been empty for so long.
 const LONG_WAIT: Duration = Duration::from_secs(1);
@@ -21,11 +23,13 @@ pub struct Intake {
     /// The sockets of those who were let in, and have sent something since. The doorway bounds it.
     unserved: VecDeque<usize>,
     slice: Duration,
+    /// How many slices a round gets for the sake of those who are coming back.
+    slices: f32,
 }
 
 impl Intake {
     pub fn new() -> Self {
-        Self { line_began: None, unserved: VecDeque::new(), slice: SLICE }
+        Self { line_began: None, unserved: VecDeque::new(), slice: SLICE, slices: 1.0 }
     }
 
     /// A round has ended, and has perhaps left some callers waiting.
@@ -43,6 +47,11 @@ impl Intake {
         self.slice = SLICE.max(took / 2);
     }
 
+    /// This `share` of the latest callers had lost a connection.
+    pub fn note_returns(&mut self, share: f32) {
+        self.slices = (share * SLICES_FOR_RETURNS).max(1.0);
+    }
+
     pub fn has_unserved(&self) -> bool {
         !self.unserved.is_empty()
     }
@@ -54,12 +63,13 @@ impl Intake {
                 self.unserved.push_back(key);
             }
         }
-        while self.unserved.pop_front().is_some_and(|key| serve(key) < self.slice) {}
+        let time = self.slice.max(SLICE.mul_f32(self.slices));
+        while self.unserved.pop_front().is_some_and(|key| serve(key) < time) {}
     }
 
     /// How many more callers to accept.
     pub fn allowance(&self) -> usize {
-        if self.has_unserved() { 0 } else { AT_A_TIME }
+        if self.has_unserved() { 0 } else { (AT_A_TIME as f32 * self.slices) as usize }
     }
 }
 
@@ -89,6 +99,16 @@ mod tests {
             intake.is_long(Moment(ms * 1000))
         });
         assert_eq!(are_long, [false, false, false, false, true, false]);
+    }
+
+    #[test]
+    fn those_who_have_lost_a_connection_come_in_four_times_as_fast_as_logins() {
+        let [logins, returns] = [0.1, 1.0].map(|share| {
+            let mut intake = Intake::new();
+            intake.note_returns(share);
+            [intake.allowance(), round(&mut intake, 0..1000, 210).len()]
+        });
+        assert_eq!([logins, returns], [[16, 20], [64, 77]]);
     }
 
     #[test]

@@ -44,6 +44,7 @@ mod query;
 mod redirects;
 mod relayed_set;
 mod requests;
+mod returns;
 mod round_trip;
 mod scans;
 mod session;

@@ -341,6 +341,11 @@ impl<O: Outlet> Sessions<O> {
         ids.iter().filter_map(|&id| self.table.get(id)).for_each(Connection::prefetch_notice);
     }
 
+    /// The share of the latest callers that had lost a connection, as of `now` by the steady clock.
+    pub fn returning_share(&self, now: Moment) -> f32 {
+        self.shared.returns.share(now)
+    }
+
     /// Whether this client has yet to say Hello.
     pub fn is_stranger(&self, id: ConnectionId) -> bool {
         self.strangers.contains(&id)

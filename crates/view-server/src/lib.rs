@@ -11,6 +11,7 @@ mod denials;
 mod frames;
 mod history;
 mod hosted_view;
+mod line;
 mod lookups;
 mod mirror_state;
 mod outbox;
@@ -19,5 +20,6 @@ mod server;
 mod view_table;
 
 pub use frames::HandOver;
+pub use line::{Arrival, Served, Waiting};
 pub use review::Review;
-pub use server::{Conditions, Served, ViewCounters, ViewServer};
+pub use server::{Conditions, ViewCounters, ViewServer};

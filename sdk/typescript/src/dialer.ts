@@ -5,6 +5,11 @@ import { hostOf, jittered, type Roster } from "./roster.js";
 
 /** So many servers are dialled at once. No timer could tell a dead one from a distant one in time. */
 const RACERS = 3;
+/**
+ * When a server ends its connections, all its clients call the others at once, and each call costs
+ * those a handshake. So such a client dials one server, and the rest only after this long.
+ */
+export const HEAD_START_MS = 700;
 /** While nobody answers, another attempt starts this often. */
 const ANOTHER_AFTER_MS = 1000;
 /** An attempt that has taken this long has failed. */
@@ -43,6 +48,8 @@ export class Dialer {
   #attempts = new Map<Connection, { began: number; timeout: Timer }>();
   /** Without a search, the session has a server, and a failed attempt is not replaced. */
   #search?: Timer;
+  /** Before this, a search dials one server at a time. */
+  #raceStarts = -Infinity;
   /** Since when no server has welcomed the session. */
   #unservedSince?: number;
   #wasEverServed = false;
@@ -69,11 +76,13 @@ export class Dialer {
     return this.#unservedSince === undefined;
   }
 
-  /** Starts to look for any server, after a pause and some jitter. */
-  search(pauseMs = 0): void {
+  /** Starts to look for any server, after a pause and some jitter. The first has a head start. */
+  search(pauseMs = 0, headStartMs = 0): void {
     this.stop();
-    this.#unservedSince ??= this.#options.clock.now();
-    if (pauseMs > 0) this.#lookAfter(jittered(pauseMs));
+    const [now, waitMs] = [this.#options.clock.now(), jittered(pauseMs)];
+    this.#unservedSince ??= now;
+    this.#raceStarts = headStartMs > 0 ? now + waitMs + headStartMs : -Infinity;
+    if (pauseMs > 0) this.#lookAfter(waitMs);
     else this.#look();
   }
 
@@ -166,13 +175,14 @@ export class Dialer {
 
   /** An address is dialled twice only if there is no other: it may be a load balancer's. */
   #nextAddress(): string | undefined {
-    const { roster } = this.#options;
+    const { roster, clock } = this.#options;
     const dialled = [...this.#attempts.keys()].map(({ url }) => url);
     const fresh = roster.choose(dialled);
     const newest = [...this.#attempts.keys()].at(-1);
     const isStuck = newest && this.#ageOf(newest) >= ANOTHER_AFTER_MS;
     if (isStuck) return fresh ?? roster.choose([]);
-    return dialled.length < RACERS ? fresh : undefined;
+    const most = clock.now() < this.#raceStarts ? 1 : RACERS;
+    return dialled.length < most ? fresh : undefined;
   }
 
   #open(url: string): void {

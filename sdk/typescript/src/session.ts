@@ -1,6 +1,6 @@
 import { Clock, STALE_AFTER_MS } from "./clock.js";
 import { Connection, platform } from "./connection.js";
-import { Dialer } from "./dialer.js";
+import { Dialer, HEAD_START_MS } from "./dialer.js";
 import {
   ClosedError,
   FullError,
@@ -459,7 +459,7 @@ export class Session {
   #handleBreak(connection: Connection, problem: string, pauseMs = 0): void {
     if (this.#current?.connection === connection) {
       this.#hangUp(this.#current);
-      this.#lose(connection, problem, pauseMs);
+      this.#lose(connection, problem, pauseMs, HEAD_START_MS);
     } else if (this.#former.has(connection)) {
       this.#hangUp(this.#former.get(connection));
     } else if (this.#transfer?.isOn(connection)) {
@@ -469,12 +469,12 @@ export class Session {
     }
   }
 
-  #lose({ url }: Connection, problem: string, pauseMs = 0): void {
+  #lose({ url }: Connection, problem: string, pauseMs = 0, headStartMs = 0): void {
     this.#roster.blame(url, problem);
     if (this.#dialer.isSearching) return;
     const wasServed = this.#dialer.isServed;
     this.#stopDialling();
-    this.#dialer.search(pauseMs);
+    this.#dialer.search(pauseMs, headStartMs);
     if (wasServed) this.listeners.tell("lost");
   }
 

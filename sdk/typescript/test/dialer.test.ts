@@ -12,3 +12,14 @@ test("a load balancer's hung server gives way twice, and then a slow link has it
   });
   assert.deepEqual(turns, [0, 1, 1, 2, 2]);
 });
+
+test("a broken connection is replaced by one, and by a race only if that is not greeted", (t) => {
+  const { ends, wait } = stage(t, { servers: ["a", "b", "c", "d", "e", "f"] });
+  const open = () => ends.filter((it) => it.isOpen).length;
+  ends[0]!.admit();
+  ends[0]!.hangUp();
+  wait(650);
+  assert.equal(open(), 1);
+  wait(50);
+  assert.equal(open(), 3);
+});

@@ -281,6 +281,8 @@ test("a refused login waits its turn, and troubles no server meanwhile", (t) => 
   wait(490);
   assert.deepEqual(open(), []);
   wait(270);
+  assert.deepEqual(open(), ["b"]);
+  wait(750);
   assert.deepEqual([open().sort(), news], [["a", "b"], []]);
 });
 

@@ -18,9 +18,19 @@ use prost::Message;
 use smallvec::SmallVec;
 
 use crate::{
-    Action, Config, ConnectionId, Error, Event, Holder, Status, dialer::Dialer, guard::Guard,
-    outbox::Outbox, pieces::Pieces, private::OwnPrivate, pulse::Pulse, queue::Queue,
-    reports::Reports, roster::Roster, spare::Spare, talk::Talk, transfer::Transfer,
+    Action, Config, ConnectionId, Error, Event, Holder, Status,
+    dialer::{Dialer, HEAD_START},
+    guard::Guard,
+    outbox::Outbox,
+    pieces::Pieces,
+    private::OwnPrivate,
+    pulse::Pulse,
+    queue::Queue,
+    reports::Reports,
+    roster::Roster,
+    spare::Spare,
+    talk::Talk,
+    transfer::Transfer,
 };
 
 /// A client's logic, with no sockets, clock or threads.
@@ -107,7 +117,7 @@ impl<S: Holder> Session<S> {
             is_pushed_back: false,
             end: None,
         };
-        session.dialer.search(now, Duration::ZERO);
+        session.dialer.search(now, Duration::ZERO, Duration::ZERO);
         session.handle_timeout(now);
         session
     }
@@ -412,7 +422,7 @@ impl<S: Holder> Session<S> {
             && let Some(current) = &self.current
         {
             self.dialer.blame(now, &current.url, "it fell silent");
-            self.search(now, Duration::ZERO);
+            self.search(now, Duration::ZERO, Duration::ZERO);
         }
         if let Err(error) = self.dialer.handle_timeout(now) {
             self.finish(error);
@@ -456,7 +466,7 @@ impl<S: Holder> Session<S> {
         {
             current.is_stale = true;
             self.dialer.blame(now, &current.url, "it fell silent");
-            self.search(now, Duration::ZERO);
+            self.search(now, Duration::ZERO, Duration::ZERO);
         }
     }
 
@@ -469,14 +479,14 @@ impl<S: Holder> Session<S> {
         self.actions.push_back(Action::Close(current.id));
         self.interrupt_talk();
         self.dialer.blame(now, &current.url, problem);
-        self.search(now, pause);
+        self.search(now, pause, HEAD_START);
     }
 
-    fn search(&mut self, now: Moment, pause: Duration) {
+    fn search(&mut self, now: Moment, pause: Duration, head_start: Duration) {
         if !self.dialer.is_searching() {
             self.abandon_transfer();
             self.tell(Status::Lost);
-            self.dialer.search(now, pause);
+            self.dialer.search(now, pause, head_start);
         }
     }
 

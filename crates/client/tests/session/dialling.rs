@@ -16,6 +16,19 @@ fn three_servers_are_dialled_at_once_and_the_first_to_greet_wins() {
 }
 
 #[test]
+fn a_connection_that_breaks_is_replaced_by_one_and_by_a_race_only_if_that_is_not_greeted() {
+    let mut stage = Stage::new(&["a", "b", "c", "d", "e", "f"]);
+    stage.welcome("a");
+    stage.hang_up("a");
+    assert_eq!(stage.open(), ["b"]);
+    stage.hang_up("b");
+    stage.wait(699);
+    assert_eq!(stage.open(), ["c"]);
+    stage.wait(1);
+    assert_eq!(stage.open(), ["c", "d", "e"]);
+}
+
+#[test]
 fn servers_on_different_hosts_are_dialled_first() {
     let urls = ["ws://a:1", "ws://a:2", "wss://a/3", "ws://a:4", "ws://[::1]", "ws://[::1]:2"];
     let mut stage = Stage::new(&[&urls[..], &["ws://[::2]"]].concat());
@@ -95,6 +108,8 @@ fn a_refused_login_troubles_no_server_for_as_long_as_it_is_asked_to_wait() {
         stage.wait(1999);
         assert!(stage.open().is_empty());
         stage.wait(1001);
+        assert!(!stage.open().is_empty());
+        stage.wait(700);
         assert!(servers.iter().all(|url| stage.open().contains(url)));
     }
 }

@@ -28,7 +28,7 @@ fn check_stayed(mut stage: Stage) {
 /// The session finds `b` in the usual way, with only what `a` had shown it.
 #[track_caller]
 fn check_starts_again(mut stage: Stage) {
-    assert_eq!(stage.open(), ["b", "c"]);
+    assert_eq!(stage.open(), ["b"]);
     assert_eq!(stage.greet("b").transfer, b"");
     let watch = stage.watch("b");
     assert_eq!((&watch.floor[..], watch.held_ids), (&b"early"[..], vec![1]));
