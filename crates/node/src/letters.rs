@@ -7,7 +7,7 @@ use meridian_feed::Move;
 use meridian_host::StampClock;
 use meridian_mesh::{Health, Load};
 use meridian_region::Answer;
-use meridian_relay::{FromView, ToView, ViewId};
+use meridian_relay::{FromView, Message, Moving, ToView, ViewId};
 use meridian_routing::RoutingTable;
 use meridian_world::{Moment, ObjectId, RegionId, ServerId, Stamp};
 
@@ -19,6 +19,8 @@ pub struct ToViews(pub(crate) Request);
 pub(crate) enum Request {
     /// From a session, on this server or another.
     Message((ServerId, ViewId), ToView),
+    /// From another server's views, about the view of a session.
+    Moving(ServerId, (ServerId, ViewId), Moving),
     Cue(Cue),
     /// The regions from which all that is seen is to be mirrored.
     Assign(Vec<RegionId>),
@@ -51,7 +53,10 @@ pub(crate) struct Cue {
 impl ToViews {
     /// Whether the views should be woken for it. Otherwise it can wait for their next step.
     pub fn is_urgent(&self) -> bool {
-        !matches!(self.0, Request::Message(_, ToView::Poll { .. } | ToView::Close))
+        !matches!(
+            self.0,
+            Request::Message(_, ToView::Poll { .. } | ToView::Close) | Request::Moving(..)
+        )
     }
 
     /// Whether it is of use before the views' next step. Otherwise they need to be woken for it
@@ -83,6 +88,8 @@ pub struct FromViews {
     pub(crate) clock: Stamp,
     /// For sessions, on this server or others.
     pub(crate) messages: Vec<((ServerId, ViewId), FromView)>,
+    /// For other servers' views.
+    pub(crate) for_peers: Vec<(ServerId, Message)>,
     /// Reads by id.
     pub(crate) lookups: Vec<ObjectId>,
     pub(crate) moves: Vec<Move>,

@@ -16,6 +16,7 @@ mod relay;
 
 pub use clearance::Clearance;
 pub use message::{
-    Body, Ending, FrameHeader, FromView, Heir, Message, Opening, Terms, ToView, ViewId,
+    Body, Ending, Errand, FrameHeader, FromView, Heir, Message, Moving, Opening, Terms, ToView,
+    ViewId,
 };
 pub use relay::{Received, Relay};

@@ -41,6 +41,28 @@ pub enum Body {
     ToView(ToView),
     /// To the session.
     FromView(FromView),
+    /// Between the server that has the view and one that should have it. Its session is on this third one.
+    Moving(ServerId, Moving),
+}
+
+/// How two servers agree to move a view that could stay. Either message may be lost, and then it does.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Moving {
+    /// From the view: it would like to come, with a set of so many objects.
+    Ask(Errand, u32),
+    /// To the view: there is time for its first frame now.
+    Come,
+}
+
+/// Why a view that could stay should move. The most pressing is first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Errand {
+    /// Its server is leaving, or can't keep up.
+    Relief,
+    /// Its region's views belong on another server now.
+    Return,
+    /// Its crowd is not shared out as it should be.
+    Evening,
 }
 
 /// From a session to its view.

@@ -52,13 +52,13 @@ impl Coverage {
         has_changed
     }
 
-    /// Keeps the land under a view that has yet to move, though it is no longer assigned.
-    pub fn keep(&mut self, now: Moment, place: Place) {
+    /// Keeps the land under a view that has yet to move, though it is no longer assigned. Returns false if the view
+    /// has walked off that land.
+    pub fn keep(&mut self, now: Moment, place: Place) -> bool {
         let region = self.margins.keeping(place).find(|it| self.regions.contains_key(it));
-        region
-            .and_then(|it| self.regions.get_mut(&it))
-            .into_iter()
-            .for_each(|it| it.needed_at = now);
+        let Some(covered) = region.and_then(|it| self.regions.get_mut(&it)) else { return false };
+        covered.needed_at = now;
+        true
     }
 
     /// Whether `place` is covered, and has been since before the step in which a viewer last `looked`.

@@ -1,7 +1,7 @@
 //! One server's mirror, and the views that run on it for sessions anywhere in the cluster.
 //!
 //! A view writes frames only while its avatar stands on land that this server was assigned. When the
-//! avatar leaves that land, or the balancer wants the view elsewhere, it ends and gives the client's
+//! avatar leaves that land, or the server that should have the view invites it, it ends and gives the client's
 //! set back to the session. It knows nothing of sockets, tokens or changes.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
@@ -11,6 +11,7 @@ mod denials;
 mod frames;
 mod history;
 mod hosted_view;
+mod invitations;
 mod line;
 mod lookups;
 mod mirror_state;

@@ -28,7 +28,8 @@ fn check_stayed(mut stage: Stage) {
 /// The session finds `b` in the usual way, with only what `a` had shown it.
 #[track_caller]
 fn check_starts_again(mut stage: Stage) {
-    assert_eq!(stage.open(), ["b"]);
+    stage.wait(700);
+    assert_eq!(stage.open()[..2], ["b", "c"]);
     assert_eq!(stage.greet("b").transfer, b"");
     let watch = stage.watch("b");
     assert_eq!((&watch.floor[..], watch.held_ids), (&b"early"[..], vec![1]));
@@ -166,7 +167,7 @@ fn a_token_that_is_renewed_during_a_transfer_is_sent_on_both_connections() {
     assert_eq!([stage.inbox("a"), stage.inbox("d")], [renew.clone(), renew]);
     assert_eq!(stage.events(), [Event::Status(Status::Connected { url: "d".to_owned() })]);
     stage.say("d", close(CloseReason::TokenExpired, 0));
-    assert_eq!(stage.greet("b").token, "newer", "its Hello had the old one");
+    assert_eq!(stage.greet("a").token, "newer", "its Hello had the old one");
 }
 
 #[test]
@@ -202,6 +203,7 @@ fn a_close_that_was_kept_aside_is_obeyed_after_the_frames_before_it() {
     stage.show("d", floor(b"last"), &[3]);
     stage.say("d", close(CloseReason::Unavailable, 0));
     stage.say("a", moved());
+    stage.wait(700);
     assert_eq!(stage.open(), ["a", "b", "c"]);
     stage.greet("b");
     let watch = stage.watch("b");

@@ -190,6 +190,9 @@ impl<O: Outlet> Parts<O> {
                 self.with_sessions(now, |it, cx| it.handle_view(cx, from, message))
             }
             Body::ToView(message) => self.to_views.push_back(Request::Message(from, message)),
+            Body::Moving(session, moving) => {
+                self.to_views.push_back(Request::Moving(from.0, (session, from.1), moving))
+            }
         }
     }
 
