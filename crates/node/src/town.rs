@@ -1,7 +1,15 @@
 //! Two real servers and a few real sessions in one thread, for tests and fuzzers.
 //! Each region has one copy, so no Raft passes between the servers.
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    mem,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use meridian_access::{Claims, Grant, Role, TokenKey};
@@ -112,6 +120,8 @@ pub struct Town {
     pub views: [Views; 2],
     /// How much of each step each view is said to take.
     pub time_of_a_view: Duration,
+    /// This server's steps have no time for first frames.
+    pub lacks_time: Option<usize>,
     /// The service that drives the carts, and then the player.
     pub guests: Vec<Guest>,
     /// Connections that the servers have closed, with what was left unread on them.
@@ -206,6 +216,7 @@ impl Town {
             fronts,
             views: settings.each_ref().map(|it| Views::new(it, &map, now)),
             time_of_a_view: Duration::ZERO,
+            lacks_time: None,
             guests: Vec::new(),
             farewells: Vec::new(),
             packets: Vec::new(),
@@ -299,7 +310,9 @@ impl Town {
             views.take_feeds(now);
             let (to_front, ahead) = std::sync::mpsc::channel();
             views.step(now, &Inline, |part| to_front.send(part).expect("the front is there"));
-            views.admit(&Inline, Duration::ZERO, || now);
+            let (readings, pace) = (AtomicU64::new(0), u64::from(self.lacks_time == Some(at)));
+            let clock = || now + Duration::from_secs(readings.fetch_add(pace, Relaxed));
+            views.admit(&Inline, Duration::ZERO, clock);
             let frames = self.time_of_a_view * views.server().viewers().count() as u32;
             views.handle_step_times(now, frames, StepTimes { frames, ..StepTimes::default() });
             ahead

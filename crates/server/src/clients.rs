@@ -177,7 +177,7 @@ impl Clients {
             self.listener.handle_event();
         }
         let keys = note_events(&self.prompt_events, &mut self.sockets);
-        self.intake.note_returns(front.sessions().returning_share(now));
+        self.intake.plan(front.next_step() - now, front.sessions().returning_share(now));
         let (mut intake, began) = (mem::replace(&mut self.intake, Intake::new()), Instant::now());
         intake.serve(keys, |key| {
             pool.uncounted(|| self.read(front, vec![key], pool));

@@ -5,14 +5,18 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use meridian_world::Moment;
+use meridian_world::{Moment, timing};
 
 /// So many leave the line together, for each slice. Their handshakes must all be over before any of them gives up.
 const AT_A_TIME: usize = 16;
 /// A round of arrivals should take no longer.
 const SLICE: Duration = Duration::from_millis(4);
+/// A round that holds a step up takes only this long, unless its callers are in more need than those who are in.
+const LEAST_SLICE: Duration = Duration::from_millis(1);
 /// Callers who have lost their connections get no frames while they wait. A round of those may take so many slices.
 const SLICES_FOR_RETURNS: f32 = 4.0;
+/// A front whose steps are longer is overloaded, and not only late.
+const SLOW_STEP: Duration = timing::STEP.saturating_mul(2);
 
 /// A line is long once it has not been empty for so long.
 const LONG_WAIT: Duration = Duration::from_secs(1);
@@ -22,14 +26,23 @@ pub struct Intake {
     line_began: Option<Moment>,
     /// The sockets of those who were let in, and have sent something since. The doorway bounds it.
     unserved: VecDeque<usize>,
-    slice: Duration,
-    /// How many slices a round gets for the sake of those who are coming back.
-    slices: f32,
+    /// What a round may take for the sake of a slow server's callers.
+    when_slow: Duration,
+    /// What the next may take.
+    time: Duration,
+    /// How many callers leave the line together.
+    batch: usize,
 }
 
 impl Intake {
     pub fn new() -> Self {
-        Self { line_began: None, unserved: VecDeque::new(), slice: SLICE, slices: 1.0 }
+        Self {
+            line_began: None,
+            unserved: VecDeque::new(),
+            when_slow: Duration::ZERO,
+            time: SLICE,
+            batch: AT_A_TIME,
+        }
     }
 
     /// A round has ended, and has perhaps left some callers waiting.
@@ -44,12 +57,15 @@ impl Intake {
     /// An overloaded server has no time between its steps, and must still let in the clients of one that
     /// has failed. So arrivals may take half as long as the last step `took`.
     pub fn note_step(&mut self, took: Duration) {
-        self.slice = SLICE.max(took / 2);
+        self.when_slow = if took > SLOW_STEP { took / 2 } else { Duration::ZERO };
     }
 
-    /// This `share` of the latest callers had lost a connection.
-    pub fn note_returns(&mut self, share: f32) {
-        self.slices = (share * SLICES_FOR_RETURNS).max(1.0);
+    /// A round begins, with so much time to `spare` before the next step. This share of the latest callers were `returning`
+    /// from a lost connection.
+    pub fn plan(&mut self, spare: Duration, returning: f32) {
+        let slices = returning * SLICES_FOR_RETURNS;
+        self.time = spare.clamp(LEAST_SLICE, SLICE).max(SLICE.mul_f32(slices)).max(self.when_slow);
+        self.batch = (AT_A_TIME as f32 * slices.max(1.0)) as usize;
     }
 
     pub fn has_unserved(&self) -> bool {
@@ -63,13 +79,12 @@ impl Intake {
                 self.unserved.push_back(key);
             }
         }
-        let time = self.slice.max(SLICE.mul_f32(self.slices));
-        while self.unserved.pop_front().is_some_and(|key| serve(key) < time) {}
+        while self.unserved.pop_front().is_some_and(|key| serve(key) < self.time) {}
     }
 
     /// How many more callers to accept.
     pub fn allowance(&self) -> usize {
-        if self.has_unserved() { 0 } else { (AT_A_TIME as f32 * self.slices) as usize }
+        if self.has_unserved() { 0 } else { self.batch }
     }
 }
 
@@ -105,10 +120,18 @@ mod tests {
     fn those_who_have_lost_a_connection_come_in_four_times_as_fast_as_logins() {
         let [logins, returns] = [0.1, 1.0].map(|share| {
             let mut intake = Intake::new();
-            intake.note_returns(share);
+            intake.plan(timing::STEP, share);
             [intake.allowance(), round(&mut intake, 0..1000, 210).len()]
         });
         assert_eq!([logins, returns], [[16, 20], [64, 77]]);
+    }
+
+    #[test]
+    fn logins_hold_up_a_step_that_is_due_by_a_millisecond_even_on_a_front_that_is_full() {
+        let mut intake = Intake::new();
+        intake.note_step(Duration::from_millis(25));
+        intake.plan(Duration::ZERO, 0.0);
+        assert_eq!(round(&mut intake, 0..1000, 100).len(), 10);
     }
 
     #[test]
@@ -118,6 +141,7 @@ mod tests {
         assert_eq!([round(intake, 0..32, 5000), round(intake, 1..32, 5000)], [[0], [1]]);
         assert_eq!(intake.allowance(), 0);
         intake.note_step(Duration::from_millis(200));
+        intake.plan(Duration::ZERO, 0.0);
         assert_eq!([(); 2].map(|()| round(intake, 0..0, 5000).len()), [20, 10]);
         assert_eq!(intake.allowance(), AT_A_TIME);
     }

@@ -26,11 +26,11 @@ impl Lobby {
         self.0.front().is_some_and(|(since, _)| Some(now - *since) >= wait)
     }
 
-    /// The next such caller. Those that have hung up on a slow server are dropped.
+    /// The next such caller. Those that have hung up meanwhile, here or in the kernel, are dropped.
     pub fn pop(&mut self, now: Moment, wait: Option<Duration>) -> Option<TcpStream> {
         loop {
-            let (since, tcp) = self.0.pop_front_if(|(since, _)| Some(now - *since) >= wait)?;
-            if wait.is_none() && since == now || !has_hung_up(&tcp) {
+            let (_, tcp) = self.0.pop_front_if(|(since, _)| Some(now - *since) >= wait)?;
+            if !has_hung_up(&tcp) {
                 return Some(tcp);
             }
         }
@@ -57,15 +57,24 @@ mod tests {
 
     #[test]
     fn a_caller_waits_its_time_and_one_that_has_hung_up_is_dropped_unread() {
+        check_hanging_up(Some(Duration::from_secs(1)), Moment(0));
+    }
+
+    #[test]
+    fn a_caller_that_has_hung_up_while_it_waited_in_the_kernel_is_dropped_unread() {
+        check_hanging_up(None, Moment(1_000_000));
+    }
+
+    fn check_hanging_up(wait: Option<Duration>, accepted: Moment) {
         let listener = net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let (mut lobby, wait) = (Lobby::default(), Some(Duration::from_secs(1)));
+        let mut lobby = Lobby::default();
         let [spare, player] = [(); 2].map(|()| {
             let mut caller = net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
             caller.write_all(b"hello").unwrap();
-            lobby.push(Moment(0), TcpStream::from_std(listener.accept().unwrap().0));
+            lobby.push(accepted, TcpStream::from_std(listener.accept().unwrap().0));
             caller
         });
-        assert!(lobby.pop(Moment(999_999), wait).is_none());
+        assert!(wait.is_none() || lobby.pop(Moment(999_999), wait).is_none());
         drop(spare);
         while !has_hung_up(&lobby.0[0].1) {
             std::thread::yield_now();
