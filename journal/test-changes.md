@@ -1540,3 +1540,4 @@ A model tester read these, and had written neither.
 | The checker doesn't take a pin's layer for a camera's | It stays a camera (W305). `931002581` and `931003102`, with `--rules --economy --instances --journal`, were false alarms |
 
 `deploy/alerts.test.yml`: three stories had no series of any running server, which `ClusterDown` now rightly takes for a cluster that has gone. Each got one. What they expect is unchanged.
+| The SDKs' tests of a broken or refused connection expect one dial at first, and the race 0.7 s later | That is the new behaviour. They still name each open connection |
