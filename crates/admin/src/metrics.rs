@@ -102,6 +102,8 @@ impl Page<'_> {
         self.gauge("distant_refresh_ms", "How often the median one of those is sent a distant object", views.lap.as_millis() as usize)?;
         self.gauge("overload_level", "1 refuses logins, 2 also slows distant objects, 3 also pushes back", front.overload as usize)?;
         self.gauge("load_percent", "What a step takes of its time, in the slowest of front, views, host and disk", front.load.0.into())?;
+        self.gauge("seats", "The work that it is good for, in a city's viewers, with the CPU that it gets", front.occupancy.seats as usize)?;
+        self.gauge("seats_taken", "The work that it has, in the same measure", front.occupancy.taken() as usize)?;
         self.gauge("host_busy_percent", "The share of its time in which the thread of the regions works", busy.host.0.into())?;
         self.gauge("front_busy_percent", "The share that the sockets and sessions would need, on half of the threads", busy.front.0.into())?;
         self.gauge("feeds_busy_percent", "The share of its time in which the thread of the views takes in the feeds", busy.feeds.0.into())?;

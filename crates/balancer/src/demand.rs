@@ -21,11 +21,8 @@ const LEAST_GROWTH_PER_S: f32 = 0.1;
 const RUSH: Duration = Duration::from_secs(30);
 /// It may end at any moment, so it is given no more than so many times its decider's seats.
 const MOST_FOR_A_RUSH: f32 = 8.0;
-/// If logins queue while a crowd grows by less than this part of itself in a second, its seats are dearer than their
-/// price. The count would never rise to show that, so it is doubled.
-const STUCK_PER_S: f32 = 0.03;
 
-/// The seats that views take, and the logins that wait for some.
+/// The seats that views take.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Taken {
     /// By a crowd's.
@@ -34,8 +31,6 @@ pub(crate) struct Taken {
     pub each: f32,
     /// How many avatars its region has, with or without views, if that is known.
     pub avatars: Option<u32>,
-    /// How many of its views are logins that have queued for long, if half of its servers have such a line and no room.
-    pub queueing: f32,
     /// By all other views, on the mean server.
     pub elsewhere: f32,
     /// The same on the decider.
@@ -71,8 +66,7 @@ impl Trend {
         let for_a_rush =
             (rush_per_s * RUSH.as_secs_f32()).min(most_after(RUSH)).min(MOST_FOR_A_RUSH * seats);
         let soon = (taken.all + rush_per_s * LEAD.as_secs_f32()).min(most_after(LEAD));
-        let is_stuck = taken.queueing > FRIENDS && growth_per_s < STUCK_PER_S * taken.all;
-        for_a_rush.max(if is_stuck { 2.0 * taken.all } else { taken.all.max(soon) })
+        for_a_rush.max(taken.all).max(soon)
     }
 }
 

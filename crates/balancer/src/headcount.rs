@@ -15,8 +15,6 @@ const STEPS_FOR_A_SEAT: f32 = 4.0;
 pub struct Headcount {
     /// How many.
     pub views: usize,
-    /// How many of them are logins that have long waited for their first frames.
-    pub queueing: usize,
     /// How many avatars with sessions the region has, wherever their views are. It is unknown while the mirror loads.
     pub avatars: Option<usize>,
     /// The seats that their frames take, whatever is in those.
@@ -30,9 +28,8 @@ pub struct Headcount {
 impl Headcount {
     pub(crate) fn priced(self, region: RegionId, weights: &Weights) -> CrowdPart {
         let seats = Seats::from_count(self.frames + self.objects as f32 / weights.objects_in_a_set);
-        let [views, queueing] = [self.views, self.queueing].map(|it| it as u32);
-        let avatars = self.avatars.map(|it| it as u32);
-        CrowdPart { region, views, queueing, avatars, seats, marks: self.marks }
+        let (views, avatars) = (self.views as u32, self.avatars.map(|it| it as u32));
+        CrowdPart { region, views, avatars, seats, marks: self.marks }
     }
 }
 
@@ -52,11 +49,6 @@ impl Counting {
         count.frames += (STEPS_FOR_A_SEAT / steps as f32).max(1.0);
         count.objects += objects;
         positions.extend(position);
-    }
-
-    /// One of the views that were counted is a login that has long waited for its first frame.
-    pub fn add_queueing(&mut self, region: RegionId) {
-        self.regions.entry(region).or_default().0.queueing += 1;
     }
 
     /// Ends the count, and begins the next.

@@ -2,12 +2,12 @@
 //!
 //! - **It measures** a crowd's headcount, where its viewers stand, and each server's other work.
 //! - **It moves** helpers in and out of the team, and the cuts between their patches.
-//! - **It stops** by itself. Neither a move nor a new helper changes a headcount or a number of seats, so no decision
-//!   here can be the cause of the next. Whatever else happens, a team is for at most twice its headcount, or for one rush.
+//! - **It stops** by itself. Neither a move nor a new helper changes a headcount, so no decision here can be the cause
+//!   of the next. Whatever else happens, a team is for its headcount and a fixed margin, or for one rush.
 
 use std::cmp::Reverse;
 
-use meridian_mesh::{Division, Health, Load, Presence, Room};
+use meridian_mesh::{Division, Health, Load};
 use meridian_world::{Moment, RegionId, ServerId, timing};
 
 use crate::{
@@ -21,14 +21,20 @@ use crate::{
 const LEAST_LACK: f32 = 0.25;
 /// A server that has cores to spare bears this part more than its seats, on threads that it borrows, before it founds one.
 const LEAST_LACK_WITH_SPARE_CORES: f32 = 0.6;
-/// A large team must also lack this part of its own. Each step moves about a third of the views, so there are few.
-const LEAST_STEP: f32 = 0.2;
+/// One that has run short bears only this part more.
+const LEAST_LACK_WHEN_SHORT: f32 = 0.1;
+/// One server can bear so many times its seats for a while.
+const BORNE_ALONE: f32 = 1.5;
+/// A larger crowd may grow or jump, so its team has seats to spare for these parts of the excess.
+/// It grows below the first, up to the second, and shrinks down to the third. Each step moves many views, so there are few.
+const LEAST_MARGIN: f32 = 0.1;
+const MARGIN: f32 = 0.3;
+const MOST_MARGIN: f32 = 0.5;
 /// A server is asked to help only if other views leave this part of its seats free, or if the crowd is so many times those.
 const LEAST_FREE: f32 = 0.25;
 const CROWD_OVER_OWN: f32 = 5.0;
-/// A helper is spare if the others have so many seats for each that the crowd needs. Its views must all move, and
-/// that saves only a mirror.
-const ROOMY: f32 = 3.0;
+/// For a server that has run short, any other is asked whose load is under this.
+const NEARLY_FULL: Load = Load(85);
 /// A booked viewer is taken to be like a fan at the concert.
 const SEATS_FOR_A_FAN: f32 = 1.5;
 
@@ -50,21 +56,16 @@ pub(crate) struct Planner {
     recovers_until: Moment,
 }
 
-/// How much more than its seats a decider can bear.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Slack {
-    /// It stands in for a slow server, and has run out of time.
-    None,
-    Usual,
-    /// Its machine has cores beyond those that its seats stand for.
-    SpareCores,
-}
-
 /// The counts that one plan is made from.
 pub(crate) struct Census<'a> {
     pub region: RegionId,
     pub decider: ServerId,
-    pub slack: Slack,
+    /// Whether its machine has cores beyond those that its seats stand for.
+    pub has_spare_cores: bool,
+    /// The seats of the decider's views that its other teams are taking off it, or could if this crowd has none yet.
+    pub relief: f32,
+    /// The server that would stand in for it, and so mirrors most of this land already.
+    pub standby: Option<ServerId>,
     /// How many viewers an operator expects.
     pub booked: u32,
     pub heard: &'a Heard,
@@ -76,14 +77,15 @@ impl Planner {
         let Plan { mut helpers, division } = last;
         let Census { region, decider, booked, heard, .. } = *census;
         helpers.retain(|it| *it != decider && census.is_healthy(*it));
-        let demand = self.trend.demand(now, census.taken(), census.account(decider).all);
+        let demand = self.trend.demand(now, census.taken(), census.one_server());
         let demand = demand.max(SEATS_FOR_A_FAN * booked as f32);
-        helpers.extend(census.recruits(&helpers, demand));
-
-        let spare = census.spare(&helpers, demand);
-        self.roomy_since = (!spare.is_empty()).then(|| self.roomy_since.unwrap_or(now));
+        if census.needs_help(&helpers, demand) {
+            census.recruit(&mut helpers, demand);
+        }
+        let needed = census.trimmed(&helpers, demand);
+        self.roomy_since = (needed.len() < helpers.len()).then(|| self.roomy_since.unwrap_or(now));
         if self.roomy_since.take_if(|since| now - *since >= timing::HELPER_CALM).is_some() {
-            helpers.retain(|it| !spare.contains(it));
+            helpers.retain(|it| needed.contains(it));
         }
 
         if division.pieces.iter().any(|it| !heard.contains_key(&it.server)) {
@@ -102,14 +104,15 @@ impl Census<'_> {
     }
 
     fn account(&self, server: ServerId) -> Account {
-        let (said, own) = (&self.heard[&server], self.heard[&self.decider].occupancy);
-        let account = Account::of(server, said, self.region);
-        if self.slack != Slack::None || server == self.decider || own.rated == 0 {
-            return account;
-        }
-        // The work is dearer than it was priced, and will be so there too. Otherwise a helper would be the next to run out.
-        let found = said.occupancy.rated as f32 * own.seats as f32 / own.rated as f32;
-        Account { all: account.all.min(found.max(1.0)), ..account }
+        let account = Account::of(server, &self.heard[&server], self.region);
+        let relief = if server == self.decider { self.relief } else { 0.0 };
+        Account { other_views: (account.other_views - relief).max(0.0), ..account }
+    }
+
+    /// The seats of a server like the decider, with all of its CPU.
+    fn one_server(&self) -> f32 {
+        let own = self.heard[&self.decider].occupancy;
+        own.rated.max(own.seats) as f32
     }
 
     /// By the crowd's views on all servers, of which some may be leaving the team.
@@ -119,16 +122,11 @@ impl Census<'_> {
         let recent = || self.heard.iter().filter(|(_, said)| !said.is_old);
         let others: f32 = recent().map(|(it, _)| self.account(*it).other_views).sum();
         let elsewhere = others / recent().count() as f32;
-        // A line at one member says only that its machine is slow. At one that has room but for its logins, it will soon end.
-        let has_a_line = |it: &&Presence| it.part_of(self.region).is_some_and(|it| it.queueing > 0);
-        let stuck = self.heard.values().filter(has_a_line).filter(|it| it.steady_room <= Room(0));
-        let is_general = 2 * stuck.count() >= parts().count();
-        let queueing = parts().filter(|_| is_general).map(|it| it.queueing as f32).sum();
         let all: f32 = parts().map(|it| it.seats.count()).sum();
         let each = all / parts().map(|it| it.views as f32).sum::<f32>().max(1.0);
         let avatars = parts().filter_map(|it| it.avatars).max();
         let beside = self.account(self.decider).other_views;
-        Taken { all, each, avatars, queueing, elsewhere, beside }
+        Taken { all, each, avatars, elsewhere, beside }
     }
 
     /// A helper will have about the decider's mirror, whether or not it has loaded that yet.
@@ -138,77 +136,96 @@ impl Census<'_> {
     }
 
     fn offer(&self, server: ServerId) -> f32 {
-        let account = self.joined(server);
-        let has_no_slack = server == self.decider && self.slack == Slack::None;
-        if has_no_slack { account.free() } else { account.offer() }
+        self.joined(server).offer()
     }
 
-    fn supply(&self, helpers: &[ServerId]) -> f32 {
-        helpers.iter().chain([&self.decider]).map(|it| self.offer(*it)).sum()
+    /// How many seats the decider and its `helpers` lack for a `demand`, with this `margin`, and for the death of the
+    /// largest of them. A crowd that one server could bear needs no more slack than any other viewers have.
+    fn lack(&self, helpers: &[ServerId], demand: f32, margin: f32) -> f32 {
+        let offers = helpers.iter().chain([&self.decider]).map(|it| self.offer(*it));
+        let (supply, largest) = offers.fold((0.0, 0.0), |(sum, most), it| (sum + it, it.max(most)));
+        let excess = (demand - BORNE_ALONE * self.one_server()).max(0.0);
+        demand + margin * excess + largest.min(excess) - supply
     }
 
-    /// The best outsiders, as many as it takes to meet the `demand`.
-    fn recruits(&self, helpers: &[ServerId], demand: f32) -> Vec<ServerId> {
-        let (mut supply, seats) = (self.supply(helpers), self.account(self.decider).all);
-        let least_lack = match (helpers, self.slack) {
-            ([], Slack::None) => 0.0,
-            ([], Slack::SpareCores) => LEAST_LACK_WITH_SPARE_CORES,
-            _ => LEAST_LACK,
-        };
-        if demand <= supply + (least_lack * seats).max(LEAST_STEP * supply) {
-            return Vec::new();
+    /// Whether the team lacks so much that more mirrors are worth their price.
+    fn needs_help(&self, helpers: &[ServerId], demand: f32) -> bool {
+        let own = self.account(self.decider);
+        if !helpers.is_empty() {
+            return self.lack(helpers, demand, LEAST_MARGIN) > LEAST_LACK * own.all;
         }
-        // In a city that is short of cores every server is full, and one more mirror would relieve none.
-        let is_fit = |&server: &ServerId| {
-            let Account { all, other_views, .. } = self.account(server);
-            server != self.decider
-                && !helpers.contains(&server)
-                && self.is_healthy(server)
-                // It would be sent no views, and yet count as supply.
-                && self.heard[&server].load < Load::BEHIND
-                && (other_views < (1.0 - LEAST_FREE) * all || demand > CROWD_OVER_OWN * other_views)
+        // A robbed server that keeps up founds no team that it would not have founded anyway.
+        let (all, least_lack) = match (own.is_short, self.has_spare_cores) {
+            (true, _) => (own.all, LEAST_LACK_WHEN_SHORT),
+            (_, true) => (self.one_server(), LEAST_LACK_WITH_SPARE_CORES),
+            _ => (self.one_server(), LEAST_LACK),
         };
-        let mut outsiders = Vec::from_iter(self.heard.keys().copied().filter(is_fit));
-        outsiders.sort_by_cached_key(|&it| {
+        demand - Account { all, ..own }.offer() > least_lack * all
+    }
+
+    /// Whether an outsider could take a part of a `demand`.
+    fn is_fit(&self, server: ServerId, demand: f32) -> bool {
+        let (said, Account { all, other_views, is_short, .. }) =
+            (&self.heard[&server], self.account(server));
+        let is_crowd = demand > self.one_server();
+        let has_room = match self.account(self.decider).is_short && !is_crowd {
+            // A count can't say who is better off than a server that has run out of time.
+            true => said.load < NEARLY_FULL && !is_short && !said.is_starved,
+            // In a city that is short of cores every server is full, and one more mirror would relieve none.
+            false => {
+                other_views < (1.0 - LEAST_FREE) * all || demand > CROWD_OVER_OWN * other_views
+            }
+        };
+        // One that is behind would be sent no views, and yet count as supply.
+        self.is_healthy(server) && said.load < Load::BEHIND && has_room
+    }
+
+    /// The outsiders that are fit for a `demand`, the best first.
+    fn candidates(&self, helpers: &[ServerId], demand: f32) -> Vec<ServerId> {
+        let outsiders =
+            self.heard.keys().filter(|it| **it != self.decider && !helpers.contains(it));
+        let mut fit = Vec::from_iter(outsiders.copied().filter(|it| self.is_fit(*it, demand)));
+        fit.sort_by_cached_key(|&it| {
             // Deciders that choose at the same moment should choose different servers.
             let lot = (u64::from(self.region.0) << 32 | u64::from(it.0))
                 .wrapping_mul(0x9E37_79B9_7F4A_7C15);
             let said = &self.heard[&it];
             // An empty server may be one that keeps losing its CPU, and every decider would choose that.
             let is_short_of_time = said.load >= Load::FULL || said.is_starved;
-            (
-                is_short_of_time,
-                said.helping.len(),
-                Reverse((8.0 * self.offer(it) / seats) as u32),
-                lot,
-            )
+            let is_at_hand = self.standby == Some(it) && self.joined(it).free() >= 2.0 * demand;
+            let eighths = (8.0 * self.offer(it) / self.one_server()) as u32;
+            (is_short_of_time, said.helping.len(), !is_at_hand, Reverse(eighths), lot)
         });
-        let mut team =
-            Vec::from_iter(helpers.iter().chain([&self.decider]).map(|it| self.joined(*it)));
-        let is_needed = |&it: &ServerId| {
-            // One that is fuller than the team will be gets none of the crowd, and its own viewers would pay for the mirror.
-            let is_needed =
-                supply < demand && self.joined(it).fullness() < seats::level(&team, demand);
-            if is_needed {
-                supply += self.offer(it);
-                team.push(self.joined(it));
-            }
-            is_needed
-        };
-        outsiders.into_iter().filter(is_needed).collect()
+        fit
     }
 
-    /// Those of the `helpers` that the team could do without. The smallest go first, and all do if the decider has room.
-    fn spare(&self, helpers: &[ServerId], demand: f32) -> Vec<ServerId> {
-        let (mut smallest_first, mut supply) = (helpers.to_vec(), self.supply(helpers));
-        if demand <= self.offer(self.decider) {
-            return smallest_first;
+    /// Adds the best outsiders to the `helpers`, as many as it takes to meet the `demand`.
+    fn recruit(&self, helpers: &mut Vec<ServerId>, demand: f32) {
+        for server in self.candidates(helpers, demand) {
+            if self.lack(helpers, demand, MARGIN) <= 0.0 {
+                return;
+            }
+            let team = helpers.iter().chain([&self.decider]).map(|it| self.joined(*it));
+            // One that is fuller than the team will be gets none of the crowd, and its own viewers would pay for the mirror.
+            if self.joined(server).fullness() < seats::level(&Vec::from_iter(team), demand) {
+                helpers.push(server);
+            }
         }
-        smallest_first.sort_by(|one, other| self.offer(*one).total_cmp(&self.offer(*other)));
-        let is_spare = |it: &ServerId| {
-            supply -= self.offer(*it);
-            supply >= ROOMY * demand
+    }
+
+    /// The `helpers` without those that the team could do without. The smallest go first, and all do if the decider has room.
+    fn trimmed(&self, helpers: &[ServerId], demand: f32) -> Vec<ServerId> {
+        if demand <= self.offer(self.decider) {
+            return Vec::new();
+        }
+        let mut largest_first = helpers.to_vec();
+        largest_first.sort_by(|one, other| self.offer(*other).total_cmp(&self.offer(*one)));
+        // A helper that goes saves only a mirror, and its views must all move.
+        let suffices = |count: &usize| {
+            self.lack(&largest_first[..*count], demand, MOST_MARGIN)
+                <= -LEAST_LACK * demand.min(self.one_server())
         };
-        smallest_first.into_iter().take_while(is_spare).collect()
+        largest_first.truncate((1..helpers.len()).find(suffices).unwrap_or(helpers.len()));
+        largest_first
     }
 }

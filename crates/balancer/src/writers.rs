@@ -4,11 +4,14 @@
 use meridian_mesh::{Health, Load, Presence};
 use meridian_world::{Moment, ServerId, timing};
 
-use crate::{
-    busy::{CHANGES_FOR_A_VIEWER, NOISE, TARGET},
-    routes::Heard,
-};
+use crate::routes::Heard;
 
+/// A server aims to have its front no busier than this, in percent.
+const TARGET: i16 = 50;
+/// Measures of time differ by about this much from moment to moment, so less is no reason to act.
+const NOISE: i16 = 5;
+/// A viewer's socket takes as much of a front's time as so many changes in each tick.
+const CHANGES_FOR_A_VIEWER: usize = 12;
 /// Writers are why a front is busy if they bring at least one part in so many of its work.
 const WORK_OVER_WRITERS: u64 = 3;
 

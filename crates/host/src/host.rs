@@ -590,8 +590,7 @@ impl Host {
         let load = self.lateness.load(self.timeouts.real_now());
         let misses_a_newcomer = self.misses_a_newcomer();
         let gauges = (&self.lateness, &mut self.disk_watch);
-        let is_in_a_team = !self.presence.parts.is_empty();
-        self.verdict.review((self.now, load), gauges, &self.mesh, misses_a_newcomer, is_in_a_team);
+        self.verdict.review((self.now, load), gauges, &self.mesh, misses_a_newcomer);
         let health = self.health();
         let millis = |span: Duration| span.as_millis().try_into().unwrap_or(u16::MAX);
         let own = Presence {
@@ -694,6 +693,7 @@ impl Host {
             time_of_day: self.wall_clocks.agreed(),
             stamp_clock: self.stamp_clock,
             is_slow: self.verdict.is_slow(),
+            cpu: self.lateness.cpu(),
             is_starved: self.lateness.is_starved(),
         });
         self.to_front.push_back(ToFront { clock: self.clock, news });

@@ -60,7 +60,6 @@ impl Verdict {
         (lateness, disk): (&Lateness, &mut DiskWatch),
         mesh: &Mesh<Message>,
         misses_a_newcomer: bool,
-        is_in_a_team: bool,
     ) {
         disk.review(mesh.close().map(|said| Duration::from_millis(said.write_ms.into())));
         let is_resting_far = |it: &&Presence| {
@@ -91,8 +90,8 @@ impl Verdict {
             }
             None => (load, waiting),
         };
-        let condition =
-            Condition { load: own.0, supply: lateness.cpu(), waiting: own.1, is_in_a_team };
+        let (host_load, supply) = (lateness.host_load(), lateness.cpu());
+        let condition = Condition { load: own.0, host_load, supply, waiting: own.1 };
         self.outlier.review(now, condition, mesh.heard());
         self.waits_for_cpu = matches!(waiting, Some(Waiting::Cpu(_)));
         let cause = defect

@@ -30,7 +30,7 @@ mod supply;
 pub use comparison::{Condition, Waiting};
 pub use counts::{PacketCounts, PacketKind};
 pub use duplicates::{Arrival, DuplicateFilter};
-pub use load::{BusyMeter, Load, LoadMeter, OverrunMeter, Room};
+pub use load::{BusyMeter, Load, LoadMeter, OverrunMeter};
 pub use mesh::{LinkEvent, Mail, Mesh};
 pub use outlier::Outlier;
 pub use pacemaker::Pacemaker;

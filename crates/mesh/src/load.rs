@@ -124,11 +124,6 @@ impl OverrunMeter {
     }
 }
 
-/// How much busier a server is willing to be, in percent of its busiest thread's time. It is below
-/// zero if the server is busier than it aims to be.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Room(pub i16);
-
 #[cfg(test)]
 mod tests {
     use super::*;

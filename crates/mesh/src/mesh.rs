@@ -37,6 +37,8 @@ use crate::{
 const IDLE_PEERS_A_BEAT: usize = 8;
 /// With more peers than this, those that it works with say well enough how the cluster is, unless it shares a crowd.
 const MANY_PEERS: usize = 32;
+/// A team of no more members has only a part of a city, whose views seldom open from afar.
+const SMALL_TEAM: usize = 3;
 /// Each is due after so many heartbeats all the same, which tries their link and compares their clocks.
 const MOST_IDLE_BEATS: usize = 40;
 /// With many peers, it speaks to no more than so many of them with one heartbeat. The rest wait.
@@ -445,7 +447,8 @@ impl<M: Payload> Mesh<M> {
 
     /// Whether it can do with old news of the peers that it doesn't work with.
     fn is_aloof(&self) -> bool {
-        self.peers.len() > MANY_PEERS && self.beat.presence.teams.is_empty()
+        let teams = &self.beat.presence.teams;
+        self.peers.len() > MANY_PEERS && teams.iter().all(|(_, team)| team.len() <= SMALL_TEAM)
     }
 
     /// Makes a `change` to what is known of a peer, and draws the consequences.

@@ -4,7 +4,8 @@
 //! out, and nothing moves. A server that rests counts as behind, so at most half ever rest.
 //!
 //! There are two ways to stand out. A server that is overloaded while it waits for something does so within three
-//! heartbeats. One that only *lags*, with all its time taken, does so if its machine withholds far more CPU than most.
+//! heartbeats. One whose machine withholds far more CPU than most does so once it *lags*: its host is behind, or it stays
+//! overloaded. A smaller want of CPU is no matter for a verdict. Such a server has fewer seats, and gives up some views.
 
 use std::time::Duration;
 
@@ -15,8 +16,8 @@ use crate::{Condition, Load, Presence, comparison::Comparison};
 /// It must stand out at so many heartbeats in a row. If its peers have all become slow too, that
 /// gives them time to say so, however slow the heartbeats are.
 const HEARTBEATS_TO_CONFIRM: u32 = 3;
-/// A server that only lags must stand out for this long without a break. A pause is forgotten sooner.
-const LAG_TO_CONFIRM: Duration = timing::LOAD_MEMORY;
+/// A server that only lags must stand out for this long without a break. Neighbours are busy in shorter bursts.
+const LAG_TO_CONFIRM: Duration = timing::LOAD_MEMORY.saturating_mul(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
@@ -94,7 +95,7 @@ impl Outlier {
         condition: Condition,
         peers: impl Iterator<Item = &'a Presence>,
     ) {
-        let Condition { load: own, supply, waiting, .. } = condition;
+        let Condition { load: own, host_load, supply, waiting } = condition;
         let peers = Comparison::new(condition, peers);
         let settles_at = self.settles_at.get_or_insert(now + timing::RECOVERY);
         if peers.are_mostly_overloaded() {
@@ -107,7 +108,8 @@ impl Outlier {
         let is_starved = (own >= Load::OVERLOADED || is_still_late) && waiting.is_some();
         let is_settled = now >= *settles_at;
         let stands_out = is_starved && is_settled && peers.are_better_off();
-        let lags = own >= peers.bearable_load() && !supply.is_used_up && peers.are_mostly_at_ease();
+        let is_beyond_help = own >= Load::OVERLOADED || host_load >= Load::BEHIND;
+        let lags = is_beyond_help && !supply.is_used_up && peers.are_mostly_at_ease();
         self.lags_since = (lags && is_settled).then(|| self.lags_since.unwrap_or(now));
         let has_lagged = self.lags_since.is_some_and(|since| now - since >= LAG_TO_CONFIRM);
         self.is_returning &= self.is_slow();
@@ -141,10 +143,8 @@ impl Outlier {
 
 #[cfg(test)]
 mod tests {
-    use meridian_world::RegionId;
-
     use super::*;
-    use crate::{CrowdPart, Health, Seats, Supply, Waiting};
+    use crate::{Health, Supply, Waiting};
 
     const STARVED: Option<Waiting> = Some(Waiting::Cpu(cpu(100, 80)));
     /// A supply that plays no part.
@@ -155,7 +155,7 @@ mod tests {
     }
 
     fn condition(load: u16, supply: Supply, waiting: Option<Waiting>) -> Condition {
-        Condition { load: Load(load), supply, waiting, is_in_a_team: false }
+        Condition { load: Load(load), host_load: Load(0), supply, waiting }
     }
 
     /// A peer at this load, which uses 400 thousandths of a core.
@@ -240,72 +240,37 @@ mod tests {
         assert!(!is_slow((2000, STARVED), &peers));
     }
 
-    /// After how many heartbeats a server with this `load` and `supply` is slow, among peers with those.
-    fn lags_after((load, supply): (u16, Supply), peers: [(u16, u16); 3]) -> Option<u64> {
+    /// After how many heartbeats a server with this `load`, `host_load` and `supply` is slow, among peers with such loads
+    /// and so much withheld.
+    fn lags_after(
+        [load, host_load]: [u16; 2],
+        supply: Supply,
+        peers: [(u16, u16); 3],
+    ) -> Option<u64> {
         let peers =
             peers.map(|(load, withheld)| Presence { cpu: cpu(1000, withheld), ..busy(load) });
+        let own = Condition { host_load: Load(host_load), ..condition(load, supply, None) };
         let mut outlier = settled();
         (0..50).find(|beat| {
-            outlier.review(Moment(beat * 100_000), condition(load, supply, None), peers.iter());
+            outlier.review(Moment(beat * 100_000), own, peers.iter());
             outlier.is_slow()
         })
     }
 
     #[test]
-    fn a_server_that_lags_is_slow_if_its_machine_withholds_far_more_than_most() {
-        let robbed = cpu(900, 60);
-        assert_eq!(lags_after((110, robbed), [(40, 30), (60, 0), (50, 10)]), Some(5));
-        assert_eq!(lags_after((90, robbed), [(40, 0); 3]), None, "it is on time");
-        assert_eq!(lags_after((200, cpu(1800, 15)), [(40, 0); 3]), None, "it has much to do");
-        assert_eq!(
-            lags_after((110, robbed), [(40, 50), (40, 0), (40, 0)]),
-            None,
-            "another loses too"
-        );
-        assert_eq!(
-            lags_after((110, robbed), [(100, 0), (40, 0), (40, 0)]),
-            None,
-            "another is full"
-        );
-        let busiest = [110, 160].map(|load| lags_after((load, cpu(1200, 60)), [(40, 0); 3]));
-        assert_eq!(busiest, [None, Some(5)]);
+    fn a_robbed_server_is_slow_only_if_it_stays_overloaded_or_its_host_is_behind() {
+        let after = |loads| lags_after(loads, cpu(900, 60), [(40, 30), (75, 0), (50, 10)]);
+        assert_eq!([[200, 50], [300, 50], [160, 160]].map(after), [None, Some(10), Some(10)]);
+    }
+
+    #[test]
+    fn a_server_that_lags_is_slow_only_if_its_machine_withholds_far_more_than_most() {
+        let (robbed, after) = (cpu(900, 60), |supply, peers| lags_after([300, 0], supply, peers));
+        assert_eq!(after(cpu(1800, 15), [(40, 0); 3]), None, "it has much to do");
+        assert_eq!(after(robbed, [(40, 50), (40, 0), (40, 0)]), None, "another loses too");
+        assert_eq!(after(robbed, [(100, 0), (40, 0), (40, 0)]), None, "another is full");
         let full = Supply { is_used_up: true, ..robbed };
-        assert_eq!(lags_after((200, full), [(40, 0); 3]), None, "its own threads fill its cores");
-    }
-
-    #[test]
-    fn it_keeps_its_work_until_it_is_overloaded_if_those_who_would_get_that_have_no_room() {
-        let after = |load| lags_after((load, cpu(900, 60)), [(75, 0); 3]);
-        assert_eq!([200, 300].map(after), [None, Some(5)]);
-
-        let idle = Presence { cpu: AMPLE, ..busy(40) };
-        let (region, seats) = (RegionId(0), Seats(0));
-        let part = CrowdPart { region, views: 1, queueing: 0, avatars: None, seats, marks: None };
-        let member = Presence { parts: vec![part], load: Load(75), ..idle.clone() };
-        let peers = [vec![idle; 20], vec![member; 3]].concat();
-        let is_slow = |(load, is_in_a_team)| {
-            let own = Condition { is_in_a_team, ..condition(load, cpu(900, 60), None) };
-            let mut outlier = settled();
-            (0..10).for_each(|beat| outlier.review(Moment(beat * 100_000), own, peers.iter()));
-            outlier.is_slow()
-        };
-        assert_eq!([(200, false), (200, true), (300, true)].map(is_slow), [true, false, true]);
-    }
-
-    #[test]
-    fn a_server_bears_a_little_lag_while_many_others_rest() {
-        let is_slow_beside = |resting: usize, load| {
-            let mut peers = vec![Presence { cpu: AMPLE, ..busy(40) }; 40];
-            peers[..resting].iter_mut().for_each(|it| it.health = Health::Slow);
-            let (mut outlier, own) = (settled(), condition(load, cpu(900, 60), None));
-            (0..10).for_each(|beat| outlier.review(Moment(beat * 100_000), own, peers.iter()));
-            outlier.is_slow()
-        };
-        let cases = [(3, 110), (4, 110), (4, 160), (14, 160)];
-        assert_eq!(
-            cases.map(|(resting, load)| is_slow_beside(resting, load)),
-            [true, false, true, false]
-        );
+        assert_eq!(after(full, [(40, 0); 3]), None, "its own threads fill its cores");
     }
 
     #[test]

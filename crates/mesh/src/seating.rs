@@ -26,6 +26,8 @@ pub struct Occupancy {
     pub rated: u32,
     /// How many it is planned to fill.
     pub seats: u32,
+    /// Whether it has run short of time, so that those are all that it can bear.
+    pub is_short: bool,
     /// All its views.
     pub views: Seats,
     /// Its mirror.
@@ -50,8 +52,6 @@ pub struct CrowdPart {
     pub region: RegionId,
     /// How many.
     pub views: u32,
-    /// How many of them are logins that have long waited for their first frames.
-    pub queueing: u32,
     /// How many avatars with sessions its mirror has in the region, once it has all.
     pub avatars: Option<u32>,
     /// What they take.

@@ -15,7 +15,7 @@ const HERE: Place = Place::new(1, 1, 0);
 const REVIEW: Duration = Duration::from_millis(100);
 
 /// A land of `regions` in a row, on the first `serving` of `servers` servers.
-fn map(regions: u32, serving: u32, servers: u32) -> Map {
+pub(crate) fn map(regions: u32, serving: u32, servers: u32) -> Map {
     let world =
         format!("name = ''\nregions = [{regions}, 1]\nregion_side_m = 256\nthreshold = 0.02");
     let member = |id: u32| {
@@ -187,34 +187,6 @@ fn servers_that_were_drained_are_not_missed() {
         balancer.set_peers(vec![(ServerId(1), Presence::default())]);
         assert_eq!(balancer.is_cut_off(), is_cut_off);
     }
-}
-
-#[test]
-fn a_cluster_is_full_once_no_server_has_room_and_many_steps_overrun() {
-    // For each server: the shares of its time for frames and for arrivals, and of its steps that overrun.
-    let is_full_with = |views: usize, servers: [[u16; 3]; 3]| {
-        let occupancy =
-            Occupancy { views: Seats::from_count(views as f32), ..Occupancy::default() };
-        let said = |(server, shares): (u32, [u16; 3])| {
-            let [frames, arrivals, overruns] = shares.map(Load);
-            let busy = Busy { frames, arrivals, overruns, ..Busy::default() };
-            let mut balancer =
-                Balancer::new(ServerId(server), placed([0, 1, 2]), Weights::default());
-            balancer.note_step(Moment(0), frames, busy, false);
-            let said = balancer.presence().clone();
-            (ServerId(server), Presence { health: Health::Healthy, occupancy, ..said })
-        };
-        let mut balancer = Balancer::new(ServerId(4), placed([0, 1, 2]), Weights::default());
-        balancer.set_peers((0..).zip(servers).map(said).collect());
-        balancer.is_cluster_full()
-    };
-    let is_full = |servers| is_full_with(1000, servers);
-    assert!(!is_full_with(3, [[1, 0, 60]; 3]), "they are all but idle, and are woken late");
-    assert!(is_full([[80, 0, 30], [80, 0, 30], [80, 0, 20]]));
-    assert!(is_full([[95, 0, 90], [55, 0, 0], [55, 0, 0]]), "nobody can relieve the slow one");
-    assert!(!is_full([[90, 0, 10], [90, 0, 10], [90, 0, 10]]), "they are busy, and on time");
-    assert!(!is_full([[95, 0, 100], [95, 0, 100], [30, 0, 0]]), "one has room");
-    assert!(!is_full([[95, 0, 100], [30, 20, 0], [30, 20, 0]]), "the rush will pass");
 }
 
 #[test]

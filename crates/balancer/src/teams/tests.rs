@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use meridian_mesh::{CrowdPart, Load, Occupancy, Presence, Room, Seats};
+use meridian_mesh::{CrowdPart, Load, Occupancy, Presence, Seats};
 
 use super::*;
+use crate::balancer::tests::map;
 
 const REGION: RegionId = RegionId(0);
 const DECIDER: ServerId = ServerId(0);
@@ -13,8 +14,8 @@ struct Stage {
     teams: Teams,
     heard: Heard,
     now: Moment,
-    bookings: BTreeMap<RegionId, u32>,
-    slack: Slack,
+    map: Map,
+    has_spare_cores: bool,
 }
 
 impl Stage {
@@ -28,8 +29,8 @@ impl Stage {
             teams: Teams::default(),
             heard,
             now: Moment(0),
-            bookings: BTreeMap::new(),
-            slack: Slack::Usual,
+            map: map(1, 3, 3),
+            has_spare_cores: false,
         };
         stage.set_fans(fans);
         stage
@@ -42,14 +43,8 @@ impl Stage {
     fn set_views(&mut self, views: u32, avatars: u32) {
         let own = self.heard.get_mut(&DECIDER).unwrap();
         let seats = Seats::from_count(views as f32);
-        own.parts = vec![CrowdPart {
-            region: REGION,
-            views,
-            queueing: 0,
-            avatars: Some(avatars),
-            seats,
-            marks: None,
-        }];
+        own.parts =
+            vec![CrowdPart { region: REGION, views, avatars: Some(avatars), seats, marks: None }];
         own.occupancy.views = seats;
     }
 
@@ -60,8 +55,8 @@ impl Stage {
             self.teams.decide(
                 self.now,
                 (DECIDER, &[Some(DECIDER)]),
-                self.slack,
-                &self.bookings,
+                self.has_spare_cores,
+                &self.map,
                 &self.heard,
             );
         }
@@ -71,8 +66,8 @@ impl Stage {
 }
 
 #[test]
-fn a_server_with_seats_gets_no_help_and_one_without_gets_only_what_it_lacks() {
-    assert_eq!([1100, 1400, 6000].map(|fans| Stage::new(fans, 500).review(20).len()), [0, 1, 10]);
+fn a_server_with_seats_gets_no_help_and_one_without_gets_what_it_lacks_and_some_slack() {
+    assert_eq!([1100, 1400, 6000].map(|fans| Stage::new(fans, 500).review(20).len()), [0, 1, 15]);
 }
 
 #[test]
@@ -83,11 +78,12 @@ fn a_large_team_keeps_ahead_of_its_crowd_in_a_few_large_steps() {
         1 + stage.review(1).len()
     }));
     sizes.dedup();
-    assert_eq!(sizes, [1, 6, 8, 10, 13, 16]);
+    assert_eq!(sizes, [1, 9, 11, 13, 16, 19, 23]);
 }
 
 #[test]
-fn a_rush_gets_eight_servers_seats_at_once_and_neither_a_trickle_nor_a_takeover_gets_a_helper() {
+fn a_rush_gets_eight_servers_seats_and_their_slack_at_once_and_neither_a_trickle_nor_a_takeover_gets_a_helper()
+ {
     let helpers = [(50, false), (3, false), (50, true)].map(|(each_tenth, takes_over)| {
         let mut stage = Stage::new(0, 1);
         for tenth in 1..=20 {
@@ -96,7 +92,7 @@ fn a_rush_gets_eight_servers_seats_at_once_and_neither_a_trickle_nor_a_takeover_
         }
         stage.review(0).len()
     });
-    assert_eq!(helpers, [7, 0, 0]);
+    assert_eq!(helpers, [9, 0, 0]);
 }
 
 #[test]
@@ -115,35 +111,46 @@ fn a_crowd_that_comes_back_after_a_restart_gets_its_whole_team_at_once_and_no_mo
         stage.set_views(50 * tenth, 5000);
         1 + stage.review(1).len()
     }));
-    assert_eq!([sizes[10], sizes[99]], [5, 5]);
+    assert_eq!([sizes[10], sizes[99]], [8, 8]);
 }
 
 #[test]
 fn a_server_with_cores_to_spare_bears_more_before_it_founds_a_team() {
-    let helpers = |fans| Stage { slack: Slack::SpareCores, ..Stage::new(fans, 0) }.review(20).len();
+    let helpers = |fans| Stage { has_spare_cores: true, ..Stage::new(fans, 0) }.review(20).len();
     assert_eq!([1550, 1650].map(helpers), [0, 1]);
 }
 
 #[test]
-fn a_stand_in_that_has_run_out_of_time_is_helped_though_none_of_its_regions_is_large() {
-    let helpers = [Slack::Usual, Slack::None].map(|slack| {
-        let mut stage = Stage { slack, ..Stage::new(200, 500) };
-        stage.heard.get_mut(&DECIDER).unwrap().occupancy.views = Seats::from_count(1300.0);
+fn a_server_that_has_run_short_is_helped_though_none_of_its_regions_is_large() {
+    let helpers = [false, true].map(|is_short| {
+        let mut stage = Stage::new(200, 500);
+        let own = &mut stage.heard.get_mut(&DECIDER).unwrap().occupancy;
+        (own.views, own.is_short) = (Seats::from_count(1300.0), is_short);
         stage.review(20).len()
     });
     assert_eq!(helpers, [0, 1]);
 }
 
 #[test]
-fn it_passes_no_views_to_a_like_server_that_has_as_many_as_it_has_found_to_be_too_many() {
-    let helpers = [100, 500].map(|residents| {
-        let mut stage = Stage { slack: Slack::None, ..Stage::new(200, residents) };
-        stage.heard.values_mut().for_each(|it| it.occupancy.rated = 1000);
+fn a_server_that_has_run_short_passes_no_views_to_one_that_has_little_time_either() {
+    let helpers = [70, 90].map(|load| {
+        let mut stage = Stage::new(200, 500);
+        stage.heard.values_mut().for_each(|it| it.load = Load(load));
         let own = &mut stage.heard.get_mut(&DECIDER).unwrap().occupancy;
-        (own.seats, own.views) = (500, Seats::from_count(650.0));
+        (own.seats, own.views, own.is_short) = (500, Seats::from_count(650.0), true);
         stage.review(20).len()
     });
     assert_eq!(helpers, [1, 0]);
+}
+
+#[test]
+fn a_large_crowds_team_has_seats_for_the_death_of_its_largest_member() {
+    let mut stage = Stage::new(0, 0);
+    for fans in (4000..30_000).step_by(50) {
+        stage.set_views(fans, fans);
+        let survivors = stage.review(10).len() as u32;
+        assert!(1000 * survivors >= fans, "{survivors} for {fans} fans");
+    }
 }
 
 #[test]
@@ -168,7 +175,7 @@ fn logins_are_a_rush_only_if_the_other_servers_are_not_filling_too() {
         }
         stage.review(0).len()
     });
-    assert_eq!(helpers, [7, 0]);
+    assert_eq!(helpers, [10, 0]);
 }
 
 #[test]
@@ -185,38 +192,11 @@ fn a_world_that_fills_all_at_once_is_no_rush_though_the_others_counts_come_late(
 }
 
 #[test]
-fn a_team_whose_logins_are_stuck_in_line_doubles_once() {
-    let mut stage = Stage::new(3000, 0);
-    assert_eq!(stage.review(20).len(), 2);
-    stage.heard.get_mut(&DECIDER).unwrap().parts[0].queueing = 50;
-    assert_eq!([1, 100].map(|reviews| stage.review(reviews).len()), [5, 5]);
-}
-
-#[test]
-fn a_team_that_is_busy_only_with_its_last_logins_does_not_double() {
-    let mut stage = Stage::new(3000, 0);
-    let own = stage.heard.get_mut(&DECIDER).unwrap();
-    (own.parts[0].queueing, own.steady_room) = (50, Room(10));
-    assert_eq!(stage.review(100).len(), 2);
-}
-
-#[test]
-fn a_line_at_one_slow_member_does_not_double_a_large_team() {
-    let mut stage = Stage::new(9000, 0);
-    let helpers = stage.review(20);
-    stage.set_views(1000, 9000);
-    let own = stage.heard[&DECIDER].clone();
-    stage.heard.extend(helpers.iter().map(|it| (*it, own.clone())));
-    stage.heard.get_mut(&helpers[0]).unwrap().parts[0].queueing = 50;
-    assert_eq!(stage.review(20), helpers);
-}
-
-#[test]
 fn views_that_come_back_after_their_server_has_died_are_no_rush() {
     let mut stage = Stage::new(3000, 0);
     for fans in [3000, 2000, 3000] {
         stage.set_fans(fans);
-        assert_eq!(stage.review(20).len(), 2);
+        assert_eq!(stage.review(20).len(), 4);
     }
 }
 
@@ -225,10 +205,10 @@ fn a_server_that_is_late_or_short_of_cpu_gets_no_more_help_than_its_count_warran
     let helpers = [900, 2000].map(|fans| {
         let mut stage = Stage::new(fans, 0);
         let own = stage.heard.get_mut(&DECIDER).unwrap();
-        (own.load, own.room, own.host_busy) = (Load::FAR_BEHIND, Room(-50), Load::FULL);
+        (own.load, own.host_busy) = (Load::FAR_BEHIND, Load::FULL);
         stage.review(100).len()
     });
-    assert_eq!(helpers, [0, 1]);
+    assert_eq!(helpers, [900, 2000].map(|fans| Stage::new(fans, 0).review(100).len()));
 }
 
 #[test]
@@ -236,7 +216,7 @@ fn servers_that_are_full_themselves_are_asked_only_for_a_crowd_of_five_times_the
     let mut stage = Stage::new(4000, 950);
     stage.heard.entry(ServerId(9)).and_modify(|it| it.occupancy.views = Seats(0));
     assert_eq!(stage.review(20), [ServerId(9)]);
-    assert_eq!(Stage::new(5000, 950).review(20).len(), 16);
+    assert_eq!(Stage::new(5000, 950).review(20).len(), 25);
 }
 
 #[test]
@@ -258,10 +238,11 @@ fn servers_that_are_behind_are_not_asked() {
 
 #[test]
 fn a_booked_crowd_has_its_team_before_anybody_comes_and_until_the_booking_ends() {
-    let mut stage = Stage { bookings: [(REGION, 4000)].into(), ..Stage::new(0, 0) };
+    let mut stage = Stage::new(0, 0);
+    stage.map.bookings.insert(REGION, 4000);
     stage.heard.get_mut(&DECIDER).unwrap().parts.clear();
-    assert_eq!([1, 1000].map(|reviews| stage.review(reviews).len()), [5, 5]);
-    stage.bookings.clear();
+    assert_eq!([1, 1000].map(|reviews| stage.review(reviews).len()), [8, 8]);
+    stage.map.bookings.clear();
     assert_eq!(stage.review(31), []);
 }
 
@@ -276,8 +257,8 @@ fn a_helper_that_fails_is_replaced() {
 #[test]
 fn the_helpers_that_a_team_can_spare_go_together_after_three_seconds() {
     let mut stage = Stage::new(9000, 0);
-    assert_eq!(stage.review(1).len(), 8);
-    for (fans, sizes) in [(3000, [8, 8]), (1300, [8, 3]), (900, [3, 0])] {
+    assert_eq!(stage.review(1).len(), 12);
+    for (fans, sizes) in [(8000, [12, 12]), (3000, [12, 4]), (1300, [4, 1]), (900, [1, 0])] {
         stage.set_fans(fans);
         assert_eq!([30, 1].map(|reviews| stage.review(reviews).len()), sizes);
     }

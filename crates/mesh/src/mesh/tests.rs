@@ -392,7 +392,8 @@ fn a_stream_in_a_large_cluster_is_answered_only_as_often_as_an_idle_peer_unless_
         number(&cluster) - before
     };
     assert!(answers(Vec::new()) <= 4);
-    assert!(answers(vec![(meridian_world::RegionId(0), Vec::new())]) >= 16);
+    assert!(answers(vec![(meridian_world::RegionId(0), (0..4).map(ServerId).collect())]) >= 16);
+    assert!(answers(vec![(meridian_world::RegionId(0), (0..2).map(ServerId).collect())]) <= 4);
 }
 
 #[test]

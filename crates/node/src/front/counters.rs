@@ -2,7 +2,7 @@
 
 use meridian_balancer::{Busy, OverloadLevel, TeamCounters};
 use meridian_gateway::GatewayCounters;
-use meridian_mesh::{Health, Load, Room};
+use meridian_mesh::{Health, Load, Occupancy};
 use meridian_session::SessionCounters;
 
 /// What a front has done since it started, and how it stands.
@@ -20,8 +20,8 @@ pub struct FrontCounters {
     pub load: Load,
     /// How busy its server's threads are.
     pub busy: Busy,
-    /// How much more work its server would take.
-    pub room: Room,
+    /// How many seats it has, and what takes them.
+    pub occupancy: Occupancy,
     /// How fit it is to take viewers.
     pub health: Health,
     /// How many times as long as usual its timeouts take.

@@ -23,7 +23,7 @@ use super::{
     operator::Operator,
     plan::{Harm, Step, Target},
     proxy::{Hindrance, Proxy, Way},
-    throttle::Throttle,
+    throttle::{Ration, Throttle},
 };
 use crate::{
     clock::Clock,
@@ -50,7 +50,7 @@ struct Outage {
 /// Some servers that have only so many cores between them.
 struct Quota {
     servers: Vec<usize>,
-    cores: f64,
+    ration: Ration,
     until: Option<Moment>,
 }
 
@@ -176,7 +176,11 @@ impl FaultInjector {
                 let used =
                     usage.real_cores(&UsageLog::just_before(now), |it| servers.contains(&it));
                 let until = step.for_s.map(|span| now + span.0);
-                self.quotas.push(Quota { servers, cores: fraction * used, until });
+                let ration = match step.harm {
+                    Harm::Steal => Ration::OfEachCore(fraction),
+                    _ => Ration::Cores(fraction * used),
+                };
+                self.quotas.push(Quota { servers, ration, until });
             }
         }
         let ways = Vec::from_iter(self.outages.iter().flat_map(|outage| outage.ways.clone()));
@@ -256,7 +260,7 @@ impl FaultInjector {
         };
         let (pids, awake) = (cluster.pids(), quota.servers.iter().filter(|&&it| !is_paused(it)));
         let usual = Cores::available().first(cluster.plan_mut(0).cores.unwrap_or(usize::MAX));
-        Throttle::start(awake.filter_map(|&server| pids[server]).collect(), quota.cores, usual)
+        Throttle::start(awake.filter_map(|&server| pids[server]).collect(), quota.ration, usual)
     }
 
     fn strike(&mut self, step: &Step, fleet: &mut Fleet, map: &Map) -> Result<()> {
@@ -371,6 +375,7 @@ fn describe(step: &Step, servers: &[usize]) -> String {
     let harm = match step.harm {
         Harm::SlowDisk => "slow the disk of".to_owned(),
         Harm::SlowNetwork => "slow the links of".to_owned(),
+        Harm::Steal => "rob".to_owned(),
         other => format!("{other:?}").to_lowercase(),
     };
     let mut what = format!("{harm} server {}", servers.join(", "));

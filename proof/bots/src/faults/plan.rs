@@ -12,7 +12,7 @@ use toml::Spanned;
 
 use super::proxy;
 
-const BUILT_IN: [(&str, &str); 24] = [
+const BUILT_IN: [(&str, &str); 26] = [
     ("kill", include_str!("../../plans/kill.toml")),
     ("pause", include_str!("../../plans/pause.toml")),
     ("partition", include_str!("../../plans/partition.toml")),
@@ -25,6 +25,8 @@ const BUILT_IN: [(&str, &str); 24] = [
     ("squeeze", include_str!("../../plans/squeeze.toml")),
     ("squeeze-third", include_str!("../../plans/squeeze-third.toml")),
     ("slow", include_str!("../../plans/slow.toml")),
+    ("slow-third", include_str!("../../plans/slow-third.toml")),
+    ("steal-third", include_str!("../../plans/steal-third.toml")),
     ("slow-disk", include_str!("../../plans/slow-disk.toml")),
     ("slow-network", include_str!("../../plans/slow-network.toml")),
     ("kill-domain", include_str!("../../plans/kill-domain.toml")),
@@ -99,6 +101,8 @@ pub enum Harm {
     Squeeze,
     /// The same, but as a machine's failure, which excuses only its first 5 s.
     Slow,
+    /// As under a hypervisor: they keep all their cores, and have each for only a fraction of the time. It excuses 5 s too.
+    Steal,
     /// Each fsync takes as long as it would on a disk of so many operations a second.
     SlowDisk,
     /// All that passes between it and the other servers takes longer.
@@ -117,7 +121,7 @@ pub enum Harm {
 
 impl Harm {
     pub fn takes_cpu(self) -> bool {
-        matches!(self, Self::Squeeze | Self::Slow)
+        matches!(self, Self::Squeeze | Self::Slow | Self::Steal)
     }
 
     pub fn is_partition(self) -> bool {
@@ -312,7 +316,7 @@ impl Step {
         ensure!(
             self.fraction
                 .map_or(!self.harm.takes_cpu(), |it| self.harm.takes_cpu() && is_fraction(it)),
-            "`squeeze` and `slow` need a `fraction` above 0 and up to 1, and no other step takes one"
+            "`squeeze`, `slow` and `steal` need a `fraction` above 0 and up to 1, and no other step takes one"
         );
         ensure!(self.harm != Harm::Squeeze || self.for_s.is_some(), "a squeeze needs `for_s`");
         ensure!(

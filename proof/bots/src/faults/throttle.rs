@@ -14,8 +14,17 @@ use crate::cores::Cores;
 /// one, stopping and waking their threads would use up much of what they are given.
 const PERIOD: Duration = Duration::from_millis(50);
 
-/// Keeps some processes, all together, to a number of cores that need not be whole. They are
-/// confined to the next whole number, and stopped for the rest of the time. Dropping it frees them.
+/// What some processes are left.
+#[derive(Clone, Copy)]
+pub enum Ration {
+    /// So many for all of them together. It need not be whole.
+    Cores(f64),
+    /// This share of the time, on all the cores that they had.
+    OfEachCore(f64),
+}
+
+/// Keeps some processes to a [`Ration`]. They are confined to the fewest cores that hold it, and stopped for the
+/// rest of the time. Dropping it frees them.
 pub struct Throttle {
     pids: Vec<u32>,
     usual: Cores,
@@ -25,8 +34,11 @@ pub struct Throttle {
 
 impl Throttle {
     /// `usual` is where the processes run otherwise.
-    pub fn start(pids: Vec<u32>, cores: f64, usual: Cores) -> Self {
-        let narrow = usual.first(cores.ceil() as usize);
+    pub fn start(pids: Vec<u32>, ration: Ration, usual: Cores) -> Self {
+        let (narrow, cores) = match ration {
+            Ration::Cores(cores) => (usual.first(cores.ceil() as usize), cores),
+            Ration::OfEachCore(share) => (usual.first(usize::MAX), share * usual.count() as f64),
+        };
         pids.iter().for_each(|&pid| narrow.confine(pid));
         let running = PERIOD.mul_f64((cores / narrow.count() as f64).min(1.0));
         let mut targets: Vec<_> =
@@ -71,7 +83,7 @@ mod tests {
         let process = Process::new(spinner.id() as i32).unwrap();
         let cores = || process.status().unwrap().cpus_allowed_list;
         let (usual, began) = (cores(), std::time::Instant::now());
-        let throttle = Throttle::start(vec![spinner.id()], 0.1, Cores::available());
+        let throttle = Throttle::start(vec![spinner.id()], Ration::Cores(0.1), Cores::available());
         thread::sleep(Duration::from_secs(1));
         let (stat, narrow) = (process.stat().unwrap(), cores());
         let used_s = (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64;

@@ -38,8 +38,8 @@ pub(crate) struct Overload {
     pub measured: Range<Moment>,
     /// The servers on which all work takes twice as long.
     pub half_speed: Vec<usize>,
-    /// The seats that each server takes itself to have, as a share of those that its speed warrants.
-    pub rating_percent: u32,
+    /// The seats that each server takes itself to have, as a share of those that its speed warrants. The list repeats.
+    pub ratings_percent: Vec<u32>,
     pub excuses: Vec<Excuse>,
 }
 
@@ -70,7 +70,7 @@ impl Scenario {
             charged_from,
             measured: charged_from..charged_from + MEASURING,
             half_speed: Vec::new(),
-            rating_percent: 100,
+            ratings_percent: vec![100],
             excuses: Vec::new(),
         };
         let faults = overload.draw_faults(&mut dice, servers);

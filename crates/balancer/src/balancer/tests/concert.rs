@@ -41,6 +41,8 @@ struct Concert {
     loaded: Vec<u32>,
     /// The servers' loads lie about this.
     load: f32,
+    /// These are robbed, and have a load of about 120.
+    late: Vec<usize>,
     moves: usize,
     lot: u64,
 }
@@ -63,6 +65,7 @@ impl Concert {
             is_playing: false,
             loaded,
             load: 60.0,
+            late: Vec::new(),
             moves: 0,
             lot: 0,
         };
@@ -187,7 +190,11 @@ impl Concert {
             server.count_changes(u64::from(self.is_playing) * changes as u64);
             server.count_duties(objects, [(ARENA, ServerId(ARENA.0))].into_iter());
             server.set_peers(said.iter().filter(|(id, _)| *id != server.me).cloned().collect());
-            server.note_step(now, Load((self.load * noise[at]) as u16), Busy::default(), false);
+            let is_late = self.late.contains(&at);
+            let load = Load(if is_late { 120 } else { (self.load * noise[at]) as u16 });
+            let withheld = Load(50 * u16::from(is_late));
+            server.set_cpu(Supply { withheld, ..Supply::default() }, false);
+            server.note_step(now, load, Busy { load, ..Busy::default() }, false);
             server.review(now, &mirrored, &countings[at].finish(|it| Some(avatars[it.index()])));
         }
     }
@@ -241,20 +248,26 @@ fn members_that_leave_a_large_team_and_come_back_move_few_views_but_their_own() 
 }
 
 #[test]
-fn a_late_stand_in_gives_fans_up_and_founds_no_team_for_its_city() {
+fn a_member_that_runs_short_gives_fans_up_and_founds_no_team_for_its_city() {
     let mut concert = Concert::filled(28, 2800);
     concert.moves_in(5);
-    for slow in concert.helpers().into_iter().take(2) {
-        concert.cluster.servers[slow].set_slow(true);
-    }
-    concert.load = 110.0;
+    let fans = |concert: &Concert, at| {
+        concert.viewers.iter().filter(|it| it.is_fan && it.server == at).count()
+    };
+    let robbed = concert.helpers()[0];
+    let before = fans(&concert, robbed);
+    concert.late = vec![robbed];
+    concert.moves_in(2);
+    concert.late.clear();
     concert.moves_in(10);
+    let after = fans(&concert, robbed);
+    assert!((before / 10..2 * before / 3).contains(&after), "{before} fans, and then {after}");
     let teams = concert.cluster.servers[ARENA.index()].teams.iter();
     assert_eq!(Vec::from_iter(teams.map(|(region, _)| region)), [ARENA]);
 }
 
 #[test]
-fn a_team_does_not_grow_because_the_stand_in_that_decides_on_it_has_been_late() {
+fn a_team_does_not_grow_because_all_servers_are_late_beside_a_slow_one() {
     let mut concert = Concert::filled(48, 2800);
     concert.moves_in(3);
     let size = |concert: &Concert| concert.cluster.servers[0].teams.division(ARENA).shares.len();
@@ -266,18 +279,16 @@ fn a_team_does_not_grow_because_the_stand_in_that_decides_on_it_has_been_late() 
 }
 
 #[test]
-fn late_stand_ins_found_teams_only_while_few_servers_are_slow() {
-    let helpers = [2, 8].map(|slow| {
+fn servers_that_run_short_found_teams_only_while_most_others_keep_up() {
+    let helpers = [4, 24].map(|late| {
         let mut concert = Concert::empty(48, 600);
         for region in (0..48).flat_map(|it| [it; 150]) {
             concert.log_in([256.0 * region as f32 + 128.0, 128.0], false);
         }
         concert.moves_in(3);
-        (4..48).step_by(5).take(slow).for_each(|it| concert.cluster.servers[it].set_slow(true));
-        concert.moves_in(3);
-        concert.load = 110.0;
+        concert.late = (4..).take(late).collect();
         concert.moves_in(3);
         concert.cluster.servers.iter().map(|it| it.team_counters().added).sum::<u64>()
     });
-    assert!(helpers[0] > 0 && helpers[1] == 0, "{helpers:?}");
+    assert!(helpers[0] >= 4 && helpers[1] == 0, "{helpers:?}");
 }

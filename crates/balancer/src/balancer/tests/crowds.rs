@@ -180,7 +180,7 @@ fn so_do_several_crowds_at_once() {
 
 #[test]
 fn a_team_grows_as_far_as_its_crowd_needs_and_then_stays_put() {
-    for (fans, sizes) in [(12_000, 12..=20), (36_000, 36..=60)] {
+    for (fans, sizes) in [(12_000, 20..=26), (25_000, 40..=58)] {
         let mut town = Town::of(64);
         town.gather(&[(0, fans)]);
         town.moves = 0;
@@ -205,12 +205,12 @@ fn a_hot_spot_shares_its_views_with_one_helper_though_each_that_leaves_makes_its
 }
 
 #[test]
-fn a_hot_spot_that_fills_in_ten_seconds_is_shared_with_few_moves_too() {
+fn a_hot_spot_that_fills_in_ten_seconds_is_left_with_one_helper_and_no_view_moves_thrice() {
     let mut town = Town { charges_fronts: true, ..Town::of(8) };
     town.gather(&[(3, 1000)]);
     let (held, size) = (held(&town), town.team(ARENA).len());
-    assert!(size <= 5 && held.iter().all(|it| (RESIDENTS..1000).contains(it)), "{held:?}");
-    assert!(town.moves < 600, "{} moves, and {held:?}", town.moves);
+    assert!(size == 2 && held.iter().all(|it| (RESIDENTS..1000).contains(it)), "{held:?}");
+    assert!(town.moves < 2 * 1300, "{} moves, and {held:?}", town.moves);
 }
 
 /// How many viewers each server has.

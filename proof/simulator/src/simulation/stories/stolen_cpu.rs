@@ -1,4 +1,5 @@
-//! One machine of a city loses CPU. If its server falls behind, the others take all its work. If all lose it, none does.
+//! Machines of a city lose CPU. A server that falls behind gives up the views that it has no seat for, and all its work
+//! only if that can't be enough. If all lose it, nothing moves.
 
 use meridian_world::Cause;
 use rayon::prelude::*;
@@ -10,6 +11,10 @@ const GLANCE: Duration = Duration::from_millis(100);
 
 /// Cities whose servers each use about a core, and have three times what they need but for the `fault`.
 fn cities(fault: &Fault) -> Vec<Scenario> {
+    cities_of(SERVERS, fault)
+}
+
+fn cities_of(servers: usize, fault: &Fault) -> Vec<Scenario> {
     let strike = |mut city: Scenario| {
         let from = city.faults[0].0.start;
         (city.healed, city.quiet) = (from + Duration::from_secs(7), from + Duration::from_secs(8));
@@ -17,10 +22,10 @@ fn cities(fault: &Fault) -> Vec<Scenario> {
         city.faults = vec![(from..city.healed, fault.clone())];
         let overload = city.overload.as_mut().unwrap();
         (overload.excuses, overload.load_percent) = (Vec::new(), 30);
-        overload.half_speed = (0..SERVERS).collect();
+        overload.half_speed = (0..servers).collect();
         city
     };
-    cities_of_size(SERVERS, &[], 0).take(2).map(strike).collect()
+    cities_of_size(servers, &[], 0).take(2).map(strike).collect()
 }
 
 /// Plays until so many seconds into the fault, and returns the servers that were ever found slow.
@@ -38,9 +43,9 @@ fn found_slow(simulation: &mut Simulation, seconds: u64) -> Vec<(usize, Cause)> 
 }
 
 #[test]
-fn its_regions_views_and_clients_have_all_moved_within_3_s() {
-    let steals = [35, 25, 15].map(|percent| Fault::Steal { servers: vec![1], percent });
-    let quotas = [70, 50, 25].map(|percent| Fault::Throttle { servers: vec![1], percent });
+fn all_the_work_of_a_server_with_next_to_no_cpu_has_moved_within_3_s() {
+    let steals = [15].map(|percent| Fault::Steal { servers: vec![1], percent });
+    let quotas = [25].map(|percent| Fault::Throttle { servers: vec![1], percent });
     let cities = Vec::from_iter(steals.iter().chain(&quotas).flat_map(cities));
     cities.into_par_iter().for_each(|city| {
         let mut simulation = Simulation::new(&city);
@@ -54,6 +59,44 @@ fn its_regions_views_and_clients_have_all_moved_within_3_s() {
         assert_eq!(left, [0; 3], "{city}");
         let verdict = simulation.finish();
         assert_kept(&verdict.history.unwrap(), &verdict.complaints, &city.to_string());
+    });
+}
+
+/// Holds a `city` to its promises, which excuse the first 5 s of its fault. Returns the percentage of its views that were
+/// sent elsewhere for want of seats, and the servers that were found slow.
+fn play(city: &Scenario) -> (u64, Vec<(usize, Cause)>) {
+    let mut simulation = Simulation::new(city);
+    let slow = found_slow(&mut simulation, 7);
+    let processes = simulation.servers.iter().flat_map(|it| &it.process);
+    let views = Vec::from_iter(processes.map(|it| it.views.counters().views));
+    let [shed, all] =
+        [views.iter().map(|it| it.shed).sum(), views.iter().map(|it| it.views as u64).sum::<u64>()];
+    let verdict = simulation.finish();
+    assert_kept(&verdict.history.unwrap(), &verdict.complaints, &city.to_string());
+    (100 * shed / all, slow)
+}
+
+#[test]
+fn a_server_with_a_part_of_the_cpu_that_it_needs_keeps_its_deadlines_from_5_s_on() {
+    let steals = [35, 25].map(|percent| Fault::Steal { servers: vec![1], percent });
+    let quotas = [70, 50].map(|percent| Fault::Throttle { servers: vec![1], percent });
+    let cities = Vec::from_iter(steals.iter().chain(&quotas).flat_map(cities));
+    cities.into_par_iter().for_each(|city| _ = play(&city));
+}
+
+#[test]
+fn a_city_in_which_a_third_of_the_machines_lose_30_percent_is_on_time_and_moves_no_view() {
+    let cities = cities_of(9, &Fault::Steal { servers: vec![1, 4, 7], percent: 70 });
+    cities.into_par_iter().for_each(|city| assert_eq!(play(&city), (0, vec![]), "{city}"));
+}
+
+#[test]
+fn a_third_of_the_servers_that_lack_30_percent_of_what_they_need_keep_their_regions_and_some_views()
+{
+    let cities = cities_of(9, &Fault::Throttle { servers: vec![1, 4, 7], percent: 70 });
+    cities.into_par_iter().for_each(|city| {
+        let (moved_percent, slow) = play(&city);
+        assert!((1..33).contains(&moved_percent) && slow.is_empty(), "{moved_percent}%, {slow:?}");
     });
 }
 
@@ -74,9 +117,8 @@ fn loads_after(city: &Scenario, seconds: u64) -> Vec<u32> {
     processes.map(|it| it.front.counters().load.0.into()).collect()
 }
 
-/// A server gives away all of its work or none, and here the others have no room for all.
+/// The others have no room for all of its work.
 #[test]
-#[should_panic(expected = "known issue D27")]
 fn a_server_that_is_a_little_short_of_cpu_catches_up_though_the_others_are_two_thirds_busy() {
     const ROBBED: usize = 1;
     let load_after_theft = |mut city: Scenario| {
@@ -90,5 +132,5 @@ fn a_server_that_is_a_little_short_of_cpu_catches_up_though_the_others_are_two_t
     };
     let unharmed = cities(&Fault::Steal { servers: vec![ROBBED], percent: 100 });
     let loads = Vec::from_par_iter(unharmed.into_par_iter().map(load_after_theft));
-    assert!(loads.iter().all(|it| *it <= 100), "known issue D27: its loads stay at {loads:?}");
+    assert!(loads.iter().all(|it| *it <= 100), "its loads stay at {loads:?}");
 }
