@@ -161,8 +161,9 @@ impl Concert {
             held[me] += 1;
             let to = match routes.judge(place, lot) {
                 Verdict::Belongs(_) if now - viewer.opened_at <= timing::SETTLING_IN => None,
-                Verdict::Belongs(_) => crowd
-                    .and_then(|it| it.better((now, routes.me()), place, lot, REVIEW.as_secs_f32())),
+                Verdict::Belongs(_) => {
+                    crowd.and_then(|it| it.better(routes.me(), place, lot, REVIEW.as_secs_f32()))
+                }
                 Verdict::Elsewhere(other) => Some(other),
                 Verdict::Nowhere => None,
             };

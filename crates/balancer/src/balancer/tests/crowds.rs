@@ -117,9 +117,9 @@ impl Town {
             let (routes, lot) =
                 (&self.cluster.servers[server.0 as usize].routes, next(&mut self.lot));
             let to = match routes.judge(*place, lot) {
-                Verdict::Belongs(region) => routes.crowd(region).and_then(|it| {
-                    it.better((self.cluster.now, *server), *place, lot, REVIEW.as_secs_f32())
-                }),
+                Verdict::Belongs(region) => routes
+                    .crowd(region)
+                    .and_then(|it| it.better(*server, *place, lot, REVIEW.as_secs_f32())),
                 Verdict::Elsewhere(other) => Some(other),
                 _ => None,
             };
@@ -238,6 +238,39 @@ fn a_dead_helpers_fans_go_to_all_the_others_and_nobody_moves_twice() {
     assert!(gains.iter().all(|gain| 4 * gain < fans.len()), "{gains:?} of {}", fans.len());
     town.run(200);
     assert!(4 * town.moves < fans.len(), "{} moves", town.moves);
+}
+
+#[test]
+fn a_member_that_has_just_restarted_gets_no_more_of_a_dead_ones_fans_because_all_the_rest_are_late()
+{
+    let mut town = Town { set_size: FANS_SET, ..Town::of(8) };
+    town.gather(&[(3, 20_000)]);
+    let (restarted, dead, others) = (ServerId(5), ServerId(6), [0, 1, 2, 4, 7].map(ServerId));
+    let fans = town.viewers.iter_mut().filter(|it| it.1 == restarted && region_at(it.0) == ARENA);
+    fans.zip(others.iter().cycle()).for_each(|(fan, other)| fan.1 = *other);
+    let fans = town.viewers.extract_if(.., |it| it.1 == dead).map(|it| it.0);
+    let fans = Vec::from_iter(fans.filter(|it| region_at(*it) == ARENA));
+    town.cluster.down = vec![dead.0];
+    town.run(2);
+    let door = &town.cluster.servers[0];
+    assert!(others.iter().all(|it| door.heard[it].load >= Load::BEHIND));
+    let opened = fans.iter().map(|it| door.routes.server_for(*it, next(&mut town.lot)));
+    let gain = opened.filter(|it| *it == Some(restarted)).count();
+    assert!(3 * gain < fans.len(), "{gain} of {}", fans.len());
+}
+
+#[test]
+fn a_member_with_a_long_line_is_sent_no_views_unless_all_have_one() {
+    let mut town = Town::of(8);
+    town.gather(&[(3, 4000)]);
+    let opened_at_6 = [6..7, 0..8].map(|lined| {
+        town.cluster.servers[lined].iter_mut().for_each(|it| it.set_line(300));
+        town.run(2);
+        let before = held(&town)[6];
+        town.arrive(3, 200);
+        held(&town)[6] - before
+    });
+    assert!(opened_at_6[0] == 0 && opened_at_6[1] > 10, "{opened_at_6:?}");
 }
 
 #[test]
