@@ -1538,3 +1538,4 @@ A model tester read these, and had written neither.
 | A thing that a service lets go onto a named layer is judged by that layer's parcels | `931000793 --rules --economy --instances --journal` was a false alarm |
 | protocol.md owes no event of an emitter that had gone before a viewer logged in or teleported there | This narrows what it said after W301's fix, so that the first frame has the nearest objects |
 | The checker doesn't take a pin's layer for a camera's | It stays a camera (W305). `931002581` and `931003102`, with `--rules --economy --instances --journal`, were false alarms |
+| The benchmarks' test of moving views tries an export, a `Watch` and a login | It tried only the first. As many views move as before |

@@ -23,7 +23,10 @@ fn a_mirror_takes_in_all_that_its_region_publishes() {
 
 #[test]
 fn views_that_move_keep_their_sets_exact() {
-    check("view concert --scale 0.02 --servers 1 --seconds 2 --moves-per-s 200", "a move took");
+    for way in ["export", "watch", "login"] {
+        let moves = format!("--seconds 4 --moves-per-s 400 --by {way}");
+        check(&format!("view concert --scale 0.02 --servers 1 {moves}"), "a move took");
+    }
 }
 
 #[test]

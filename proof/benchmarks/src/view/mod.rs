@@ -23,6 +23,7 @@ use meridian_workloads::{Kind, Recipe, Schedule, Script, Wobble};
 use meridian_world::{Area, HashMap, ObjectId, Place};
 
 use self::{
+    moves::Way,
     replay::Recording,
     server::{Server, Tally},
     trace::Trace,
@@ -60,13 +61,13 @@ pub struct Args {
     /// Serve only the last so many avatars of the workload. In a concert those are fans.
     #[arg(long, value_name = "N", conflicts_with = "one_in")]
     viewers: Option<usize>,
-    /// End so many views a second on each server, and open each again with the set that it held, as
-    /// when a view moves to another server.
+    /// End so many views a second on each server, and open each again, as when a view moves to another server.
+    /// They do so in the second quarter of the timed part. The first shows what frames cost otherwise.
     #[arg(long, value_name = "N", default_value_t = 0)]
     moves_per_s: u32,
-    /// Open those views with no set, as at a login.
-    #[arg(long, requires = "moves_per_s")]
-    empty_handed: bool,
+    /// How those views learn of their sets.
+    #[arg(long, value_enum, default_value_t = Way::Export, requires = "moves_per_s")]
+    by: Way,
     /// Play the whole script, with its own warm-up, and print what each tick costs. That shows logins, and the
     /// moment at which a still crowd starts to move.
     #[arg(long)]
@@ -148,7 +149,7 @@ fn play(args: &Args, script: &Script, pool: &Pool, viewers: Option<usize>) -> Re
     }
     let mut servers: Vec<_> = areas
         .into_iter()
-        .map(|area| Server::new(&script.world, config, area, !args.plain))
+        .map(|area| Server::new(&script.world, config, area, [!args.plain, args.moves_per_s > 0]))
         .collect();
     let mut schedule = Schedule::new(script, |_| true);
     let (mut truth, wobble) = (Truth::new(&script.world), Wobble { mm: args.wobble, seed: 1 });
@@ -156,7 +157,8 @@ fn play(args: &Args, script: &Script, pool: &Pool, viewers: Option<usize>) -> Re
     let mut recordings = HashMap::<ObjectId, Recording>::default();
     let timed_ms = script.duration_ms - script.warmup_ms;
     let warmup_ms = if args.trace { script.warmup_ms } else { WARMUP_MS };
-    let mut trace = Trace::default();
+    let (mut trace, moving) =
+        (Trace::default(), warmup_ms + timed_ms / 4..warmup_ms + timed_ms / 2);
     for t_ms in (0..warmup_ms + timed_ms).step_by(config.step_ms as usize) {
         if args.trace && t_ms.is_multiple_of(config.step_ms * config.steps_per_tick) {
             trace.print(t_ms, &tally);
@@ -194,9 +196,13 @@ fn play(args: &Args, script: &Script, pool: &Pool, viewers: Option<usize>) -> Re
             let on_frame = (!args.replay_to.is_empty()).then_some(record);
             server.step(&truth, &mut homeless, &mut tally, pool, on_frame)?;
             let moves_by = |t_ms: u32| u64::from(t_ms) * u64::from(args.moves_per_s) / 1000;
-            for turn in moves_by(t_ms)..moves_by(t_ms + config.step_ms) {
-                server.move_view(turn as usize, args.empty_handed, &mut tally.moves)?;
+            let turns = moves_by(t_ms)..moves_by(t_ms + config.step_ms);
+            for turn in turns.filter(|_| moving.contains(&t_ms)) {
+                server.move_view(turn as usize, args.by, &mut tally.moves)?;
             }
+        }
+        if t_ms < moving.start {
+            tally.before_moves = (tally.frames_cost(), tally.steps.len() as u32);
         }
     }
     report(&tally, &servers, f64::from(timed_ms) / 1000.0);
@@ -267,6 +273,8 @@ fn report(tally: &Tally, servers: &[Server], seconds: f64) {
             bytes / count
         );
     }
-    tally.moves.report();
+    let (((time, bytes), calm), steps) = (tally.before_moves, tally.steps.len());
+    let calm = calm.max(1);
+    tally.moves.report(tally, (time / calm * steps as u32, bytes / calm as usize * steps));
     println!("{} sets checked; no state was over {} versions old", tally.checks, tally.most_behind);
 }
