@@ -184,6 +184,8 @@ pub struct FrameHeader {
     pub seen: u32,
     /// Whether distant objects are being slowed.
     pub is_throttled: bool,
+    /// Whether the viewer is crowded, so that its next view may ration it at once.
+    pub is_crowded: bool,
     /// The private layers that the viewer may see.
     pub layers: Layers,
     /// Whether the set still has objects from a `Watch` that no frame has named.

@@ -1,7 +1,7 @@
 //! What a floor says, and its bytes. Every frame carries one, so they are few.
 
 use meridian_region::Stint;
-use meridian_view::{Bookmark, Milestone, Milestones};
+use meridian_view::{Bookmark, HeldSet, Milestone, Milestones};
 use meridian_world::{RegionId, ServerId, Stamp};
 use prost::encoding::{decode_varint, encode_varint};
 
@@ -11,6 +11,7 @@ pub(crate) struct Floor {
     pub stamp: Stamp,
     pub bookmark: Option<Bookmark>,
     pub milestones: Milestones,
+    pub is_crowded: bool,
 }
 
 impl Floor {
@@ -27,11 +28,19 @@ impl Floor {
             other: Some(Milestone { region: RegionId(5), stint: Stint(8), stamp: Stamp(77) }),
             all_since: Stamp((1 << 50) - 90_000),
         },
+        is_crowded: true,
     };
+
+    /// The set that it vouches for, with all that it says of that.
+    pub fn vouch_for(self, held: HeldSet) -> HeldSet {
+        let Self { stamp: floor, bookmark, milestones, is_crowded: was_crowded } = self;
+        HeldSet { floor, bookmark, milestones, was_crowded, ..held }
+    }
 
     pub fn write(self, out: &mut Vec<u8>) {
         out.extend(self.stamp.0.to_le_bytes());
-        encode_varint(self.bookmark.map_or(0, |it| u64::from(it.server.0) + 1), out);
+        let server = self.bookmark.map_or(0, |it| u64::from(it.server.0) + 1);
+        encode_varint(server << 1 | u64::from(self.is_crowded), out);
         out.extend(self.bookmark.iter().flat_map(|it| it.step.to_le_bytes()));
         let Milestones { newest, other, all_since } = self.milestones;
         // An earlier stamp is as true, so this one is rounded down.
@@ -48,7 +57,9 @@ impl Floor {
     pub fn read(mut bytes: &[u8]) -> Option<Self> {
         let rest = &mut bytes;
         let mut floor = Self::read_bare(rest.split_off(..size_of::<Stamp>())?)?;
-        if let Some(server) = number(rest)?.checked_sub(1) {
+        let server = number(rest)?;
+        floor.is_crowded = server & 1 == 1;
+        if let Some(server) = (server >> 1).checked_sub(1) {
             floor.bookmark = Some(Bookmark { server: ServerId(server as u32), step: word(rest)? });
         }
         let Milestones { newest, other, all_since } = &mut floor.milestones;
@@ -68,7 +79,7 @@ impl Floor {
     /// Reads only the stamp, with which the floors of every release begin.
     pub fn read_bare(bytes: &[u8]) -> Option<Self> {
         let stamp = Stamp(u64::from_le_bytes(*bytes.first_chunk()?));
-        Some(Self { stamp, bookmark: None, milestones: Default::default() })
+        Some(Self { stamp, bookmark: None, milestones: Default::default(), is_crowded: false })
     }
 }
 

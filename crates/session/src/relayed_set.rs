@@ -14,39 +14,47 @@ const MOST_UNREAD_FRAMES: usize = 32;
 ///
 /// A view's first frames name the whole set, so they are dear to read, and few copies are ever
 /// needed. So the frames are only kept at first.
-pub(crate) enum RelayedSet {
+pub(crate) struct RelayedSet {
+    members: Members,
+    /// As in the last frame's header.
+    is_crowded: bool,
+}
+
+enum Members {
     Unread { held: Arc<HeldSet>, frames: Vec<Bytes> },
     Read(Box<Skimmer>),
 }
 
 impl RelayedSet {
     pub fn new(held: Arc<HeldSet>) -> Self {
-        Self::Unread { held, frames: Vec::new() }
+        Self { members: Members::Unread { held, frames: Vec::new() }, is_crowded: false }
     }
 
     /// Takes the view's next frame. A bad frame may be noticed late.
-    pub fn apply(&mut self, frame: &Bytes) -> Result<(), Malformed> {
-        match self {
-            Self::Unread { frames, .. } if frames.len() < MOST_UNREAD_FRAMES => {
+    pub fn apply(&mut self, frame: &Bytes, is_crowded: bool) -> Result<(), Malformed> {
+        self.is_crowded = is_crowded;
+        match &mut self.members {
+            Members::Unread { frames, .. } if frames.len() < MOST_UNREAD_FRAMES => {
                 frames.push(frame.clone());
             }
-            Self::Unread { held, frames } => {
-                *self = Self::Read(Box::new(read(held, frames.iter().chain([frame]))?));
+            Members::Unread { held, frames } => {
+                self.members = Members::Read(Box::new(read(held, frames.iter().chain([frame]))?));
             }
-            Self::Read(skimmer) => _ = skimmer.apply(frame)?,
+            Members::Read(skimmer) => _ = skimmer.apply(frame)?,
         }
         Ok(())
     }
 
     /// The set as the last frame left it. That frame had this `floor`.
     pub fn into_held(self, floor: Stamp) -> Result<HeldSet, Malformed> {
-        let mut skimmer = match self {
-            Self::Unread { held, frames } => read(&held, frames.iter())?,
-            Self::Read(skimmer) => *skimmer,
+        let mut skimmer = match self.members {
+            Members::Unread { held, frames } => read(&held, frames.iter())?,
+            Members::Read(skimmer) => *skimmer,
         };
         let (ids, versions) = skimmer.renumber();
         let parents = skimmer.parents_of(&ids);
-        Ok(HeldSet::claimed(floor, (ids, versions)).with_parents(&parents))
+        let held = HeldSet::claimed(floor, (ids, versions)).with_parents(&parents);
+        Ok(HeldSet { was_crowded: self.is_crowded, ..held })
     }
 }
 
@@ -87,9 +95,12 @@ mod tests {
         for last in 1..2 * MOST_UNREAD_FRAMES as u32 {
             let held = HeldSet::claimed(Stamp(1), (vec![100, 200], vec![1, 2]));
             let mut copy = RelayedSet::new(held.into());
-            (1..=last).for_each(|id| copy.apply(&frame_with_enter(id)).unwrap());
+            (1..=last).for_each(|id| copy.apply(&frame_with_enter(id), id == last).unwrap());
             let expected = HeldSet::claimed(Stamp(9), (vec![last.into(), 200], vec![3, 2]));
-            assert_eq!(copy.into_held(Stamp(9)).unwrap(), expected);
+            assert_eq!(
+                copy.into_held(Stamp(9)).unwrap(),
+                HeldSet { was_crowded: true, ..expected }
+            );
         }
     }
 }

@@ -173,7 +173,8 @@ mod tests {
     #[test]
     fn a_floor_that_release_0_3_0_has_signed_is_still_good() {
         let (signer, own) = (Signer::new(b"secret", 1), (ObjectId(7), 5));
-        let bare = Floor { bookmark: None, milestones: Default::default(), ..Floor::EXAMPLE };
+        let (milestones, is_crowded) = Default::default();
+        let bare = Floor { bookmark: None, milestones, is_crowded, ..Floor::EXAMPLE };
         for bookmark in [&[][..], &[3, 0, 0, 0, 9, 0, 0, 128]] {
             let mut floor = [&bare.stamp.0.to_le_bytes(), bookmark].concat();
             floor.extend(signer.tag(Label::BareFloor, &floor, 7 ^ 5));

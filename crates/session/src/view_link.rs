@@ -137,7 +137,7 @@ impl ViewLink {
             });
         }
         let Self::Live(live) = self else { return Err(Gap) };
-        if live.copy.as_mut().is_some_and(|copy| copy.apply(frame).is_err()) {
+        if live.copy.as_mut().is_some_and(|copy| copy.apply(frame, header.is_crowded).is_err()) {
             live.copy = None;
             return Err(Gap);
         }

@@ -63,6 +63,7 @@ impl View {
             is_replayable,
             waits,
             crowded_steps: viewer.ration.crowding.steps_left(self.now),
+            was_crowded: false,
             bookmark: None,
             milestones: Default::default(),
             is_from_watch: false,

@@ -33,6 +33,8 @@ pub struct HeldSet {
     pub waits: Vec<(ObjectId, Step)>,
     /// For how many more steps its viewer counts as crowded, if a view has said.
     pub crowded_steps: Step,
+    /// Whether it was crowded at its last frame, which had this very floor.
+    pub was_crowded: bool,
     /// The frame that left it so, if it is straight from a `Watch` whose floor says that.
     pub bookmark: Option<Bookmark>,
     /// Which history its last frame came from.
@@ -103,6 +105,7 @@ impl HeldSet {
             is_replayable: false,
             waits: Vec::new(),
             crowded_steps: 0,
+            was_crowded: false,
             bookmark: None,
             milestones: Default::default(),
             is_from_watch: false,

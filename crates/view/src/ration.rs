@@ -9,7 +9,7 @@
 //! A viewer with *less detail* is rationed even outside a crowd. It gets fewer of the nearest every tick, and
 //! the rest all together twice a second.
 
-mod crowding;
+pub(crate) mod crowding;
 pub(crate) mod rota;
 
 use std::ops::RangeInclusive;
@@ -209,6 +209,12 @@ impl Ration {
 
     pub fn is_throttled(&self) -> bool {
         self.now < self.throttled_until
+    }
+
+    /// Whether it had just been found to be crowded at its last frame.
+    #[inline]
+    pub fn is_proven_crowded(&self) -> bool {
+        self.crowding.is_proven(self.now, &self.config)
     }
 
     /// A step at which, or since which, the client has had the newest state of every object.

@@ -82,6 +82,8 @@ impl View {
             floor: held.floor.max(horizon),
             objects: held.objects.iter().map(observed).collect(),
             heard: Some(Heard::below(held.floor)),
+            crowded_steps: self.crowded_steps(held),
+            was_crowded: false,
             bookmark: None,
             is_from_watch: false,
             ..held.clone()

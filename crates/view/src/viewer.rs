@@ -170,6 +170,12 @@ impl Viewer {
         self.ration.is_throttled()
     }
 
+    /// What the floor of its last frame says for [`HeldSet::was_crowded`](crate::HeldSet::was_crowded).
+    #[inline]
+    pub fn is_crowded(&self) -> bool {
+        self.ration.is_proven_crowded()
+    }
+
     /// The private layers that it may see, as of its last frame.
     pub fn layers(&self) -> &Layers {
         &self.settings.layers

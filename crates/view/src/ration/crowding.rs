@@ -15,6 +15,11 @@ const BUNCHING_MS: u32 = 250;
 /// With its bunching, the shortest is just over the promise's second. So it tells soonest of a crowd that starts to move.
 const WINDOWS_MS: [u32; 3] = [800, 1_000, 2_000];
 const CALM_MS: u32 = 2_000;
+/// A floor says that its viewer is crowded if a count has shown so this lately.
+const LATELY_MS: u32 = 300;
+/// The viewer may then be rationed for so long after that floor. The second that made it crowded may have ended
+/// 1.25 s before the count, and the promise's 5 s must leave time to send all that is owed.
+const VOUCHED_MS: u32 = 3_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Crowding {
@@ -25,6 +30,8 @@ pub(crate) struct Crowding {
     /// How many changed for the last two frames.
     latest: [usize; 2],
     until: Step,
+    /// The last step in which a count of its own showed it to be crowded.
+    counted: Option<Step>,
 }
 
 impl Crowding {
@@ -58,7 +65,7 @@ impl Crowding {
             let window_ms =
                 WINDOWS_MS[usize::from(since < starts[0]) + usize::from(since < starts[1])];
             if is_enough(changes, window_ms) {
-                self.until = now + config.steps_in(CALM_MS);
+                (self.until, self.counted) = (now + config.steps_in(CALM_MS), Some(now));
                 break;
             }
         }
@@ -85,6 +92,18 @@ impl Crowding {
     /// For how many more steps the viewer is crowded in any case.
     pub fn steps_left(&self, now: Step) -> Step {
         self.until.saturating_sub(now)
+    }
+
+    /// Whether the floor of a frame that is written `now` may say that it is crowded. What it has inherited doesn't
+    /// count, or a client could stay crowded by connecting again and again.
+    #[inline]
+    pub fn is_proven(&self, now: Step, config: &Config) -> bool {
+        self.counted.is_some_and(|then| now - then <= config.steps_in(LATELY_MS))
+    }
+
+    /// For how many more steps a viewer is crowded, if a floor of this age says that it was.
+    pub fn steps_vouched_for(age_ms: u64, config: &Config) -> Step {
+        u64::from(VOUCHED_MS).saturating_sub(age_ms) / u64::from(config.step_ms)
     }
 
     /// Carries on from another view, where it had so many `steps` left.

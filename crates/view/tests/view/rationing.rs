@@ -1,7 +1,8 @@
 //! Crowds and budgets: sets stay exact, and updates are no later than promised.
 
 use meridian_protocol::frame::Set;
-use meridian_world::{Object, ObjectId, Offset, Place};
+use meridian_view::HeldSet;
+use meridian_world::{Object, ObjectId, Offset, Place, Stamp};
 
 use crate::stage::{AVATAR, Client, Stage, east};
 
@@ -241,6 +242,45 @@ fn a_crowded_viewer_is_rationed_from_its_first_frames_in_another_view() {
         assert!(crowd.client.written.updates < 1_000);
         assert!(figures.nearest_age == 0 && figures.age <= 17, "{figures:?}");
     }
+}
+
+impl Crowd {
+    /// Opens another view from a `Watch`, whose floor is so old.
+    fn reconnect(&mut self, age_ms: u64) {
+        let Self { stage, client, .. } = self;
+        let held = HeldSet::claimed(client.floor, client.set.renumber());
+        let held = HeldSet { was_crowded: client.viewer.is_crowded(), ..held };
+        stage.view.set_clock(Stamp(client.floor.0 + 1_000 * age_ms));
+        let old = stage.open(client, &held);
+        stage.view.remove_viewer(old);
+        self.play_ticks(1, self.size);
+    }
+}
+
+#[test]
+fn a_crowded_viewer_that_reconnects_is_rationed_from_its_first_frames() {
+    let mut crowd = Crowd::new(4_000, 0, tower);
+    crowd.reconnect(2_000);
+    for _ in 0..30 {
+        let figures = crowd.play_ticks(1, crowd.size);
+        assert!(crowd.client.written.updates < 1_000);
+        assert!(figures.nearest_age == 0 && figures.age <= 17, "{figures:?}");
+    }
+}
+
+#[test]
+fn a_floor_that_is_three_seconds_old_rations_nothing() {
+    let mut crowd = Crowd::new(4_000, 0, tower);
+    crowd.reconnect(3_000);
+    assert_eq!(crowd.play(1, 1_000).age, 0);
+}
+
+#[test]
+fn reconnecting_again_and_again_keeps_nobody_rationed_once_the_crowd_has_thinned() {
+    let mut crowd = Crowd::new(4_000, 0, tower);
+    crowd.size = 1_000;
+    (0..4).for_each(|_| crowd.reconnect(0));
+    assert_eq!(crowd.play(1, crowd.size).age, 0);
 }
 
 #[test]

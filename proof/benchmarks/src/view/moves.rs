@@ -50,7 +50,7 @@ impl Moves {
                 // No feed here would ever pass a higher floor.
                 HeldSet { floor: Stamp(0), ..held.context("a view had no set to hand over")? }
             }
-            Way::Watch => self.watch(client)?,
+            Way::Watch => HeldSet { was_crowded: viewer.is_crowded(), ..self.watch(client)? },
             Way::Login => {
                 *client = Skimmer::default();
                 HeldSet::default()
