@@ -27,11 +27,13 @@ const CLIENT_LIMIT_BYTES: usize = 1 << 30;
 /// Past this backlog pings go unanswered, or one who pings and never reads would fill the memory.
 const MAX_PONG_BACKLOG_BYTES: usize = 64 << 10;
 const MAX_HEADER_BYTES: usize = 14;
+/// About what WebSocket and TLS add to a message.
+const WRAPPING_BYTES: usize = 32;
 /// Room for a move.
 const SHORT_FRAGMENT_BYTES: usize = 128;
 /// Copying a shorter message takes less time than the kernel does to gather its parts.
 const MOST_COPIED_BYTES: usize = 8 << 10;
-/// Under TLS, messages that are sent together can be read only once they have all come.
+/// Messages that share a TLS record can be read only once they have all come.
 const MOST_JOINED_BYTES: usize = 1 << 10;
 /// Receiving this much takes about as long as serving a short message.
 const BYTES_A_MESSAGE: usize = 8 << 10;
@@ -209,40 +211,20 @@ impl<C: Channel + From<TlsChannel>> Socket<C> {
         self.send_fragment(OpCode::Data(Data::Binary), message);
     }
 
-    /// The same for several messages, each of which is two parts joined. Short ones go out together, by way of `buffer`.
+    /// The same for several messages, each of which is two parts joined. They take one system call, and `buffer` is working memory.
     pub fn send_all<'a>(
         &mut self,
-        messages: impl Iterator<Item = [&'a [u8]; 2]>,
+        messages: impl ExactSizeIterator<Item = [&'a [u8]; 2]> + Clone,
         buffer: &mut Vec<u8>,
     ) {
         if !self.decoder.expects_masks || !self.is_open() {
-            return messages.for_each(|parts| self.send(&parts.concat()));
-        } else if self.is_closed {
-            return;
-        }
-        let header = FrameHeader { opcode: OpCode::Data(Data::Binary), ..Default::default() };
-        let mut room = [0; MAX_HEADER_BYTES];
-        // TLS joins the parts by itself.
-        let most_copied =
-            if self.stream.is_encrypted() { MOST_JOINED_BYTES } else { MOST_COPIED_BYTES };
-        buffer.clear();
-        for [first, second] in messages {
-            if buffer.len() >= MOST_JOINED_BYTES {
-                self.stream.send(&[IoSlice::new(buffer)]);
-                buffer.clear();
-            }
-            let length = first.len() + second.len();
-            buffer.extend_from_slice(encode_header(&header, length, &mut room));
-            if length < most_copied {
-                buffer.extend_from_slice(first);
-                buffer.extend_from_slice(second);
-            } else {
-                self.stream.send(&[buffer, first, second].map(IoSlice::new));
-                buffer.clear();
-            }
-        }
-        if !buffer.is_empty() {
-            self.stream.send(&[IoSlice::new(buffer)]);
+            messages.for_each(|parts| self.send(&parts.concat()));
+        } else if !self.is_closed && messages.len() == 1 {
+            send_unmasked(&mut self.stream, messages, buffer);
+        } else if !self.is_closed {
+            let bytes =
+                messages.clone().map(|[one, other]| one.len() + other.len() + WRAPPING_BYTES);
+            self.stream.together(bytes.sum(), |stream| send_unmasked(stream, messages, buffer));
         }
     }
 
@@ -293,6 +275,37 @@ impl<C: Channel + From<TlsChannel>> Socket<C> {
             Some(upgrade) => upgrade.unsent.extend(parts.iter().flat_map(|part| &**part)),
             None => self.stream.send(parts),
         }
+    }
+}
+
+/// Short messages are joined in the `buffer`, so that they share a TLS record.
+fn send_unmasked<'a, C: Channel>(
+    stream: &mut Stream<C>,
+    messages: impl Iterator<Item = [&'a [u8]; 2]>,
+    buffer: &mut Vec<u8>,
+) {
+    let header = FrameHeader { opcode: OpCode::Data(Data::Binary), ..Default::default() };
+    let mut room = [0; MAX_HEADER_BYTES];
+    // TLS joins the parts by itself.
+    let most_copied = if stream.is_encrypted() { MOST_JOINED_BYTES } else { MOST_COPIED_BYTES };
+    buffer.clear();
+    for [first, second] in messages {
+        if buffer.len() >= MOST_JOINED_BYTES {
+            stream.send(&[IoSlice::new(buffer)]);
+            buffer.clear();
+        }
+        let length = first.len() + second.len();
+        buffer.extend_from_slice(encode_header(&header, length, &mut room));
+        if length < most_copied {
+            buffer.extend_from_slice(first);
+            buffer.extend_from_slice(second);
+        } else {
+            stream.send(&[buffer, first, second].map(IoSlice::new));
+            buffer.clear();
+        }
+    }
+    if !buffer.is_empty() {
+        stream.send(&[IoSlice::new(buffer)]);
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, ErrorKind, IoSlice, Read, Write},
+    mem,
     net::Shutdown,
     os::fd::AsRawFd,
 };
@@ -144,6 +145,15 @@ impl<C: Channel> Stream<C> {
         }
     }
 
+    /// Has all that `write` sends, which is about so many `bytes`, go to the kernel in one call.
+    pub(crate) fn together(&mut self, bytes: usize, write: impl FnOnce(&mut Self)) {
+        let was_writable = mem::take(&mut self.wire.is_writable);
+        self.wire.unsent.reserve(bytes);
+        write(self);
+        self.wire.is_writable = was_writable;
+        self.wire.flush();
+    }
+
     /// Has the kernel keep its next acknowledgement back for a reply to carry. It does so until a reply is 40 ms late.
     pub fn expect_to_reply(&self) {
         // A connection that has failed says so at the next read.
@@ -229,5 +239,29 @@ impl Wire {
 
     fn sender(&mut self) -> impl FnMut(&[u8]) {
         |bytes| self.send(&[IoSlice::new(bytes)])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn what_is_sent_together_reaches_the_kernel_only_at_the_end_and_in_order() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let tcp = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut stream = Stream::<TlsChannel>::new(TcpStream::from_std(tcp), None).unwrap();
+        stream.wire.is_writable = true;
+        stream.together(0, |stream| {
+            [b"ab", b"cd"].into_iter().for_each(|part| stream.send(&[IoSlice::new(part)]));
+            assert_eq!(stream.backlog_bytes(), 4);
+        });
+        stream.send(&[IoSlice::new(b"ef")]);
+        assert_eq!(stream.backlog_bytes(), 0);
+        let mut received = [0; 6];
+        listener.accept().unwrap().0.read_exact(&mut received).unwrap();
+        assert_eq!(&received, b"abcdef");
     }
 }
