@@ -22,6 +22,7 @@ mod directory;
 mod drain;
 mod export;
 mod farewell;
+mod huge_pages;
 mod import;
 mod kernel;
 mod keys;
