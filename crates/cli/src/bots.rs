@@ -22,7 +22,6 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     if args.workers == 1 {
-        crate::huge_pages::start();
         return meridian_bots::work(&args.bench, args.history.as_deref(), args.meter);
     }
     let mut worker = Command::new(std::env::current_exe()?);

@@ -22,7 +22,6 @@ mod directory;
 mod drain;
 mod export;
 mod farewell;
-mod huge_pages;
 mod import;
 mod kernel;
 mod keys;
