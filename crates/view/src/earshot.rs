@@ -130,7 +130,19 @@ impl Earshot<'_> {
     #[inline]
     fn is_old(&self, Logged { dated, event, .. }: &Logged) -> bool {
         let was_watched = |since| event.order.stamp > since && self.from.reaches(&event.pose);
-        *dated <= self.latecomer_until && !self.watched_since.is_some_and(was_watched)
+        *dated <= self.latecomer_until
+            && !self.watched_since.is_some_and(was_watched)
+            && !self.was_there_for(*dated, event)
+    }
+
+    /// Whether the viewer was in range already, and only its frame is late, as when its view has moved.
+    ///
+    /// That may take one more tick. Any later, and the event would be past its deadline.
+    #[cold]
+    fn was_there_for(&self, dated: Step, event: &Emitted) -> bool {
+        dated + self.view.config.tick() > self.latecomer_until
+            && (self.trail[1].is_some_and(|it| it.has_in_range(event))
+                || self.has_ridden_in_range(event))
     }
 
     fn distance_to_emission(&self, Logged { id, event, .. }: &Logged) -> Option<u64> {
@@ -270,8 +282,13 @@ impl Earshot<'_> {
 
 impl Standpoint {
     fn has_in_range(self, event: &Emitted) -> bool {
-        event.carries(event.pose.place, self.place).is_some()
-            && self.threshold.is_visible(&event.pose, self.place)
+        match self.area {
+            Some(area) => area.contains(event.pose.place),
+            None => {
+                event.carries(event.pose.place, self.place).is_some()
+                    && self.threshold.is_visible(&event.pose, self.place)
+            }
+        }
     }
 }
 

@@ -4,7 +4,9 @@ mod objects;
 
 use meridian_feed::{Milestones, Observation};
 use meridian_protocol::frame::Carry;
-use meridian_world::{Area, ObjectId, Place, Pose, Stamp, Threshold, Version, ViewSettings};
+use meridian_world::{
+    Area, ObjectId, Place, Pose, Stamp, Threshold, Version, ViewSettings, Viewpoint,
+};
 use serde::{Deserialize, Serialize};
 
 pub use self::objects::HeldObjects;
@@ -56,6 +58,8 @@ pub struct Standpoint {
     pub place: Place,
     /// The threshold that the frame was made with.
     pub threshold: Threshold,
+    /// A subscriber's area.
+    pub area: Option<Area>,
 }
 
 /// What is known of one held object.
@@ -75,6 +79,10 @@ pub enum Known {
 }
 
 impl Standpoint {
+    pub(crate) fn of(&Viewpoint { place, threshold, area, .. }: &Viewpoint) -> Self {
+        Self { place, threshold, area }
+    }
+
     pub(crate) fn is_a_walk_from(self, place: Place) -> bool {
         Area::under(self.place).gap_squared(Area::under(place)) <= HeldSet::LONGEST_WALK_MM.pow(2)
     }

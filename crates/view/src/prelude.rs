@@ -151,8 +151,7 @@ impl<'a> Prelude<'a> {
 
     /// Where its last frame is seen from, if it has any.
     pub fn last_standpoint(&self) -> Option<Standpoint> {
-        let Viewpoint { place, threshold, .. } = self.seen_from;
-        (!self.parts.is_empty()).then_some(Standpoint { place, threshold })
+        (!self.parts.is_empty()).then(|| Standpoint::of(&self.seen_from))
     }
 
     /// The keys of all that it has sent. The main frame brings each of those up to date, if it stays.

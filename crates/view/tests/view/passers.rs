@@ -338,3 +338,26 @@ fn no_passer_at_the_destination_comes_ahead_of_the_first_frame_after_a_login_or_
         assert!(told.len() == 1 && !told[0].contains("dropped"), "{is_login}: {told:?}");
     }
 }
+
+/// The next frame comes from another view, over a tick after the event.
+#[test]
+fn a_viewer_that_was_in_range_before_its_view_moved_is_no_latecomer_however_long_that_takes() {
+    for (is_subscriber, was_in_range, is_gone) in
+        (0..8).map(|bits| (bits & 1 > 0, bits & 2 > 0, bits & 4 > 0))
+    {
+        let (mut stage, mut client) = scene(is_subscriber);
+        let (shot, next) = if was_in_range { (10, 50) } else { (300, 290) };
+        stage.put(SHOT, east(shot));
+        emit(&mut stage, SHOT);
+        is_gone.then(|| stage.remove(SHOT));
+        stage.tick_clock();
+        match is_subscriber {
+            true => subscribe(&mut stage, [shot - 5, 400]),
+            false => stage.put(AVATAR, east(next)),
+        }
+        (0..6).for_each(|_| stage.step([]));
+        move_view(&mut stage, &mut client);
+        let told = frames(&mut stage, &mut client).join(" ");
+        assert_eq!(told.contains("!2"), was_in_range, "{is_subscriber} {is_gone}: {told}");
+    }
+}
