@@ -60,6 +60,7 @@ pub struct Pending {
     pub(crate) was_sent: bool,
     /// The region to which its object's group was last sent for the parent that it names, and how
     /// often in a row. These few fields are narrow, since every change that waits has them.
+    /// For a read they say where its lap began, how often it has rested, and how long the lap is so far.
     visited: u16,
     visits: u8,
     /// How often it has found that parent since, and not yet gone there.
@@ -184,12 +185,23 @@ impl Pending {
         }
     }
 
-    /// A region lacked its object. Returns how long a read is to rest before it asks the next, if it has asked so many
-    /// that they must be sending it round in a circle, as they do until a census has ended.
-    pub(crate) fn note_miss(&mut self) -> Option<Duration> {
-        self.misses = self.misses.saturating_add(self.is_read().into());
-        let doublings = self.misses.checked_sub(QUICK_MISSES).filter(|_| self.is_read())?;
-        Some(LONGEST_REST.min(timing::TICK * (1 << doublings.min(8))))
+    /// The region that was `asked` lacked its object, and has named the `next`. Returns how long a read is to rest, if
+    /// regions keep sending it round in a circle, as they do until a census has ended.
+    ///
+    /// It rests only between laps. If it did so after each pointer, it would never catch an object that keeps moving.
+    pub(crate) fn note_miss(&mut self, asked: RegionId, next: RegionId) -> Option<Duration> {
+        if !self.is_read() {
+            return None;
+        }
+        self.visited = if self.looks == 0 { asked.0 as u16 } else { self.visited };
+        (self.misses, self.looks) = (self.misses.saturating_add(1), self.looks + 1);
+        if self.visited != next.0 as u16 && self.looks < QUICK_MISSES {
+            return None;
+        }
+        self.looks = 0;
+        let rest = (self.misses >= QUICK_MISSES).then(|| timing::TICK * (1 << self.visits))?;
+        self.visits += u8::from(rest < LONGEST_REST);
+        Some(rest.min(LONGEST_REST))
     }
 
     /// The lowest number that it stands for.

@@ -162,5 +162,25 @@ fn a_read_for_the_views_that_regions_send_round_in_a_circle_asks_ever_more_seldo
         asked += batches.len();
         stage.answer_all(&batches, &Answer::Elsewhere(RegionId(asked as u32 % 2)));
     }
-    assert!((12..20).contains(&asked), "{asked}");
+    // It goes once round the circle of two after each rest.
+    assert!((12..20).contains(&(8 + (asked - 8) / 2)), "{asked}");
+}
+
+#[test]
+fn a_read_that_has_been_sent_round_in_a_circle_catches_an_object_that_moves_during_each_rest() {
+    let (mut stage, mut last_asked) = (Stage::idle(), 0);
+    let read = Pending::new(Operation::Read(PARENT), 0, false);
+    stage.gateway.open(ConnectionId::SERVER, WriterId(0));
+    stage
+        .gateway
+        .submit(stage.now, (ConnectionId::SERVER, Subject::Object(PARENT)), read, |_| None);
+    for step in 0..400 {
+        stage.now = stage.now + meridian_world::timing::STEP;
+        let batches = stage.flush_all();
+        let Some((region, _)) = batches.first() else { continue };
+        let is_caught = step > 250 && step < std::mem::replace(&mut last_asked, step) + 5;
+        let elsewhere = Answer::Elsewhere(RegionId(u32::from(region.0 == 0)));
+        stage.answer_all(&batches, &if is_caught { Answer::Read(None) } else { elsewhere });
+    }
+    assert_eq!(stage.front.replies.last(), Some(&(0, true)));
 }
