@@ -144,6 +144,18 @@ fn a_stamp_that_is_awaited_while_an_earlier_question_is_on_its_way_is_asked_afte
 }
 
 #[test]
+fn a_stamp_that_was_awaited_as_a_region_changed_hands_is_asked_of_its_next_owner() {
+    for has_resigned in [false, true] {
+        let mut stage = Stage::new();
+        has_resigned.then(|| stage.tell(0, page(0, 1, Resigned, &[])));
+        stage.mirror.await_stamp(RegionId(0), Stamp(10));
+        stage.questions_at(1);
+        stage.tell(1, page(0, 12, takeover(1, 1), &[]));
+        assert_eq!(stage.questions_at(2), [(0, 10)]);
+    }
+}
+
+#[test]
 fn a_deposed_owner_is_not_listened_to() {
     let mut stage = Stage::new();
     stage.tell(1, page(0, 9, SNAPSHOT, &[]));
