@@ -110,3 +110,12 @@ fn early_turns_stay_within_a_low_budget() {
     }
     assert!(bytes * 50 / steps <= BUDGET_BYTES_PER_S, "{bytes} bytes in {steps} steps");
 }
+
+#[test]
+fn a_change_that_comes_just_behind_an_attachment_does_not_wait_out_a_tick_either() {
+    let (mut stage, mut client) = yard([east(5), east(9)], Layer::PUBLIC);
+    crate::events::hang(&mut stage, CRATE, VAN, 0);
+    assert_eq!(steps_to_next_turn(&mut stage, &mut client), 2);
+    crate::events::hang(&mut stage, CRATE, VAN, 300);
+    assert_eq!(steps_to_next_turn(&mut stage, &mut client), 2);
+}
