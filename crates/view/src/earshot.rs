@@ -16,7 +16,7 @@ use meridian_region::Emitted;
 use meridian_world::{Bounds, HashMap, Object, ObjectId, Stamp, Threshold, Viewpoint};
 
 use crate::{
-    Key, Life, Standpoint, Step, View,
+    Bug, Key, Life, Standpoint, Step, View,
     admission::{Admission, Moves},
     event_log::Logged,
     groups::{Groups, may_be_in_sight},
@@ -30,33 +30,33 @@ const ROUNDING_MM: u64 = 10;
 
 /// One viewer, once its frame's enters and leaves are decided.
 pub(crate) struct Earshot<'a> {
-    pub view: &'a View,
-    pub objects: &'a Objects,
-    pub index: &'a Index,
-    pub groups: &'a Groups,
-    pub avatar: ObjectId,
-    pub from: &'a Viewpoint,
+    view: &'a View,
+    objects: &'a Objects,
+    index: &'a Index,
+    groups: &'a Groups,
+    avatar: ObjectId,
+    from: &'a Viewpoint,
     /// Where it was at its last two looks, as far as that is known.
-    pub trail: [Option<Standpoint>; 2],
+    trail: [Option<Standpoint>; 2],
     /// A planted bug.
-    pub ignores_layers: bool,
-    pub eye: &'a Eye,
-    pub admission: &'a Admission,
-    pub moves: &'a Moves,
+    ignores_layers: bool,
+    eye: &'a Eye,
+    admission: &'a Admission,
+    moves: &'a Moves,
     /// The step of its last look.
-    pub looked: Step,
-    /// An object that enters with this frame brings only the events that are dated after this step.
-    pub latecomer_until: Step,
+    looked: Step,
+    /// An object that enters with this frame brings only the events that have come after this step.
+    latecomer_until: Step,
     /// Or for a subscriber, all that it has emitted in the area after this stamp, since which that has been watched.
-    pub watched_since: Option<Stamp>,
-    pub lists: Lists,
+    watched_since: Option<Stamp>,
+    lists: Lists,
     /// The brought lives that end in this frame. Few frames need them.
-    pub ended_lives: OnceCell<HashMap<ObjectId, Life>>,
+    ended_lives: OnceCell<HashMap<ObjectId, Life>>,
 }
 
 /// What a frame's moves say of each key.
 #[derive(Default)]
-pub(crate) struct Lists {
+struct Lists {
     enters: KeySet,
     leaves: KeySet,
     rebinds: KeySet,
@@ -65,7 +65,37 @@ pub(crate) struct Lists {
     handles: KeySet,
 }
 
-impl Earshot<'_> {
+impl<'a> Earshot<'a> {
+    /// For a frame that is seen `from` an `avatar`, and follows those of the `trail`.
+    #[inline]
+    pub fn new(
+        view: &'a View,
+        (avatar, from, moves): (Key, &'a Viewpoint, &'a Moves),
+        (eye, admission, looked): (&'a Eye, &'a Admission, Step),
+        trail: [Option<Standpoint>; 2],
+    ) -> Self {
+        let View { objects, index, groups, config, now, .. } = view;
+        let own = objects.entry(avatar);
+        Self {
+            view,
+            objects,
+            index,
+            groups,
+            avatar: own.object.id,
+            ignores_layers: config.has(Bug::IgnoreLayersOfEvents),
+            from,
+            trail,
+            eye,
+            admission,
+            moves,
+            looked,
+            latecomer_until: now.saturating_sub(config.tick()),
+            watched_since: from.area.map(|_| own.source.stamp),
+            lists: Lists::default(),
+            ended_lives: OnceCell::new(),
+        }
+    }
+
     #[inline]
     pub fn judge(&self, logged: &Logged) -> Audibility {
         // A subscriber is promised an object's state before the events that came from that state.
@@ -73,26 +103,26 @@ impl Earshot<'_> {
         if is_subscriber && self.admission.has_unnamed(logged.id) {
             return Audibility::Undecided;
         }
-        let (distance, is_followed) = if logged.id == self.avatar {
-            (0, false)
-        } else if !self.from.allows(logged.event.layer) && !self.ignores_layers {
-            return Audibility::Unheard;
-        } else if let Some(distance) = self.distance_to_emission(logged) {
-            (distance, false)
-        } else if let Some(distance) = self.distance_to_emitter(logged) {
-            (distance, !self.has_ridden_in_range(&logged.event))
-        } else {
-            return Audibility::Unheard;
-        };
+        let Some(distance) = self.distance_to(logged) else { return Audibility::Unheard };
         let is_ahead = |own: &Object| own.version < logged.event.origin.version;
         if !self.has_object_of(logged) {
             self.judge_stranger(logged, distance)
         } else if is_subscriber && self.view.get(logged.id).is_some_and(is_ahead) {
             Audibility::Undecided
-        } else if is_followed {
-            Audibility::Followed(distance)
         } else {
             Audibility::Held(distance)
+        }
+    }
+
+    /// The squared distance to an event that is in range.
+    #[inline]
+    pub fn distance_to(&self, logged: &Logged) -> Option<u64> {
+        if logged.id == self.avatar {
+            Some(0)
+        } else if !self.from.allows(logged.event.layer) && !self.ignores_layers {
+            None
+        } else {
+            self.distance_to_emission(logged).or_else(|| self.distance_to_emitter(logged))
         }
     }
 
@@ -128,21 +158,18 @@ impl Earshot<'_> {
 
     /// Whether a viewer that gets its emitter only now has come too late for an event.
     #[inline]
-    fn is_old(&self, Logged { dated, event, .. }: &Logged) -> bool {
+    fn is_old(&self, Logged { came, dated, event, .. }: &Logged) -> bool {
         let was_watched = |since| event.order.stamp > since && self.from.reaches(&event.pose);
-        *dated <= self.latecomer_until
+        // After two ticks it would be past its deadline. A repeat has that long too, since it may have overtaken its original.
+        let is_overdue = *dated <= self.latecomer_until.saturating_sub(self.view.config.tick());
+        (is_overdue || *came <= self.latecomer_until && !self.was_there_for(event))
             && !self.watched_since.is_some_and(was_watched)
-            && !self.was_there_for(*dated, event)
     }
 
-    /// Whether the viewer was in range already, and only its frame is late, as when its view has moved.
-    ///
-    /// That may take one more tick. Any later, and the event would be past its deadline.
+    /// Whether the viewer was in range already, so that only its frame is late, as when its view has moved.
     #[cold]
-    fn was_there_for(&self, dated: Step, event: &Emitted) -> bool {
-        dated + self.view.config.tick() > self.latecomer_until
-            && (self.trail[1].is_some_and(|it| it.has_in_range(event))
-                || self.has_ridden_in_range(event))
+    fn was_there_for(&self, event: &Emitted) -> bool {
+        self.trail[1].is_some_and(|it| it.has_in_range(event)) || self.has_ridden_in_range(event)
     }
 
     fn distance_to_emission(&self, Logged { id, event, .. }: &Logged) -> Option<u64> {

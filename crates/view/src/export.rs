@@ -5,6 +5,7 @@ use meridian_world::Stamp;
 
 use crate::{
     HeldSet, Key, Known, Step, View, Viewer,
+    handover::Handover,
     held::LastAvatar,
     objects::{Entry, LINGER},
 };
@@ -43,7 +44,7 @@ impl View {
         );
         let objects = admission.unnamed().chain(named).collect();
         let is_replayable = admission.is_replayable();
-        let heard = Some(viewer.hearing.export(&self.events));
+        let heard = Some(viewer.hearing.export(&self.events, Handover::of(self, viewer)));
         let (trail, versions) = (viewer.trail, viewer.sent_versions.export());
         let avatar = viewer.looked().map_or_else(
             || viewer.brought_avatar.clone(),

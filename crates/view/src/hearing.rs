@@ -3,14 +3,15 @@
 //! Each is considered once, in the first frame after it came, and is sent then or never. The exception is
 //! one that waits for news of its object: any viewer must have that first, and a subscriber the state that it came from.
 
-use meridian_protocol::frame::{append_events, event_bytes};
-use meridian_world::{EventOrder, HashSet, ObjectId, Stamp};
+use meridian_protocol::frame::append_events;
+use meridian_world::{EventOrder, HashSet, Object, ObjectId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Step, Viewer,
     departures::Departures,
     event_log::{EventLog, Logged},
+    handover::Handover,
 };
 
 /// Events may take this much of a viewer's budget. The rest is enough for a crowd's updates.
@@ -31,13 +32,14 @@ pub struct Heard {
     /// As in [`Hearing::dropped_until`]. It may be above `listened`, for news from a read.
     dropped_until: Stamp,
     departures: Departures,
+    pub(crate) handover: Handover,
 }
 
 impl Heard {
     /// For a client of which only its floor is known.
     pub(crate) fn below(floor: Stamp) -> Self {
         let departures = Departures::below(floor);
-        Self { until: floor, newest: Vec::new(), listened: floor, dropped_until: floor, departures }
+        Self { until: floor, listened: floor, dropped_until: floor, departures, ..Self::default() }
     }
 
     fn has(&self, &Logged { id, ref event, .. }: &Logged) -> bool {
@@ -88,8 +90,6 @@ pub(crate) enum Audibility {
     Unheard,
     /// It is so far away, squared, and its emitter is in the set before the frame or after it.
     Held(u64),
-    /// The same, but only because the viewer has lately come a long way with its emitter.
-    Followed(u64),
     /// Its emitter has come and gone, so a [prelude](crate::prelude) must show that.
     Passing(u64),
     /// That depends on news of its emitter.
@@ -115,8 +115,6 @@ pub(crate) struct Audible {
     dropped: usize,
     /// Whether the emitter of any has come and gone.
     pub has_passers: bool,
-    /// The emitters of those that are [`Audibility::Followed`].
-    pub followed: Vec<ObjectId>,
 }
 
 impl Audible {
@@ -135,8 +133,17 @@ impl Audible {
         self.chosen.iter().map(|&(_, number)| (number, log.get(number)))
     }
 
+    /// What those take of a viewer's budget.
+    pub fn bytes(&self, log: &EventLog) -> usize {
+        self.iter(log).map(Logged::bytes_in_frame).sum()
+    }
+
     /// Leaves out the events that are not to be sent after all. Returns the numbers of those that wait.
-    pub fn sift(&mut self, log: &EventLog, judge: impl Fn((u64, &Logged)) -> Verdict) -> Vec<u64> {
+    pub fn sift<'a>(
+        &mut self,
+        log: &'a EventLog,
+        judge: impl Fn((u64, &'a Logged)) -> Verdict,
+    ) -> Vec<u64> {
         let mut waiting = Vec::new();
         self.chosen.retain(|&(_, number)| {
             let verdict = judge((number, log.get(number)));
@@ -182,9 +189,10 @@ impl Hearing {
         }
     }
 
-    /// The client's earlier views have shown it nothing above this.
-    pub fn shown_before(&self) -> Stamp {
-        self.earlier.heard.listened.max(self.earlier.heard.dropped_until)
+    /// Whether the client has brought no later state of an object than this one, which it had at `stamp`.
+    pub fn has_brought_none_after(&self, state: &Object, stamp: Stamp) -> bool {
+        let Heard { listened, dropped_until, ref handover, .. } = self.earlier.heard;
+        stamp > listened.max(dropped_until) || handover.has_none_after(state.id, state.version)
     }
 
     /// No drop of a brought object, and no leave in an earlier view, has told the client anything of this one above that.
@@ -209,7 +217,6 @@ impl Hearing {
         judge: impl Fn(&Logged) -> Audibility,
     ) {
         audible.chosen.clear();
-        audible.followed.clear();
         (audible.dropped, audible.has_passers) = (0, false);
         if self.next == log.end() && self.waiting.is_empty() {
             return;
@@ -221,7 +228,7 @@ impl Hearing {
             }
         }
         let waiting = std::mem::take(&mut self.waiting).into_iter();
-        let waiting = waiting.filter_map(|it| log.since(it).next().filter(|(kept, _)| *kept == it));
+        let waiting = waiting.filter_map(|it| Some((it, log.kept(it)?)));
         let mut held_up = HashSet::default();
         for (number, logged) in
             waiting.chain(log.since(std::mem::replace(&mut self.next, log.end())))
@@ -230,15 +237,10 @@ impl Hearing {
                 Audibility::Unheard => {}
                 // The list of what the client has had may be gone by the end of a wait.
                 _ if self.earlier.has(logged) => {}
-                it @ (Audibility::Held(distance)
-                | Audibility::Followed(distance)
-                | Audibility::Passing(distance))
+                it @ (Audibility::Held(distance) | Audibility::Passing(distance))
                     if held_up.is_empty() || !held_up.contains(&logged.id) =>
                 {
                     audible.has_passers |= matches!(it, Audibility::Passing(_));
-                    audible
-                        .followed
-                        .extend(matches!(it, Audibility::Followed(_)).then_some(logged.id));
                     match logged.event.stands_for {
                         0 => audible.chosen.push((distance, number)),
                         count => audible.dropped += count as usize,
@@ -262,6 +264,12 @@ impl Hearing {
         self.next < log.end_of_children() || !self.waiting.is_empty()
     }
 
+    /// The events that it has yet to consider.
+    pub fn pending<'a>(&self, log: &'a EventLog) -> impl Iterator<Item = &'a Logged> {
+        let waiting = self.waiting.iter().filter_map(|&it| log.kept(it));
+        waiting.chain(log.since(self.next).map(|(_, it)| it))
+    }
+
     /// Has the events with these `numbers` considered again for the next frame.
     pub fn put_off(&mut self, numbers: Vec<u64>) {
         self.waiting.extend(numbers);
@@ -276,10 +284,7 @@ impl Hearing {
         log: &EventLog,
         Audible { chosen, dropped, .. }: &mut Audible,
     ) {
-        let bytes_of = |number| {
-            let Logged { id, event, .. } = log.get(number);
-            event_bytes(*id, &event.payload)
-        };
+        let bytes_of = |number| log.get(number).bytes_in_frame();
         let (share, (saved, then)) = (SHARE_OF_BUDGET * budget_bytes_per_s, self.credit_bytes);
         let earned = share * (now - then) as f32 * step_ms as f32 / 1000.0;
         let credit = (saved + earned).min(share * SAVED_UP_S);
@@ -300,8 +305,13 @@ impl Hearing {
         self.credit_bytes = (credit - spent as f32, now);
     }
 
+    /// Gives back what was taken from that share for events that are not sent after all.
+    pub fn refund(&mut self, bytes: usize) {
+        self.credit_bytes.0 += bytes as f32;
+    }
+
     /// What the next view must not send.
-    pub fn export(&self, log: &EventLog) -> Heard {
+    pub fn export(&self, log: &EventLog, handover: Handover) -> Heard {
         let until = self.earlier.heard.until.max(log.forgotten());
         let considered =
             log.counts_since(0).chain(log.since(0)).take_while(|(number, _)| *number < self.next);
@@ -313,7 +323,8 @@ impl Hearing {
         newest.sort_unstable_by_key(|&(id, order)| (id, std::cmp::Reverse(order)));
         newest.dedup_by_key(|(id, _)| *id);
         let Self { listened, dropped_until, .. } = *self;
-        Heard { until, newest, listened, dropped_until, departures: self.departures.clone() }
+        let departures = self.departures.clone();
+        Heard { until, newest, listened, dropped_until, departures, handover }
     }
 }
 

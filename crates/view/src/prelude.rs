@@ -9,8 +9,9 @@
 //!
 //! A state of a later life than the client holds is a leave and an enter. The old life's events go before that.
 //!
-//! In a fault a moment may be impossible to show, for example under a parent of which the client has a later
-//! version. Its event is then dropped.
+//! A moment may have no frame that fits it, as when the client has a child on one of the emitter's ancestors, and that child
+//! was on its way elsewhere just then. The emitter is then hung from the earlier states that the client has. If it has a
+//! later one, as it may in a fault, the event is dropped.
 
 mod history;
 mod members;
@@ -88,6 +89,7 @@ struct Part<'a> {
     frame: ExtraFrame<'a>,
     /// The avatar that it is seen from, unless that is as the last look had it.
     avatar: Option<&'a Object>,
+    from: Option<Standpoint>,
     /// The objects that it places or removes. A later state of one would alter what it shows.
     placed: HashSet<ObjectId>,
     /// Those of the objects that leave in it, and of the lives that the next one ends.
@@ -103,12 +105,9 @@ impl<'a> Prelude<'a> {
         parents: &SentParents,
     ) -> Self {
         let members = Members::new(view, viewer, moves, parents);
-        let all = Vec::from_iter(events.numbered(&view.events));
-        let followed = HashSet::from_iter(events.followed.iter().copied());
-        let events =
-            Vec::from_iter(all.iter().copied().filter(|(_, it)| !members.keeps_emitter_of(it)));
-        let may_begin_earlier =
-            from.area.is_none() && viewer.sent_versions.is_empty() && followed.is_empty();
+        let events = events.numbered(&view.events);
+        let events = Vec::from_iter(events.filter(|(_, it)| !members.keeps_emitter_of(it)));
+        let may_begin_earlier = from.area.is_none() && viewer.sent_versions.is_empty();
         // A view's first main frame counts on the client's having no other settings than its own.
         let settings = view.get(viewer.avatar).map(|it| &it.data.extras().settings);
         let brought = viewer.brought_avatar.as_ref().filter(|it| Some(&it.settings) == settings);
@@ -143,15 +142,26 @@ impl<'a> Prelude<'a> {
             left,
             parts,
         };
-        prelude.send_first(all.into_iter().filter(|it| followed.contains(&it.1.id)).collect());
         prelude.replay(events.iter().map(|(_, it)| it.event.order).max());
         prelude.send_last_words();
         prelude
     }
 
-    /// Where its last frame is seen from, if it has any.
-    pub fn last_standpoint(&self) -> Option<Standpoint> {
-        (!self.parts.is_empty()).then(|| Standpoint::of(&self.seen_from))
+    /// Where the last two frames before the main one are seen from, if it has any.
+    pub fn trail(&self) -> Option<[Option<Standpoint>; 2]> {
+        let mut own = self.parts.iter().rev().map(|it| it.from);
+        let last = own.next()?;
+        Some([own.next().unwrap_or(self.viewer.trail[0]), last])
+    }
+
+    /// What the events that it has sent take of the viewer's budget.
+    pub fn event_bytes(&self) -> usize {
+        self.parts.iter().flat_map(|it| &it.events).map(|(_, it)| it.bytes_in_frame()).sum()
+    }
+
+    /// Whether a player's main frame counts on the client's having had an object all along.
+    pub fn is_counted_on(&self, key: Key) -> bool {
+        self.from.area.is_none() && self.members.keeps(self.view.objects.entry(key).object.id)
     }
 
     /// The keys of all that it has sent. The main frame brings each of those up to date, if it stays.
@@ -191,19 +201,6 @@ impl<'a> Prelude<'a> {
     fn holds_state_of(&self, Logged { id, event, .. }: &Logged) -> bool {
         self.members.get(*id).is_some_and(|it| it.life.has_emitted(event))
             && (self.from.area.is_none() || self.version_held(*id) >= Some(event.origin.version))
-    }
-
-    /// A player that has come with an emitter hears it for only two frames. So those `events` can't wait for the main one.
-    fn send_first(&mut self, events: Vec<Numbered<'a>>) {
-        if events.is_empty() || self.show(None).is_err() {
-            return;
-        }
-        for event @ (_, logged) in events {
-            if self.holds_state_of(logged) {
-                self.settled.insert((logged.id, logged.event.order));
-                self.last_part().events.push(event);
-            }
-        }
     }
 
     /// Shows what the client lacks of each moment, up to the `last` event.
@@ -264,22 +261,35 @@ impl<'a> Prelude<'a> {
     }
 
     /// A moment that can't be shown from one of a player's avatars, the last frame's and the newest, may be from the other.
+    /// If its ancestors can't be shown as they were, the emitter is hung from what the client has of those.
     fn plan(&self, moment: Option<Moment<'a>>) -> Result<Plan<'_, 'a>, Hindrance> {
-        let first = Plan::of(self, moment, (!self.must_send_avatar).then_some(&self.seen_from));
-        let is_event = moment.is_some_and(|it| it.logged.is_emitted);
-        if !is_event || self.from.area.is_some() || !matches!(first, Err(Hindrance::Lasting)) {
-            return first;
-        }
-        match (self.must_send_avatar, &self.last_view) {
-            (true, None) => first,
-            (true, Some(then)) => Plan::of(self, moment, Some(then)),
-            (false, _) => Plan::of(self, moment, None).or(first),
+        let present = (!self.must_send_avatar).then_some(&self.seen_from);
+        let first = Plan::of(self, moment, present);
+        let Some(event) = moment.filter(|it| it.logged.is_emitted) else { return first };
+        let may_try_again = match first {
+            // The newest avatar may see it, but there is no way back from that for the events that follow.
+            Err(Hindrance::Unseen) => {
+                let mut own = self.members.upward(self.viewer.avatar);
+                present.is_some() && own.all(|id| self.history.ahead(id).next().is_none())
+            }
+            Err(Hindrance::Lasting) => true,
+            Ok(_) | Err(Hindrance::Passing) => false,
+        };
+        let older = present.or(self.last_view.as_ref());
+        let second = match older.filter(|_| may_try_again && self.from.area.is_none()) {
+            Some(_) if present.is_some() => Plan::of(self, moment, None).or(first),
+            Some(_) => Plan::of(self, moment, older),
+            None => first,
+        };
+        match (older, &second) {
+            (Some(from), Err(Hindrance::Lasting)) => Plan::on_held(self, event, from).or(second),
+            _ => second,
         }
     }
 
     fn show(&mut self, moment: Option<Moment<'a>>) -> Result<(), Hindrance> {
         let plan = self.plan(moment)?;
-        let (from, fates) = (plan.from.clone(), plan.into_fates());
+        let (from, bearers, fates) = (plan.from.clone(), plan.bearers.clone(), plan.into_fates());
         let is_new_life = |(id, fate): &&(ObjectId, Fate)| {
             let (member, Fate::Stays(shown)) = (self.members.get(*id), fate) else { return false };
             member.is_some_and(|it| it.life.is_before(shown.life.0))
@@ -292,7 +302,7 @@ impl<'a> Prelude<'a> {
             return self.show(moment);
         }
         if !replaced.is_empty() || from != self.seen_from || self.would_alter_last_frame(&fates) {
-            self.parts.push(Part::default());
+            self.parts.push(Part { from: Some(Standpoint::of(&from)), ..Part::default() });
         }
         (self.seen_from, self.must_send_avatar) = (from, false);
         for (id, fate) in fates {
@@ -305,6 +315,7 @@ impl<'a> Prelude<'a> {
             }
             self.last_part().placed.insert(id);
         }
+        self.last_part().placed.extend(bearers);
         let avatar = self.shown.get(&self.viewer.avatar).map(|it| it.state);
         self.last_part().avatar = avatar;
         Ok(())

@@ -36,6 +36,8 @@ pub(super) struct History<'a> {
     taken: usize,
     /// For each object, where the moments are that have it in their lines.
     places: HashMap<ObjectId, Vec<usize>>,
+    /// For each child, where its own landings are.
+    landings: HashMap<ObjectId, Vec<usize>>,
     /// Few preludes need them.
     exits: OnceCell<HashMap<ObjectId, Vec<Observation>>>,
 }
@@ -52,11 +54,14 @@ impl<'a> History<'a> {
             Vec::from_iter(view.landings.since(since).chain(events).filter_map(Moment::of));
         // The sort is stable, so a landing stays ahead of the event that has its order.
         moments.sort_by_key(|it| it.logged.event.order);
-        let mut places = HashMap::<_, Vec<_>>::default();
+        let [mut places, mut landings] = <[HashMap<_, Vec<_>>; 2]>::default();
         for (at, moment) in moments.iter().enumerate() {
             moment.line.iter().for_each(|it| places.entry(it.id).or_default().push(at));
+            if !moment.logged.is_emitted {
+                landings.entry(moment.logged.id).or_default().push(at);
+            }
         }
-        Self { view, looked, moments, taken: 0, places, exits: OnceCell::new() }
+        Self { view, looked, moments, taken: 0, places, landings, exits: OnceCell::new() }
     }
 
     /// Takes the oldest that is left.
@@ -69,6 +74,13 @@ impl<'a> History<'a> {
         let places = self.places.get(&id).map_or(&[][..], Vec::as_slice);
         let left = &places[places.partition_point(|&at| at < self.taken)..];
         left.iter().map(|&at| self.moments[at])
+    }
+
+    /// A child's landings that have been taken, the newest first.
+    pub fn landings_behind(&self, id: ObjectId) -> impl Iterator<Item = Moment<'a>> {
+        let places = self.landings.get(&id).map_or(&[][..], Vec::as_slice);
+        let taken = &places[..places.partition_point(|&at| at < self.taken)];
+        taken.iter().rev().map(|&at| self.moments[at])
     }
 
     /// Each state in which a child has left the mirror since the last look, the oldest first.

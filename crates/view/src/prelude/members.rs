@@ -106,6 +106,11 @@ impl<'a> Members<'a> {
         }
     }
 
+    /// The last view's newest news of one. The client has no later version.
+    pub fn newest_brought(&self, id: ObjectId) -> Option<Version> {
+        self.version_brought(id, Carry::StateAndData)
+    }
+
     fn mirrored(&self, key: Key) -> Member {
         let objects = &self.view.objects;
         Member {

@@ -4,7 +4,9 @@
 //! hung there: a commit that names its tie. Any other gets its next news in the same frame, and so on from there.
 
 use meridian_feed::Observation;
-use meridian_world::{HashMap, Layer, Object, ObjectId, Pose, Version, Viewpoint, world_pose};
+use meridian_world::{
+    HashMap, Layer, MAX_GROUP_DEPTH, Object, ObjectId, Pose, Version, Viewpoint, world_pose,
+};
 
 use super::{Prelude, history::Moment, versions::Standing};
 use crate::{Key, Life};
@@ -46,6 +48,8 @@ pub(super) struct Plan<'p, 'a> {
     hung: HashMap<ObjectId, Vec<ObjectId>>,
     /// Where its frame is seen from.
     pub from: Viewpoint,
+    /// The members that it hangs something from, and that must stay as the client has them.
+    pub bearers: Vec<ObjectId>,
 }
 
 impl<'p, 'a> Plan<'p, 'a> {
@@ -57,9 +61,7 @@ impl<'p, 'a> Plan<'p, 'a> {
         moment: Option<Moment<'a>>,
         seen_from: Option<&Viewpoint>,
     ) -> Result<Self, Hindrance> {
-        let (fates, order, hung) = Default::default();
-        let from = seen_from.unwrap_or(prelude.from).clone();
-        let mut plan = Self { prelude, fates, order, hung, from };
+        let mut plan = Self::empty(prelude, seen_from.unwrap_or(prelude.from));
         if let Some(moment) = moment {
             if plan.is_hidden(moment) {
                 return Err(Hindrance::Unseen);
@@ -72,14 +74,52 @@ impl<'p, 'a> Plan<'p, 'a> {
         } else {
             plan.follow_avatar()?;
         }
-        plan.let_go()?;
-        if plan.tells_a_secret() {
+        plan.finish(moment)
+    }
+
+    /// For a `moment` whose emitter is hung from its nearest ancestor in the set, as the client has that.
+    pub fn on_held(
+        prelude: &'p Prelude<'a>,
+        moment: Moment<'a>,
+        from: &Viewpoint,
+    ) -> Result<Self, Hindrance> {
+        let (mut plan, origin) = (Self::empty(prelude, from), &moment.logged.event.origin);
+        let is_member = |&level: &usize| {
+            let member = prelude.members.get(moment.line[level].id);
+            member.is_some_and(|it| !it.life.is_before(origin.created(level)))
+        };
+        let count = (1..moment.line.len()).find(is_member).ok_or(Hindrance::Lasting)?;
+        let held = plan.ancestors_of(&moment.line[count - 1]);
+        // A later state may no longer list the emitter.
+        let is_later = |it: &Object| moment.version_of(it.id).is_some_and(|own| own < it.version);
+        let root = held.last().filter(|_| !held.iter().any(is_later) && !plan.is_hidden(moment));
+        let layer = root.ok_or(Hindrance::Lasting)?.data.extras().layer;
+        let own = &moment.line[..count];
+        plan.add(plan.line_on(moment, (own, &held), layer)?, Some(moment))?;
+        plan.bearers.extend(held.iter().map(|it| it.id));
+        plan.follow_avatar()?;
+        let plan = plan.finish(Some(moment))?;
+        let is_left_alone = |id| match plan.fates.get(id) {
+            Some(Fate::Stays(it)) => it.standing == Standing::Holds,
+            other => other.is_none(),
+        };
+        if plan.bearers.iter().all(is_left_alone) { Ok(plan) } else { Err(Hindrance::Lasting) }
+    }
+
+    fn empty(prelude: &'p Prelude<'a>, from: &Viewpoint) -> Self {
+        let (fates, order, hung, bearers) = Default::default();
+        Self { prelude, fates, order, hung, from: from.clone(), bearers }
+    }
+
+    fn finish(mut self, moment: Option<Moment>) -> Result<Self, Hindrance> {
+        self.let_go();
+        if self.tells_a_secret() {
             return Err(Hindrance::Unseen);
         }
         let emitter = moment.filter(|it| it.logged.is_emitted).map(|it| it.logged.id);
-        match emitter.map(|id| plan.fates[&id]) {
+        match emitter.map(|id| self.fates[&id]) {
             Some(Fate::Leaves(_)) => Err(Hindrance::Unseen),
-            _ => Ok(plan),
+            _ => Ok(self),
         }
     }
 
@@ -115,14 +155,39 @@ impl<'p, 'a> Plan<'p, 'a> {
     }
 
     fn line_of(&self, moment: Moment<'a>) -> Result<Vec<Shown<'a>>, Hindrance> {
-        let (event, line) = (&moment.logged.event, moment.line);
+        self.line_on(moment, (moment.line, &[]), moment.logged.event.layer)
+    }
+
+    /// The first states of a moment's `line`, placed by those and by the states `above` them, whose root has this `layer`.
+    fn line_on(
+        &self,
+        moment: Moment<'a>,
+        (line, above): (&'a [Object], &[Object]),
+        layer: Layer,
+    ) -> Result<Vec<Shown<'a>>, Hindrance> {
+        let find = |id| line.iter().chain(above).find(|it| it.id == id);
         let shown = |(level, state): (usize, &'a Object)| {
-            let pose = self.prelude.pose_at(moment, state.id).ok_or(Hindrance::Lasting)?;
-            let life = Life::created_at(event.origin.created(level));
+            let pose =
+                world_pose(state, &self.prelude.view.land, find).ok_or(Hindrance::Lasting)?;
+            let life = Life::created_at(moment.logged.event.origin.created(level));
             let standing = self.standing((state, life), Some((moment, level)))?;
-            Ok(Shown { state, life, standing, pose, layer: event.layer })
+            Ok(Shown { state, life, standing, pose, layer })
         };
         line.iter().enumerate().map(shown).collect()
+    }
+
+    /// What the client would have of an object after the plan, if that is known.
+    fn state_of(&self, id: ObjectId) -> Option<Object> {
+        match self.fates.get(&id) {
+            Some(Fate::Stays(it)) => Some(it.state.clone()),
+            _ => self.prelude.state_held(id),
+        }
+    }
+
+    /// The same of all that it would hang a `state` from, as far up as that is known.
+    fn ancestors_of(&self, state: &Object) -> Vec<Object> {
+        let above = |it: &Object| self.state_of(it.data.parent()?);
+        std::iter::successors(above(state), above).take(MAX_GROUP_DEPTH).collect()
     }
 
     /// The mirror's states of an object and of its ancestors.
@@ -180,14 +245,15 @@ impl<'p, 'a> Plan<'p, 'a> {
         Ok(children.filter(|it| !self.fates.contains_key(it)).collect())
     }
 
-    /// Takes the earliest news of a `child` that is later than what the client has.
+    /// Takes news of a `child` that is later than what the client has: its last landing so far, or else the earliest to come.
     fn add_news_of(&mut self, child: ObjectId) -> Result<(), Hindrance> {
         if self.fates.contains_key(&child) {
             return Ok(());
         }
         let Prelude { view, history, members, .. } = self.prelude;
         let held = self.prelude.version_on_parent(child);
-        let mut later = history.ahead(child).filter(|it| it.version_of(child) > Some(held));
+        let moments = history.landings_behind(child).chain(history.ahead(child));
+        let mut later = moments.filter(|it| it.version_of(child) > Some(held));
         let next = later.find(|&it| self.is_hidden(it) || self.line_of(it).is_ok());
         let until = next.and_then(|it| it.version_of(child));
         // Where its ancestors had taken it is no cause, once the client may have later states of those.
@@ -252,31 +318,20 @@ impl<'p, 'a> Plan<'p, 'a> {
 
     /// A player's frame is seen from its avatar as the client then has that, which the plan may move.
     fn follow_avatar(&mut self) -> Result<(), Hindrance> {
-        let Prelude { view, viewer, members, shown, .. } = self.prelude;
-        let planned = |id| match self.fates.get(&id) {
-            Some(Fate::Stays(it)) => Some(it.state),
-            _ => None,
-        };
-        if members.upward(viewer.avatar).all(|id| planned(id).is_none()) {
+        let Prelude { view, viewer, members, .. } = self.prelude;
+        let is_sent = |id| matches!(self.fates.get(&id), Some(Fate::Stays(it)) if it.standing == Standing::Lacks);
+        if !members.upward(viewer.avatar).any(is_sent) {
             return Ok(());
         }
-        let unchanged = |id| {
-            let entry = view.objects.entry(view.objects.last_key(id)?);
-            let is_held = self.prelude.version_held(id) == Some(entry.object.version)
-                || self.prelude.has_had(id, entry.history.changed) == Some(true);
-            is_held.then_some(&entry.object)
-        };
-        let find =
-            |id| planned(id).or_else(|| Some(shown.get(&id)?.state)).or_else(|| unchanged(id));
-        let last_seen = self.prelude.avatar_as_last_seen();
-        let avatar = find(viewer.avatar).or(last_seen.as_ref()).ok_or(Hindrance::Lasting)?;
-        let pose = world_pose(avatar, &view.land, find).ok_or(Hindrance::Lasting)?;
-        self.from = Viewpoint::of(avatar, pose.place, view.threshold);
+        let avatar = self.state_of(viewer.avatar).ok_or(Hindrance::Lasting)?;
+        let above = self.ancestors_of(&avatar);
+        let pose = world_pose(&avatar, &view.land, |id| above.iter().find(|it| it.id == id));
+        self.from = Viewpoint::of(&avatar, pose.ok_or(Hindrance::Lasting)?.place, view.threshold);
         Ok(())
     }
 
     /// Has all leave that the plan would leave in the set though it is out of sight, and carries nothing.
-    fn let_go(&mut self) -> Result<(), Hindrance> {
+    fn let_go(&mut self) {
         let prelude = self.prelude;
         let former_parents = self.order.iter().filter_map(|&id| prelude.members.parent_of(id));
         let mut suspects = Vec::from_iter(former_parents.chain(self.order.iter().copied()));
@@ -293,15 +348,9 @@ impl<'p, 'a> Plan<'p, 'a> {
                 }
                 _ => continue,
             };
-            if prelude.may_leave(id) {
-                self.set(id, Fate::Leaves(cause));
-                suspects.extend(parent);
-            } else if matches!(self.fates.get(&id), Some(Fate::Stays(it)) if it.standing == Standing::Lacks)
-            {
-                return Err(Hindrance::Lasting);
-            }
+            self.set(id, Fate::Leaves(cause));
+            suspects.extend(parent);
         }
-        Ok(())
     }
 
     fn has_children(&self, id: ObjectId) -> bool {
@@ -350,7 +399,7 @@ impl Prelude<'_> {
             && !self.history.ahead(id).any(is_in_sight)
     }
 
-    /// A player's main frame can't bring back what it counts on keeping, since its lists may speak of that.
+    /// What a player keeps is moved on to its next state, rather than made to leave and enter.
     fn may_leave(&self, id: ObjectId) -> bool {
         self.from.area.is_some() || !self.members.keeps(id)
     }

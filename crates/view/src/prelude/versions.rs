@@ -1,10 +1,12 @@
 //! Whether a state may be shown: the client has had no later one, and the main frame can go on from it.
 
 use meridian_protocol::frame::Carry;
-use meridian_world::{Object, ObjectId, Version};
+use meridian_world::{Data, Object, ObjectId, Version};
 
 use super::{Prelude, history::Moment, plan::Hindrance};
-use crate::{Key, Life, Step, Viewer, event_log::Precedence, extra_frame::Name};
+use crate::{
+    Key, Life, Step, Viewer, event_log::Precedence, extra_frame::Name, former_states::Stance,
+};
 
 /// How the client stands to a state that may be shown.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -20,6 +22,28 @@ impl Prelude<'_> {
         let sent = shown.or_else(|| self.viewer.sent_versions.get(id));
         sent.or_else(|| self.members.version_brought(id, Carry::Nothing))
             .filter(|_| self.members.has(id))
+    }
+
+    /// A member with the version, the pose, the parent and the layer that the client has, if those are known.
+    pub(super) fn state_held(&self, id: ObjectId) -> Option<Object> {
+        if let Some(shown) = self.shown.get(&id) {
+            return self.members.has(id).then(|| shown.state.clone());
+        } else if id == self.viewer.avatar {
+            return self.avatar_as_last_seen();
+        }
+        let (member, key) = (self.members.get(id)?, self.view.objects.last_key(id)?);
+        let entry = self.view.objects.entry(key);
+        let then =
+            if let Name::Handle(_) = member.name { self.viewer.looked } else { self.view.now };
+        let Stance { version, pose, layer, made } = self.view.former_states.at(key, entry, then)?;
+        let is_held = match (self.version_held(id), member.name) {
+            (Some(held), _) => held == version,
+            (None, Name::Handle(_)) => self.has_had(id, made)?,
+            (None, Name::Position(_)) => false,
+        };
+        let mut data = Data::default().with_parent(member.parent);
+        data.edit_extras(|it| it.layer = layer);
+        is_held.then_some(Object { id, version, pose, data })
     }
 
     /// A version of a member since which it has had the parent that the client has for it.
@@ -74,7 +98,9 @@ impl Prelude<'_> {
             _ if is_mirrored && self.members.stays(id) => true,
             (None, _, None) => false,
             (None, Some(Name::Position(_)), Some((moment, _))) => {
-                moment.logged.event.order.stamp > self.viewer.hearing.shown_before()
+                // The client makes nothing of a brought object's being rebound at the version that it has.
+                self.viewer.hearing.has_brought_none_after(state, moment.logged.event.order.stamp)
+                    || self.members.newest_brought(id).is_some_and(|it| it <= state.version)
             }
             (None, None, Some((moment, level))) => self.has_had_none_later(key, moment, level),
         };

@@ -6,6 +6,7 @@ mod dressed_crowds;
 mod early_turns;
 mod events;
 mod exactness;
+mod extra_frames;
 mod hidden_motion;
 mod late_children;
 mod lives;

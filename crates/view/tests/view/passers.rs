@@ -12,13 +12,13 @@ use crate::{
     subscriptions::subscribe,
 };
 
-const SHOT: u64 = 2;
-const BUS: u64 = 3;
-const CRATE: u64 = 4;
-const LABEL: u64 = 5;
+pub const SHOT: u64 = 2;
+pub const BUS: u64 = 3;
+pub const CRATE: u64 = 4;
+pub const LABEL: u64 = 5;
 
 /// A viewer holds a bus with a crate, which has a label.
-fn scene(is_subscriber: bool) -> (Stage, Client) {
+pub fn scene(is_subscriber: bool) -> (Stage, Client) {
     let mut stage = Stage::new();
     [AVATAR, BUS].into_iter().for_each(|id| stage.put(id, east(0)));
     is_subscriber.then(|| subscribe(&mut stage, [-9, 200]));
@@ -28,18 +28,18 @@ fn scene(is_subscriber: bool) -> (Stage, Client) {
     (stage, client)
 }
 
-fn emission(stage: &mut Stage, id: u64) -> Emitted {
+pub fn emission(stage: &mut Stage, id: u64) -> Emitted {
     stage.tick_clock();
     stage.emission(id, stage.source.stamp.0, None)
 }
 
-fn emit(stage: &mut Stage, id: u64) {
+pub fn emit(stage: &mut Stage, id: u64) {
     let event = emission(stage, id);
     stage.view.hear(ObjectId(id), event, false);
 }
 
 /// What each frame of a step says.
-fn frames(stage: &mut Stage, client: &mut Client) -> Vec<String> {
+pub fn frames(stage: &mut Stage, client: &mut Client) -> Vec<String> {
     let mut bytes = Vec::new();
     stage.view.step(&mut [&mut client.viewer]);
     stage.view.write_frame(&mut client.viewer, &mut stage.scratch, &mut bytes);
@@ -126,7 +126,7 @@ fn a_short_lived_child_is_shown_on_the_state_that_its_parent_had_then() {
     }
 }
 
-fn move_view(stage: &mut Stage, client: &mut Client) {
+pub fn move_view(stage: &mut Stage, client: &mut Client) {
     let held = stage.export(client);
     stage.open(client, &held);
 }
@@ -297,7 +297,6 @@ fn a_child_stays_on_an_older_state_of_its_parent_only_if_the_event_names_its_tie
 }
 
 #[test]
-#[should_panic(expected = "known issue W301")]
 fn the_last_event_of_an_object_is_heard_though_a_view_that_lacks_it_has_taken_over_the_news_of_its_deletion()
  {
     let (mut stage, mut client) = scene(false);
@@ -318,8 +317,7 @@ fn the_last_event_of_an_object_is_heard_though_a_view_that_lacks_it_has_taken_ov
     next.view.remove_again(ObjectId(SHOT), last, stage.source.stamp);
     told.extend(frames(&mut next, &mut client));
     let told = told.join(" ");
-    assert!(told.contains("!2") || told.contains("dropped 1"), "it is not even counted: {told}");
-    assert!(told.contains("!2"), "known issue W301: {told}");
+    assert_eq!(told.trim(), "-2 !2");
 }
 
 #[test]
