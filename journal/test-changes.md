@@ -1552,3 +1552,6 @@ A model tester read these, and had written neither.
 | A rider may shed its load if an ancestor is off the land, and not only if it is itself | So was `931000678` |
 | The simulator believes an `Unavailable` if a cut from clients began between that change and its writer's next to the same object, and outlasted the start of a forced recovery | So was `931002266` |
 | A vehicle may go back in the version of a service's change that makes it public, in a run that has pins | So was `950002236` |
+`deploy/alerts.test.yml`: three stories had no series of any running server, which `ClusterDown` now rightly takes for a cluster that has gone. Each got one. What they expect is unchanged.
+| The SDKs' tests of a broken or refused connection expect one dial at first, and the race 0.7 s later | That is the new behaviour. They still name each open connection |
+| The benchmarks' test of moving views tries an export, a `Watch` and a login | It tried only the first. As many views move as before |
