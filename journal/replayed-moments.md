@@ -42,4 +42,4 @@ That removed the log of partings, the reservations, four rounds of deferral and 
 - **Landings were at first copied for each mirror**, which made five new mirrors cost 38% more than one in `feed/tests/cohort.rs`.
 - **The first stricter checker owed events that were out of sight**, since a range of versions with no true pairing passed every test.
 
-[Some cases are left](bugs/w301-events-that-never-came.md#what-is-left), mostly in a new view's first frame.
+[Some cases are left](bugs/w301-events-that-never-came.md#what-is-left), after [a second round of fixes](bugs/w330-seeds-that-lose-events.md).

@@ -1538,3 +1538,6 @@ A model tester read these, and had written neither.
 | A thing that a service lets go onto a named layer is judged by that layer's parcels | `931000793 --rules --economy --instances --journal` was a false alarm |
 | protocol.md owes no event of an emitter that had gone before a viewer logged in or teleported there | This narrows what it said after W301's fix, so that the first frame has the nearest objects |
 | The checker doesn't take a pin's layer for a camera's | It stays a camera (W305). `931002581` and `931003102`, with `--rules --economy --instances --journal`, were false alarms |
+| `known-failures.txt` again lists only missed deadlines, and `check_recipes` skips no known failure | Stricter, and as in 0.3.0. The thirteen seeds of [W330](bugs/w330-seeds-that-lose-events.md) must pass. `780301066 --tumble` now misses only `stale` |
+| W301's expected failure, last words that a new view lacks, is now a plain test | It passes, and asks for the very frames. A rarer case is expected to fail |
+| The test of a read that is sent round in a circle counts laps, where it counted requests | The bounds are the same, but a lap is two requests. That is the cost of [W335](bugs/w335-a-read-that-never-catches-up.md) |

@@ -183,7 +183,9 @@ Before you change a crate, search this page for its name. The last column has th
 | [W309](w309-the-town-and-the-inspector.md) | Faults of the town and the inspector. | fixed | |
 | [W320](w320-folders-of-different-moments.md) | Folders of different moments run as one world, with a deal half made. | open | `region` |
 | [W321](w321-deal-confirmed-after-its-pledge-was-lost.md) | A deal is answered as made after a recovery has lost its pledge. | fixed | `region` |
-| [W330](w330-seeds-that-lose-events.md) | Seeds that lose or drop events, and others that are not traced. | open | |
+| [W330](w330-seeds-that-lose-events.md) | Seeds that lose or drop events. | fixed | `view` |
+| [W335](w335-a-read-that-never-catches-up.md) | A viewer kept an old version for 20 s, behind a read that never caught up. | fixed | `gateway` |
+| [D335](d335-two-late-frames.md) | A frame was late after a change of owner, and another behind an attachment. | fixed | `feed`, `view` |
 | **Security** | | | |
 | [S1](s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed | `node`, `view`, `world` |
 | [S2](s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed | `node`, `view-server` |

@@ -34,13 +34,11 @@ In `--tumble` seeds 930002433, 991000237 and 991000304, the second try shows tha
 
 ## What is left
 
-Each of these events is counted as dropped.
+[W330](w330-seeds-that-lose-events.md) removed most of the cases that were left. These events are still counted as dropped.
 
-- Views change in quick succession. One has the event and the deletion but writes no frame, and the next drops the emitter before its own mirror has the event. A test of this is expected to fail.
-- A frame must begin with the newest avatar, for an event that the player hears only for having moved. An older state of what the avatar rides can't follow.
-- A held child has since moved to an ancestor of the emitter, and the view has it only on that one's newest state (`930007915 --tumble`).
+- No frame fits the moment, and the emitter would be out of sight on the ancestors that the client has. A test of this is expected to fail.
+- No frame fits it in a new view, which doesn't know where the client has those ancestors.
+- The client has a later state of an ancestor, which another region's feed has brought ahead of the event.
 - Over 32 objects have left since the event, as in a teleport.
-
-`933000490 --hostile --economy --instances --journal` seemed to show the first case, and `930006527 --tumble` showed the second. Both pass since the rule for teleports, which does not remove those causes.
 
 A short-lived child of the player's own group, at the destination of a teleport, still comes ahead of the nearest objects.

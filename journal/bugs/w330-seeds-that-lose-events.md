@@ -1,28 +1,47 @@
-# W330. Seeds that lose or drop events, and others that are not traced
-
-**State:** open.
+# W330. Seeds that lose or drop events
 
 **Found by** the pinned seeds, once [the extra frames were redesigned](w301-events-that-never-came.md) and the checker owed the events of short lives.
 
-**How it showed.** The seeds under W330 in `known-failures.txt` passed on 0.3.0, and fail now. Six of their histories were given to 0.3.0's checker.
+**How it showed.** Thirteen seeds that passed on 0.3.0 failed, and so did some fresh ones. Each was traced by logging one object's way through the mirrors, the verdicts and the frames. The checker was right every time, and is unchanged.
 
-| how it fails | 0.3.0's checker | so |
-| --- | --- | --- |
-| An event never came (four of the six) | passes it | The stricter checker shows what is left of W301 |
-| Events are dropped with no budget behind that (`9094276 --hostile`) | fails it too | The redesign, or other timing, brought it out |
-| An object is wrongly in the set for one extra frame (`9244586 --hostile`) | fails it too | The same |
+## Events that never came
 
-**None is traced, and no fix was tried.** The list used to take only missed deadlines. It now takes lost events too, so that these seeds stay in the tests with their exact symptoms.
+`2000022004750 --links internet`, and 9110149, 9180474, 9201366, 9244186 and 9453198 with `--hostile`, had one cause. It is as old as events.
 
-**Fresh seeds that failed, and are not traced.** No list takes a refusal or a wrong state, and these are only here.
+An object that enters a set brought no event that was over a tick old, lest the viewer be a latecomer. But a teleport or a change of area puts more than a tick between two frames, and a viewer can be in range both before and after.
 
-| seed | what it showed |
+**Fix.** A viewer whose last frame had the event in range is no latecomer, for one more tick (`Earshot::is_old`). A held set's trail now has a subscriber's area for that.
+
+| tried | result |
 | --- | --- |
-| `938000340 --tumble` | A childless parent stays for one extra frame |
-| `931000064 --rules --economy --instances --journal` | Three changes of a session wait 1.2 s, until it is told that it is superseded |
-| `931000678`, with the same flags | A rider comes off a thing that falls at the land's edge, for no cause that the checker knows. It stays where it was |
-| `931002266`, with the same flags | A change is refused as `UNAVAILABLE` after several faults, though the simulator saw no region stop |
-| `930007915 --tumble` | An event is dropped, as W301's account says |
-| `--tumble` 930000497, 930001705, 930002228, 930002534 and 930004128 | Commits are up to 300 ms late behind attachments, which looks like D1 and D2 |
-| `933100019 --hostile --economy --instances --journal` | Events are dropped with no budget behind that |
-| `936003682` | A viewer keeps an old version of an object for 20 s, in a run with faults |
+| No limit, if the last view had not considered the event | 6 of 700 hostile seeds sent events that were up to a second old |
+| One more tick, on top of the tick that a repeat is allowed | 1 of 700 sent one of 280 ms, from a snapshot |
+| Two ticks in all, from the emission for a repeat | Kept |
+
+## Events that were counted as dropped
+
+| seed | cause | fix |
+| --- | --- | --- |
+| `2000022001790 --links internet` | The viewer's seat had moved since its last frame, so the view could not tell where an extra frame was seen from. | The mirror keeps the former states of groups for 300 ms (`former_states.rs`). |
+| `9094276 --hostile` | An event that is heard only for having moved had to go first, from the newest avatar. No older state of its vehicle could follow. | That rule is gone. The main frame's events are judged by the last two frames that the client really gets. |
+| `930007915 --tumble` | A held child had changed parents before the event. Only its later landings were tried. | Its last landing so far comes first. |
+| `7053871 --hostile` | A new view could not tell that the client had no later state of the emitter's parent. | The last view says so, for its unsent events (`handover.rs`). |
+| W301's expected failure | A new view dropped the emitter on the last one's word, before its mirror had the event. | The last view passes such last words on. |
+| `9154039 --hostile` | A held child was between parents during the event, so no frame could have both it and that state of their ancestor. | As a last resort the emitter hangs from the ancestors that the client has. |
+| `933100019 --hostile --economy --instances --journal` | Events that an extra frame passed over had been charged to the budget. | They are refunded. |
+
+The last resort draws the emitter up to a tick's motion of its parent from where it was, for one extra frame. The other ways out are a leave with no cause, and a child on a parent that it has left. Both break a promise that no fault excuses.
+
+## A parent that carried nothing
+
+In `9244586 --hostile` and `938000340 --tumble` an extra frame took the last child off a parent that was out of sight. A player kept that parent if the main frame did, since its lists may speak of it.
+It now leaves, and enters again in the first frame of the run, as a new life does.
+
+## Tests and cost
+
+`view/tests/view/extra_frames.rs` has a test for each cause, and `passers.rs` for the latecomer and the last words. The other seeds were [W335](w335-a-read-that-never-catches-up.md) and [D335](d335-two-late-frames.md).
+`780301066 --tumble` is D1: the late change waits behind a queue of attachments, and commits after 275 ms.
+
+- A mirror appends 64 bytes for each change of an object in a group, at most once a step. Objects on their own pay one test. CPU was not measured.
+- A viewer is 40 bytes larger. A held set grows by up to 16 kB of last words, and by 16 bytes for each ancestor of an emitter whose event is unsent.
+- A player that has more than one extra frame may no longer hear an event from out of range for having moved. That is what the protocol says.

@@ -35,9 +35,9 @@ impl fmt::Display for Failure {
 /// One line of tests/known-failures.txt.
 #[derive(Clone, Debug)]
 pub struct KnownFailure {
-    /// It is a missed deadline or a lost event, since nothing graver may be listed.
+    /// It is always a missed deadline, since nothing graver may be listed.
     pub failure: Failure,
-    /// The open bug that it is listed under, such as `D3`.
+    /// The open bug that it has been traced to, such as `D3`.
     pub bug: String,
 }
 
@@ -51,10 +51,8 @@ impl FromStr for KnownFailure {
         };
         let (recipe, (symptoms, bug)) =
             parts().with_context(|| format!("`{line}` is not `SEED FLAGS: SYMPTOMS (BUG)`"))?;
-        let (recipe, symptoms): (_, String) = (recipe.parse()?, symptoms.into());
-        let is_loss = symptoms.contains("lost_event");
-        let harm = if is_loss { Harm::LostEvent } else { Harm::MissedDeadline };
-        let failure = Failure { recipe, symptoms, harm };
+        let (recipe, symptoms) = (recipe.parse()?, symptoms.to_owned());
+        let failure = Failure { recipe, symptoms, harm: Harm::MissedDeadline };
         Ok(Self { failure, bug: bug.to_owned() })
     }
 }

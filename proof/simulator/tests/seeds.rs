@@ -35,17 +35,19 @@ fn check(seeds: Vec<u64>) {
     check_recipes(seeds.into_iter().map(Recipe::plain).collect());
 }
 
-/// Those that are known to fail are left to the test of that list.
-fn check_recipes(mut recipes: Vec<Recipe>) {
-    let known = known_failures();
-    recipes.retain(|recipe| known.iter().all(|it| it.failure.recipe != *recipe));
+fn check_recipes(recipes: Vec<Recipe>) {
     let failures = recipes.into_par_iter().filter_map(Failure::of).map(|it| it.to_string());
     let failures: Vec<_> = failures.inspect(announce).collect();
     assert!(failures.is_empty(), "see each with `cargo run --bin simulate SEED`: {failures:#?}");
 }
 
+/// Those that are known to fail are left to the test of that list.
 fn check_first(count: usize, first: &str) {
-    check_recipes(first.parse::<Recipe>().unwrap().onward().take(count).collect());
+    let known = known_failures();
+    let recipes = first.parse::<Recipe>().unwrap().onward().take(count);
+    check_recipes(
+        recipes.filter(|recipe| known.iter().all(|it| it.failure.recipe != *recipe)).collect(),
+    );
 }
 
 #[test]

@@ -64,24 +64,31 @@ fn a_held_child_is_shown_where_it_had_landed_by_the_time_of_the_shot() {
 }
 
 /// The crate has come off before the shot, and lands only after the bus has gone on. So no frame can have it with that state of the bus.
+fn frames_of_a_shot_while_the_crate_is_away(offset_mm: i32) -> Vec<String> {
+    let (mut stage, mut client) = scene(false);
+    stage.parted.insert(CRATE);
+    stage.put(BUS, east(-20));
+    hang(&mut stage, SHOT, BUS, offset_mm);
+    emit(&mut stage, SHOT);
+    stage.remove(SHOT);
+    stage.put(BUS, east(2));
+    hang(&mut stage, OTHER, BUS, 0);
+    hang(&mut stage, CRATE, OTHER, 0);
+    frames(&mut stage, &mut client)
+}
+
 #[test]
 fn a_shot_hangs_from_the_bus_that_the_client_has_if_a_held_child_was_on_its_way_just_then() {
-    for is_in_sight in [true, false] {
-        let (mut stage, mut client) = scene(false);
-        stage.parted.insert(CRATE);
-        stage.put(BUS, east(-20));
-        hang(&mut stage, SHOT, BUS, if is_in_sight { 80_000 } else { 100_000 });
-        emit(&mut stage, SHOT);
-        stage.remove(SHOT);
-        stage.put(BUS, east(2));
-        hang(&mut stage, OTHER, BUS, 0);
-        hang(&mut stage, CRATE, OTHER, 0);
-        let told = frames(&mut stage, &mut client);
-        match is_in_sight {
-            true => assert!(told[0] == "+2v1" && told[1].ends_with("!2"), "{told:?}"),
-            false => assert!(!told.join(" ").contains("+2"), "{told:?}"),
-        }
-    }
+    let told = frames_of_a_shot_while_the_crate_is_away(80_000);
+    assert!(told[0] == "+2v1" && told[1].ends_with("!2"), "{told:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue W301")]
+fn such_a_shot_is_heard_even_if_it_would_be_out_of_sight_on_that_bus() {
+    let told = frames_of_a_shot_while_the_crate_is_away(100_000).join(" ");
+    assert!(told.contains("!2") || told.contains("dropped 1"), "it is not even counted: {told}");
+    assert!(told.contains("!2"), "known issue W301: {told}");
 }
 
 /// The last frame came after later news from another region, so its stamp says nothing of the bus.

@@ -339,7 +339,7 @@ fn no_passer_at_the_destination_comes_ahead_of_the_first_frame_after_a_login_or_
 
 /// The next frame comes from another view, over a tick after the event.
 #[test]
-fn a_viewer_that_was_in_range_before_its_view_moved_is_no_latecomer_however_long_that_takes() {
+fn a_viewer_that_was_in_range_before_its_view_moved_is_no_latecomer() {
     for (is_subscriber, was_in_range, is_gone) in
         (0..8).map(|bits| (bits & 1 > 0, bits & 2 > 0, bits & 4 > 0))
     {
