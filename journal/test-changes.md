@@ -1541,3 +1541,4 @@ A model tester read these, and had written neither.
 | `known-failures.txt` again lists only missed deadlines, and `check_recipes` skips no known failure | Stricter, and as in 0.3.0. The thirteen seeds of [W330](bugs/w330-seeds-that-lose-events.md) must pass. `780301066 --tumble` now misses only `stale` |
 | W301's expected failure, last words that a new view lacks, is now a plain test | It passes, and asks for the very frames. A rarer case is expected to fail |
 | The test of a read that is sent round in a circle counts laps, where it counted requests | The bounds are the same, but a lap is two requests. That is the cost of [W335](bugs/w335-a-read-that-never-catches-up.md) |
+| The simulator counts a region as stopped when it is recovered by force, for the rule of lost children | It asks less only there. In `941010247 --hostile` a region had no majority for 2.5 s and then a census of 1.5 s, and a child on its way there was given up after 3.1 s, as the guarantees allow |

@@ -84,6 +84,15 @@ struct Tenure {
     exposure: Exposure,
 }
 
+/// A removal from the mirror that may have been for a deletion.
+#[derive(Clone, Copy, Debug)]
+struct Deletion {
+    /// Any state may be of the deleted life that has at most this version, or was current by this stamp.
+    version: Version,
+    stamp: Stamp,
+    step: Step,
+}
+
 /// Whether everyone may know that an object is in the mirror.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Exposure {
@@ -130,8 +139,8 @@ pub(crate) struct Objects {
     lingering: VecDeque<(Step, Key)>,
     /// For each that lingers, the version at which it was deleted or out of reach.
     last_seen: HashMap<Key, Observation>,
-    /// For each that has lingered and come back: the version of its last deletion in an earlier step, and that step.
-    deletions: HashMap<Key, (Version, Step)>,
+    /// For each that has lingered and come back: its deletions in earlier steps, as one.
+    deletions: HashMap<Key, Deletion>,
     free: Vec<Key>,
 }
 
@@ -303,23 +312,26 @@ impl Objects {
         Some(Pose { place, ..pose })
     }
 
-    /// The step in which an object was removed, if that may have been for a deletion after this `version`.
-    pub fn deleted_after(&self, key: Key, version: Version) -> Option<Step> {
+    /// The step in which an object was removed, if that may have been for a deletion after it had this `version` at this `stamp`.
+    pub fn deleted_after(&self, key: Key, (version, stamp): (Version, Stamp)) -> Option<Step> {
         let all = self.deletions.get(&key).copied().into_iter().chain(self.last_deletion(key));
-        all.filter(|it| it.0 >= version).map(|it| it.1).min()
+        all.filter(|it| it.version >= version || it.stamp >= stamp).map(|it| it.step).min()
     }
 
-    /// For an object that lingers: the newest version that may be of a deleted life, and the step of its removal.
+    /// For an object that lingers.
     ///
-    /// A read gives no version for a deletion, which is then noted at that of the last state. Nor does it tell
+    /// A read gives no version for a deletion, which may be any number of versions after the last state. Nor does it tell
     /// whether the object that it finds has been deleted and created in the last two versions.
-    fn last_deletion(&self, key: Key) -> Option<(Version, Step)> {
+    fn last_deletion(&self, key: Key) -> Option<Deletion> {
         let Tenure { removed, was_read, .. } = self.lives[key as usize];
-        let (removed, last) = (removed?, self.last_seen.get(&key)?);
-        match last.pose {
-            None => Some((last.version, removed)),
-            Some(_) => was_read.then(|| (Version(last.version.0.saturating_sub(2)), removed)),
-        }
+        let (step, last) = (removed?, self.last_seen.get(&key)?);
+        let (version, stamp) = match (last.pose, was_read) {
+            (None, false) => (last.version, Stamp(0)),
+            (None, true) => (last.version, self.entry(key).source.stamp),
+            (Some(_), true) => (Version(last.version.0.saturating_sub(2)), Stamp(0)),
+            (Some(_), false) => return None,
+        };
+        Some(Deletion { version, stamp, step })
     }
 
     pub fn is_removed(&self, key: Key) -> bool {
@@ -349,9 +361,11 @@ impl Objects {
     /// Takes back an object that still lingers, as it was.
     pub fn revive(&mut self, id: ObjectId, now: Step) -> Option<Key> {
         let key = *self.keys.get(id)?;
-        if let Some((version, then)) = self.last_deletion(key).filter(|it| it.1 < now) {
-            let earlier = self.deletions.get(&key).map_or(version, |it| it.0);
-            self.deletions.insert(key, (version.max(earlier), then));
+        if let Some(last) = self.last_deletion(key).filter(|it| it.step < now) {
+            let earlier = self.deletions.get(&key).unwrap_or(&last);
+            let (version, stamp) =
+                (last.version.max(earlier.version), last.stamp.max(earlier.stamp));
+            self.deletions.insert(key, Deletion { version, stamp, ..last });
         }
         self.lives[key as usize].removed = None;
         self.last_seen.remove(&key);

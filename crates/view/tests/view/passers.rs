@@ -238,6 +238,33 @@ fn no_late_event_brings_back_a_life_that_a_read_has_gone_past() {
     }
 }
 
+/// The read finds nothing, and so doesn't say how many versions the mirror has missed.
+#[test]
+fn no_late_event_brings_back_a_version_between_the_mirrors_last_and_a_deletion_that_was_read() {
+    for is_back in [false, true] {
+        let (mut stage, mut client) = scene(false);
+        let mut region = stage.twin();
+        stage.put(SHOT, east(10));
+        frames(&mut stage, &mut client);
+        (10..13).for_each(|metres| region.put(SHOT, east(metres)));
+        let event = emission(&mut region, SHOT);
+        stage.source.stamp = region.source.stamp.next();
+        let (key, _) = stage.live.remove(&SHOT).unwrap();
+        stage.view.remove_as_read(key, Observation::of(None), stage.source.stamp);
+        assert_eq!(frames(&mut stage, &mut client), ["-2"]);
+        stage.versions.insert(SHOT, Version(4));
+        match is_back {
+            true => stage.put(SHOT, east(300)),
+            false => {
+                let last = Observation { version: Version(4), ..Observation::of(None) };
+                stage.view.remove_again(ObjectId(SHOT), last, stage.source.stamp);
+            }
+        }
+        stage.view.hear(ObjectId(SHOT), event, true);
+        assert_eq!(frames(&mut stage, &mut client), ["dropped 1"]);
+    }
+}
+
 #[test]
 fn a_rationed_player_is_shown_it_too_and_is_sent_no_version_twice() {
     let (mut stage, mut client) = scene(false);

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
+use meridian_checker::Vacancy;
 use meridian_placement::Map;
 use meridian_replication::{MemoryDisk, Risk, Role, Status};
 use meridian_world::{Moment, Object, ObjectId, RegionId, ServerId};
@@ -51,6 +52,9 @@ impl Simulation<'_> {
             let first = self.operator.forced.take().map_or(self.agenda.now, |it| *it.start());
             self.operator.forced = Some(first..=self.agenda.now);
             self.commits.note_recovery(self.agenda.now, region, risk);
+            // It has stopped, however soon the operator has come, and its census keeps its arrivals' news away for longer.
+            let (from, until) = (self.agenda.now, self.agenda.now);
+            self.clients.outages.vacancies.push(Vacancy { region, from, until });
             self.publish(map);
         }
     }
