@@ -1542,3 +1542,7 @@ A model tester read these, and had written neither.
 | W301's expected failure, last words that a new view lacks, is now a plain test | It passes, and asks for the very frames. A rarer case is expected to fail |
 | The test of a read that is sent round in a circle counts laps, where it counted requests | The bounds are the same, but a lap is two requests. That is the cost of [W335](bugs/w335-a-read-that-never-catches-up.md) |
 | The simulator counts a region as stopped when it is recovered by force, for the rule of lost children | It asks less only there. In `941010247 --hostile` a region had no majority for 2.5 s and then a census of 1.5 s, and a child on its way there was given up after 3.1 s, as the guarantees allow |
+
+`deploy/alerts.test.yml`: three stories had no series of any running server, which `ClusterDown` now rightly takes for a cluster that has gone. Each got one. What they expect is unchanged.
+| The SDKs' tests of a broken or refused connection expect one dial at first, and the race 0.7 s later | That is the new behaviour. They still name each open connection |
+| The benchmarks' test of moving views tries an export, a `Watch` and a login | It tried only the first. As many views move as before |
