@@ -103,8 +103,6 @@ pub(crate) struct Delays {
     /// While this server is overloaded, how many times as long as usual its steps take. Distant
     /// objects are slowed further, and the nearest never are.
     pub overload: Option<f32>,
-    /// While its viewers' frames come too far apart, a crowd's laps are longer by so many laps.
-    pub extra_laps: f32,
     /// Until this step, lots that an overload has held up just wait for the hand. To send them all
     /// at once would be another overload.
     pub recovering_until: Step,
@@ -254,7 +252,7 @@ impl Ration {
 
         // A turn that falls between two frames waits for the second, hence the tick less.
         let wait_ms = (WAIT_MS * stretch - tick_ms).max(1.0);
-        let lap_ms = self.lap_ms(is_crowded, delays, stretch, wait_ms);
+        let lap_ms = self.lap_ms(is_crowded, delays.overload, stretch, wait_ms);
         let laps = if is_crowded && now < delays.recovering_until { OVERLOADED_LAPS } else { 1.0 };
         let overdue = now.saturating_sub(self.config.steps_in((laps * lap_ms + tick_ms) as u32));
         let must_catch_up = stretch > 1.0 && (since + 1..=now).contains(&delays.catch_up_at);
@@ -345,9 +343,9 @@ impl Ration {
     }
 
     /// How long a lap may take, if the budget's `stretch` lets a prompt update wait for `wait_ms`.
-    fn lap_ms(&self, is_crowded: bool, delays: Delays, stretch: f32, wait_ms: f32) -> f32 {
-        match (is_crowded, delays.overload) {
-            (true, None) => self.crowded_lap_ms() * stretch.max((1.0 + delays.extra_laps).min(OVERLOADED_LAPS)),
+    fn lap_ms(&self, is_crowded: bool, overload: Option<f32>, stretch: f32, wait_ms: f32) -> f32 {
+        match (is_crowded, overload) {
+            (true, None) => self.crowded_lap_ms() * stretch.max(1.0),
             (true, Some(_)) => self.crowded_lap_ms() * stretch.max(OVERLOADED_LAPS),
             (false, None) => wait_ms,
             (false, Some(slowdown)) => wait_ms.max(OVERLOADED_LAP_MS / slowdown.max(1.0)),
