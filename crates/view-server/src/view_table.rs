@@ -69,8 +69,12 @@ impl ViewTable {
     }
 
     /// The slots of one in every `of` views: a different share for each `turn`. Some may be vacant.
+    ///
+    /// Each time a share begins elsewhere, so that a budget doesn't always go to the same views.
     pub fn share(&self, turn: usize, of: usize) -> impl Iterator<Item = usize> + use<> {
-        (turn % of..self.views.capacity()).step_by(of)
+        let slots = (turn % of..self.views.capacity()).step_by(of);
+        let first = (turn / of).wrapping_mul(0x9E37_79B9) % slots.len().max(1);
+        slots.clone().skip(first).chain(slots.take(first))
     }
 
     pub fn in_slot(&mut self, slot: usize) -> Option<&mut HostedView> {
