@@ -233,11 +233,12 @@ impl<O: Outlet> Connection<O> {
         rested: u8,
         buffer: &mut Vec<u8>,
     ) {
-        if let Stage::Session(_) = &self.stage {
+        if let Stage::Session(session) = &self.stage {
+            let frames = (self.steps_between_frames(me), session.awaits_frame(policy));
             self.line.set_patience(policy.silence);
             self.line.note_silent_steps(rested.into());
             let rounds = policy.round.map(|round| (round, stretch));
-            self.line.end_step(now, self.steps_between_frames(me), rounds, buffer);
+            self.line.end_step(now, frames, rounds, buffer);
         }
     }
 
