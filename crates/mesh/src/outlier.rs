@@ -3,21 +3,22 @@
 //! Each server judges only itself, from its peers' heartbeats. When most are behind, none stands
 //! out, and nothing moves. A server that rests counts as behind, so at most half ever rest.
 //!
-//! There are two ways to stand out. A server that is overloaded while it waits for something does so within three
-//! heartbeats. One whose machine withholds far more CPU than most does so once it *lags*: its host is behind, or it stays
-//! overloaded. A smaller want of CPU is no matter for a verdict. Such a server has fewer seats, and gives up some views.
+//! A want of CPU is mostly no matter for a verdict: such a server has fewer seats, and gives up some views. It is slow
+//! within three heartbeats only if that can't be enough, since its host is behind or it is far behind. So is one that is
+//! overloaded by its disk or its network. One that only *lags* is slow once it has stayed overloaded in spite of that.
 
 use std::time::Duration;
 
 use meridian_world::{Moment, timing};
 
-use crate::{Condition, Load, Presence, comparison::Comparison};
+use crate::{Condition, Load, Presence, Waiting, comparison::Comparison};
 
 /// It must stand out at so many heartbeats in a row. If its peers have all become slow too, that
 /// gives them time to say so, however slow the heartbeats are.
 const HEARTBEATS_TO_CONFIRM: u32 = 3;
-/// A server that only lags must stand out for this long without a break. Neighbours are busy in shorter bursts.
-const LAG_TO_CONFIRM: Duration = timing::LOAD_MEMORY.saturating_mul(2);
+/// A server that only lags must stand out for this long without a break. Neighbours are busy in shorter bursts,
+/// and its first views have left by then.
+const LAG_TO_CONFIRM: Duration = timing::LOAD_MEMORY.saturating_mul(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
@@ -107,9 +108,13 @@ impl Outlier {
         let is_still_late = is_suspect && gap >= 2 * timing::HEARTBEAT;
         let is_starved = (own >= Load::OVERLOADED || is_still_late) && waiting.is_some();
         let is_settled = now >= *settles_at;
-        let stands_out = is_starved && is_settled && peers.are_better_off();
-        let is_beyond_help = own >= Load::OVERLOADED || host_load >= Load::BEHIND;
-        let lags = is_beyond_help && !supply.is_used_up && peers.are_mostly_at_ease();
+        let is_worse_off = is_starved && is_settled && peers.are_better_off();
+        let is_host_behind = host_load >= Load::BEHIND || is_still_late;
+        let needs_only_seats =
+            matches!(waiting, Some(Waiting::Cpu(_))) && own < Load::FAR_BEHIND && !is_host_behind;
+        let stands_out = is_worse_off && !needs_only_seats;
+        let is_robbed = !supply.is_used_up && peers.are_mostly_at_ease();
+        let lags = is_worse_off || is_robbed && (own >= Load::OVERLOADED || is_host_behind);
         self.lags_since = (lags && is_settled).then(|| self.lags_since.unwrap_or(now));
         let has_lagged = self.lags_since.is_some_and(|since| now - since >= LAG_TO_CONFIRM);
         self.is_returning &= self.is_slow();
@@ -144,7 +149,7 @@ impl Outlier {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Health, Supply, Waiting};
+    use crate::{Health, Supply};
 
     const STARVED: Option<Waiting> = Some(Waiting::Cpu(cpu(100, 80)));
     /// A supply that plays no part.
@@ -260,7 +265,20 @@ mod tests {
     #[test]
     fn a_robbed_server_is_slow_only_if_it_stays_overloaded_or_its_host_is_behind() {
         let after = |loads| lags_after(loads, cpu(900, 60), [(40, 30), (75, 0), (50, 10)]);
-        assert_eq!([[200, 50], [300, 50], [160, 160]].map(after), [None, Some(10), Some(10)]);
+        assert_eq!([[200, 50], [300, 50], [160, 160]].map(after), [None, Some(15), Some(15)]);
+    }
+
+    #[test]
+    fn a_starved_server_whose_host_keeps_up_is_given_time_to_do_with_fewer_views() {
+        let after = |[load, host_load]: [u16; 2]| {
+            let own = Condition { host_load: Load(host_load), ..condition(load, AMPLE, STARVED) };
+            let mut outlier = settled();
+            (0..50).find(|beat| {
+                outlier.review(Moment(beat * 100_000), own, [busy(30)].iter());
+                outlier.is_slow()
+            })
+        };
+        assert_eq!([[300, 50], [300, 200], [600, 50]].map(after), [Some(15), Some(2), Some(2)]);
     }
 
     #[test]

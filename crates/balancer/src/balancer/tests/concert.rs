@@ -194,7 +194,10 @@ impl Concert {
             let is_late = self.late.contains(&at);
             let load = Load(if is_late { 120 } else { (self.load * noise[at]) as u16 });
             let withheld = Load(50 * u16::from(is_late));
-            server.set_cpu(Supply { withheld, ..Supply::default() }, false);
+            server.set_cpu(
+                Supply { withheld, millicores: 1000 - withheld.0, ..Supply::default() },
+                false,
+            );
             server.note_step(now, load, Busy { load, ..Busy::default() }, false);
             server.review(now, &mirrored, &countings[at].finish(|it| Some(avatars[it.index()])));
         }

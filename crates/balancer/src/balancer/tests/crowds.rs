@@ -325,12 +325,13 @@ fn no_view_moves_from_a_member_that_is_on_time_to_one_that_has_no_time_left() {
 }
 
 #[test]
-fn a_member_that_lacks_fans_takes_them_a_few_at_a_time_from_those_that_have_room() {
+fn a_busy_member_that_lacks_fans_takes_them_a_few_at_a_time_from_those_that_have_room() {
     let mut town = Town { set_size: FANS_SET, ..Town::of(8) };
     town.gather(&[(3, 4000)]);
     let (short, others) = (ServerId(6), [0, 1, 2, 4, 5, 7].map(ServerId));
     let fans = town.viewers.iter_mut().filter(|it| it.1 == short && region_at(it.0) == ARENA);
     fans.take(300).zip(others.iter().cycle()).for_each(|(fan, other)| fan.1 = *other);
+    town.behind = Some((short, Load(60)));
     // Until the decider has counted again, no budget holds.
     let (viewers, before) = (town.viewers.clone(), held(&town)[6]);
     for _ in 0..5 {
