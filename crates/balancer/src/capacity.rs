@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use meridian_mesh::{Load, Presence, Supply};
+use meridian_mesh::{Load, Presence, Shortfall, Supply};
 use meridian_world::{Moment, timing};
 
 /// The load of a server whose seats are all taken.
@@ -20,11 +20,12 @@ const SHORT: Load = Load(90);
 const STANDS_OUT: f32 = 4.0 / 3.0;
 /// It keeps the seats that would leave it with this load.
 const BEARABLE: f32 = 70.0;
-/// It must have been short for so long if its machine withholds this much CPU.
-const SHORT_WHEN_ROBBED: Duration = timing::LOAD_MEMORY;
+/// It must have been short for this long, since a neighbour's burst or a spell of arrivals ends by itself.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// If its machine withholds this much CPU, it waits the less the later it is: half as long for each so much more load.
 const ROBBED: f32 = 0.2;
-/// Otherwise it may only be taking views in, which ends by itself.
-const SHORT_FOR_WORK: Duration = Duration::from_secs(3);
+const LOAD_TO_HALVE_PATIENCE: f32 = 25.0;
+const LEAST_PATIENCE: Duration = timing::LOAD_MEMORY;
 /// The views that a cut has left without seats are given this long to go, before the next.
 const BETWEEN_CUTS: Duration = Duration::from_millis(1500);
 /// Fewer seats than this part of its rating would relieve no server.
@@ -34,8 +35,9 @@ const WORTH_SAYING: f32 = 0.8;
 /// and they come back in steps of this part of its rating, each after so long at ease.
 const STEP_BACK: f32 = 1.0 / 8.0;
 const CALM: Duration = timing::RECOVERY;
-/// The part of its averages that each review leaves.
-const KEPT_A_REVIEW: f32 = 0.8;
+/// The part of its average load that each review leaves, and of its average share of CPU, which comes in bursts.
+const KEPT_OF_LOAD: f32 = 0.8;
+const KEPT_OF_SPEED: f32 = 0.95;
 
 /// How a server stands at one review.
 #[derive(Clone, Copy, Debug)]
@@ -118,17 +120,19 @@ impl Default for Capacity {
 }
 
 impl Capacity {
-    /// Whether its seats are those that it found on running short, so that it can bear no more.
-    pub fn is_short(&self) -> bool {
-        !matches!(self.state, State::Rated)
+    pub fn shortfall(&self) -> Option<Shortfall> {
+        match self.state {
+            State::Rated => (self.share < 1.0).then_some(Shortfall::Robbed),
+            State::Short { .. } | State::Recovering => Some(Shortfall::Short),
+        }
     }
 
     /// Returns its seats. Call it once a tick.
     pub fn review(&mut self, now: Moment, signs: Signs) -> u32 {
         let withheld = f32::from(signs.cpu.withheld.0) / f32::from(Load::FULL.0);
-        let average = |old: f32, new: f32| new + KEPT_A_REVIEW * (old - new);
-        self.load = average(self.load, signs.load.0.into());
-        self.speed = average(self.speed, 1.0 - withheld);
+        let average = |old: f32, new: f32, kept: f32| new + kept * (old - new);
+        self.load = average(self.load, signs.load.0.into(), KEPT_OF_LOAD);
+        self.speed = average(self.speed, 1.0 - withheld, KEPT_OF_SPEED);
         let filled = signs.taken / signs.rated.max(1) as f32;
         let served = filled * f32::from(SEATED.0) / self.load.max(1.0);
         let supplied = self.speed.max(served).max(filled).min(1.0);
@@ -136,12 +140,13 @@ impl Capacity {
         let (load, is_robbed) = (self.load.min(signs.load.0.into()), withheld >= ROBBED);
         let is_late =
             signs.peers.is_some_and(|it| load >= it.short_from(is_robbed.then_some(signs.cpu)));
-        let patience = if is_robbed { SHORT_WHEN_ROBBED } else { SHORT_FOR_WORK };
+        let excess = if is_robbed { (load - f32::from(SHORT.0)).max(0.0) } else { 0.0 };
+        let patience = PATIENCE.mul_f32(0.5_f32.powf(excess / LOAD_TO_HALVE_PATIENCE));
         self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
         if self.load >= signs.peers.map_or(SEATED, |it| it.median_load.max(SEATED)).0.into() {
             self.calm_since = now;
         }
-        if self.late_since.is_some_and(|since| now >= since + patience) {
+        if self.late_since.is_some_and(|since| now >= since + patience.max(LEAST_PATIENCE)) {
             self.cut(now, filled * BEARABLE / self.load);
         } else if signs.peers.is_some() && supplied < WORTH_SAYING * self.share {
             (self.share, self.calm_since) = (supplied, now);
@@ -208,7 +213,7 @@ mod tests {
     #[test]
     fn a_robbed_server_that_keeps_up_loses_only_empty_seats() {
         let seats = [(10, 40), (40, 58), (70, 85)]
-            .map(|(withheld, load)| seats_after([(20, WELL), (50, robbed(withheld, load))])[1]);
+            .map(|(withheld, load)| seats_after([(20, WELL), (100, robbed(withheld, load))])[1]);
         assert!(seats[0] == 4000 && (2400..=3000).contains(&seats[1]), "{seats:?}");
         assert!((1600..=2000).contains(&seats[2]), "{seats:?}");
     }
@@ -216,8 +221,14 @@ mod tests {
     #[test]
     fn one_that_is_short_keeps_the_seats_that_it_can_serve_and_no_fewer_if_no_view_leaves() {
         let [_, soon, later] =
-            seats_after([(20, WELL), (12, robbed(60, 120)), (600, robbed(60, 120))]);
+            seats_after([(20, WELL), (25, robbed(60, 120)), (600, robbed(60, 120))]);
         assert!((900..=1100).contains(&soon) && later == 900, "{soon}, and later {later}");
+    }
+
+    #[test]
+    fn a_burst_of_theft_costs_a_server_seats_that_are_taken_only_if_it_is_long_or_deep() {
+        let is_cut = |tenths, load| seats_after([(20, WELL), (tenths, robbed(60, load))])[1] < 1600;
+        assert_eq!([is_cut(15, 110), is_cut(30, 110), is_cut(10, 220)], [false, true, true]);
     }
 
     #[test]

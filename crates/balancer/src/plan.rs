@@ -155,7 +155,7 @@ impl Census<'_> {
             return self.lack(helpers, demand, LEAST_MARGIN) > LEAST_LACK * own.all;
         }
         // A robbed server that keeps up founds no team that it would not have founded anyway.
-        let (all, least_lack) = match (own.is_short, self.has_spare_cores) {
+        let (all, least_lack) = match (own.is_short(), self.has_spare_cores) {
             (true, _) => (own.all, LEAST_LACK_WHEN_SHORT),
             (_, true) => (self.one_server(), LEAST_LACK_WITH_SPARE_CORES),
             _ => (self.one_server(), LEAST_LACK),
@@ -165,12 +165,11 @@ impl Census<'_> {
 
     /// Whether an outsider could take a part of a `demand`.
     fn is_fit(&self, server: ServerId, demand: f32) -> bool {
-        let (said, Account { all, other_views, is_short, .. }) =
-            (&self.heard[&server], self.account(server));
+        let (said, Account { all, other_views, .. }) = (&self.heard[&server], self.account(server));
         let is_crowd = demand > self.one_server();
-        let has_room = match self.account(self.decider).is_short && !is_crowd {
+        let has_room = match self.account(self.decider).is_short() && !is_crowd {
             // A count can't say who is better off than a server that has run out of time.
-            true => said.load < NEARLY_FULL && !is_short && !said.is_starved,
+            true => said.load < NEARLY_FULL && !said.occupancy.is_short() && !said.is_starved,
             // In a city that is short of cores every server is full, and one more mirror would relieve none.
             false => {
                 other_views < (1.0 - LEAST_FREE) * all || demand > CROWD_OVER_OWN * other_views
@@ -192,7 +191,9 @@ impl Census<'_> {
             let said = &self.heard[&it];
             // An empty server may be one that keeps losing its CPU, and every decider would choose that.
             let is_short_of_time = said.load >= Load::FULL || said.is_starved;
-            let is_at_hand = self.standby == Some(it) && self.joined(it).free() >= 2.0 * demand;
+            let is_at_hand = self.standby == Some(it)
+                && said.occupancy.shortfall.is_none()
+                && self.joined(it).free() >= 2.0 * demand;
             let eighths = (8.0 * self.offer(it) / self.one_server()) as u32;
             (is_short_of_time, said.helping.len(), !is_at_hand, Reverse(eighths), lot)
         });

@@ -24,6 +24,7 @@ pub struct Routes {
     offers: Vec<SmallVec<[ServerId; 2]>>,
     crowds: BTreeMap<RegionId, Crowd>,
     reachable: Vec<ServerId>,
+    is_short: bool,
 }
 
 /// Whether a view should stay on this server.
@@ -73,7 +74,8 @@ impl Routes {
         };
         let crowds = teams.iter().filter_map(crowd).collect();
         let (margins, reachable) = (Margins::new(land), heard.keys().copied().collect());
-        Self { me, land, margins, usual, offers, crowds, reachable }
+        let is_short = heard.get(&me).is_some_and(|it| it.occupancy.is_short());
+        Self { me, land, margins, usual, offers, crowds, reachable, is_short }
     }
 
     /// For each region, the usual server for its views.
@@ -120,6 +122,11 @@ impl Routes {
     /// The server whose routes these are.
     pub fn me(&self) -> ServerId {
         self.me
+    }
+
+    /// Whether that server has run short of time, and has only the seats that it found then.
+    pub fn is_short(&self) -> bool {
+        self.is_short
     }
 
     /// Whether `server` says that it mirrors all that is seen from `place`.

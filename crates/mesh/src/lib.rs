@@ -36,5 +36,5 @@ pub use outlier::Outlier;
 pub use pacemaker::Pacemaker;
 pub use packet::{Envelope, Packet, Payload};
 pub use presence::{Health, Presence, WallClock};
-pub use seating::{CrowdPart, Division, Occupancy, Piece, Seats, Share};
+pub use seating::{CrowdPart, Division, Occupancy, Piece, Seats, Share, Shortfall};
 pub use supply::Supply;

@@ -4,7 +4,7 @@
 //! out, and nothing moves. A server that rests counts as behind, so at most half ever rest.
 //!
 //! A want of CPU is mostly no matter for a verdict: such a server has fewer seats, and gives up some views. It is slow
-//! within three heartbeats only if that can't be enough, since its host is behind or it is far behind. So is one that is
+//! within three heartbeats only if that can't be enough, as when its host is behind, or it gets next to no CPU. So is one that is
 //! overloaded by its disk or its network. One that only *lags* is slow once it has stayed overloaded in spite of that.
 
 use std::time::Duration;
@@ -19,6 +19,8 @@ const HEARTBEATS_TO_CONFIRM: u32 = 3;
 /// A server that only lags must stand out for this long without a break. Neighbours are busy in shorter bursts,
 /// and its first views have left by then.
 const LAG_TO_CONFIRM: Duration = timing::LOAD_MEMORY.saturating_mul(3);
+/// With so much of its CPU withheld, a server has too little left for its regions and its mirror alone.
+const NEARLY_ALL: Load = Load(75);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
@@ -110,8 +112,9 @@ impl Outlier {
         let is_settled = now >= *settles_at;
         let is_worse_off = is_starved && is_settled && peers.are_better_off();
         let is_host_behind = host_load >= Load::BEHIND || is_still_late;
-        let needs_only_seats =
-            matches!(waiting, Some(Waiting::Cpu(_))) && own < Load::FAR_BEHIND && !is_host_behind;
+        let needs_only_seats = matches!(waiting, Some(Waiting::Cpu(it)) if it.withheld < NEARLY_ALL)
+            && own < Load::FAR_BEHIND
+            && !is_host_behind;
         let stands_out = is_worse_off && !needs_only_seats;
         let is_robbed = !supply.is_used_up && peers.are_mostly_at_ease();
         let lags = is_worse_off || is_robbed && (own >= Load::OVERLOADED || is_host_behind);
@@ -270,15 +273,17 @@ mod tests {
 
     #[test]
     fn a_starved_server_whose_host_keeps_up_is_given_time_to_do_with_fewer_views() {
-        let after = |[load, host_load]: [u16; 2]| {
-            let own = Condition { host_load: Load(host_load), ..condition(load, AMPLE, STARVED) };
+        let after = |[load, host_load, withheld]: [u16; 3]| {
+            let waiting = Some(Waiting::Cpu(cpu(100, withheld)));
+            let own = Condition { host_load: Load(host_load), ..condition(load, AMPLE, waiting) };
             let mut outlier = settled();
             (0..50).find(|beat| {
                 outlier.review(Moment(beat * 100_000), own, [busy(30)].iter());
                 outlier.is_slow()
             })
         };
-        assert_eq!([[300, 50], [300, 200], [600, 50]].map(after), [Some(15), Some(2), Some(2)]);
+        assert_eq!(after([300, 50, 60]), Some(15));
+        assert_eq!([[300, 200, 60], [600, 50, 60], [300, 50, 80]].map(after), [Some(2); 3]);
     }
 
     #[test]

@@ -26,8 +26,8 @@ pub struct Occupancy {
     pub rated: u32,
     /// How many it is planned to fill.
     pub seats: u32,
-    /// Whether it has run short of time, so that those are all that it can bear.
-    pub is_short: bool,
+    /// Why those are fewer than it was rated at, if they are.
+    pub shortfall: Option<Shortfall>,
     /// All its views.
     pub views: Seats,
     /// Its mirror.
@@ -38,7 +38,21 @@ pub struct Occupancy {
     pub brought: Seats,
 }
 
+/// Why a server has fewer seats than its rating.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Shortfall {
+    /// Its machine withholds CPU, but it keeps up. It has lost only seats that were empty.
+    Robbed,
+    /// It has run short of time, and can bear no more than the seats that it has kept.
+    Short,
+}
+
 impl Occupancy {
+    /// Whether it has run short of time.
+    pub fn is_short(self) -> bool {
+        self.shortfall == Some(Shortfall::Short)
+    }
+
     /// How many seats all that takes.
     pub fn taken(self) -> f32 {
         self.views.count() + self.mirror.count() + self.changes.count()

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_mesh::{CrowdPart, Load, Occupancy, Presence, Seats};
+use meridian_mesh::{CrowdPart, Load, Occupancy, Presence, Seats, Shortfall};
 
 use super::*;
 use crate::balancer::tests::map;
@@ -122,10 +122,10 @@ fn a_server_with_cores_to_spare_bears_more_before_it_founds_a_team() {
 
 #[test]
 fn a_server_that_has_run_short_is_helped_though_none_of_its_regions_is_large() {
-    let helpers = [false, true].map(|is_short| {
+    let helpers = [Shortfall::Robbed, Shortfall::Short].map(|shortfall| {
         let mut stage = Stage::new(200, 500);
         let own = &mut stage.heard.get_mut(&DECIDER).unwrap().occupancy;
-        (own.views, own.is_short) = (Seats::from_count(1300.0), is_short);
+        (own.views, own.shortfall) = (Seats::from_count(1300.0), Some(shortfall));
         stage.review(20).len()
     });
     assert_eq!(helpers, [0, 1]);
@@ -137,7 +137,8 @@ fn a_server_that_has_run_short_passes_no_views_to_one_that_has_little_time_eithe
         let mut stage = Stage::new(200, 500);
         stage.heard.values_mut().for_each(|it| it.load = Load(load));
         let own = &mut stage.heard.get_mut(&DECIDER).unwrap().occupancy;
-        (own.seats, own.views, own.is_short) = (500, Seats::from_count(650.0), true);
+        (own.seats, own.views, own.shortfall) =
+            (500, Seats::from_count(650.0), Some(Shortfall::Short));
         stage.review(20).len()
     });
     assert_eq!(helpers, [1, 0]);

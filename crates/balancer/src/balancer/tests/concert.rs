@@ -41,8 +41,8 @@ struct Concert {
     loaded: Vec<u32>,
     /// The servers' loads lie about this.
     load: f32,
-    /// These are robbed, and have a load of about 120.
-    late: Vec<usize>,
+    /// These lose half of their CPU, and have that load.
+    robbed: (Vec<usize>, Load),
     moves: usize,
     lot: u64,
 }
@@ -65,7 +65,7 @@ impl Concert {
             is_playing: false,
             loaded,
             load: 60.0,
-            late: Vec::new(),
+            robbed: (Vec::new(), Load(130)),
             moves: 0,
             lot: 0,
         };
@@ -191,9 +191,9 @@ impl Concert {
             server.count_changes(u64::from(self.is_playing) * changes as u64);
             server.count_duties(objects, [(ARENA, ServerId(ARENA.0))].into_iter());
             server.set_peers(said.iter().filter(|(id, _)| *id != server.me).cloned().collect());
-            let is_late = self.late.contains(&at);
-            let load = Load(if is_late { 120 } else { (self.load * noise[at]) as u16 });
-            let withheld = Load(50 * u16::from(is_late));
+            let is_robbed = self.robbed.0.contains(&at);
+            let load = if is_robbed { self.robbed.1 } else { Load((self.load * noise[at]) as u16) };
+            let withheld = Load(50 * u16::from(is_robbed));
             server.set_cpu(
                 Supply { withheld, millicores: 1000 - withheld.0, ..Supply::default() },
                 false,
@@ -260,14 +260,25 @@ fn a_member_that_runs_short_gives_fans_up_and_founds_no_team_for_its_city() {
     };
     let robbed = concert.helpers()[0];
     let before = fans(&concert, robbed);
-    concert.late = vec![robbed];
+    concert.robbed.0 = vec![robbed];
     concert.moves_in(2);
-    concert.late.clear();
+    concert.robbed.0.clear();
     concert.moves_in(10);
     let after = fans(&concert, robbed);
-    assert!((before / 10..2 * before / 3).contains(&after), "{before} fans, and then {after}");
+    assert!((1..2 * before / 3).contains(&after), "{before} fans, and then {after}");
     let teams = concert.cluster.servers[ARENA.index()].teams.iter();
     assert_eq!(Vec::from_iter(teams.map(|(region, _)| region)), [ARENA]);
+}
+
+#[test]
+fn members_that_are_robbed_and_keep_up_keep_their_fans() {
+    let mut concert = Concert::filled(28, 2800);
+    concert.moves_in(10);
+    concert.robbed = (concert.helpers()[..8].to_vec(), Load(80));
+    let moves = concert.moves_in(10);
+    let seats = |it: &usize| concert.cluster.servers[*it].presence().occupancy.seats;
+    assert!(concert.robbed.0.iter().any(|it| seats(it) < 2800));
+    assert!(moves < FANS / 100, "{moves} moves");
 }
 
 #[test]
@@ -290,7 +301,7 @@ fn servers_that_run_short_found_teams_only_while_most_others_keep_up() {
             concert.log_in([256.0 * region as f32 + 128.0, 128.0], false);
         }
         concert.moves_in(3);
-        concert.late = (4..).take(late).collect();
+        concert.robbed.0 = (4..).take(late).collect();
         concert.moves_in(3);
         concert.cluster.servers.iter().map(|it| it.team_counters().added).sum::<u64>()
     });

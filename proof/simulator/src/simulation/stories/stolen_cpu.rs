@@ -91,12 +91,12 @@ fn a_city_in_which_a_third_of_the_machines_lose_30_percent_is_on_time_and_moves_
 }
 
 #[test]
-fn a_third_of_the_servers_that_lack_30_percent_of_what_they_need_keep_their_regions_and_some_views()
-{
+fn a_third_of_the_servers_that_lack_30_percent_of_what_they_need_give_up_views_and_keep_their_regions()
+ {
     let cities = cities_of(9, &Fault::Throttle { servers: vec![1, 4, 7], percent: 70 });
     cities.into_par_iter().for_each(|city| {
         let (moved_percent, slow) = play(&city);
-        assert!((1..33).contains(&moved_percent) && slow.is_empty(), "{moved_percent}%, {slow:?}");
+        assert!(moved_percent > 0 && slow.is_empty(), "{moved_percent}%, {slow:?}");
     });
 }
 
