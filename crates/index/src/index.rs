@@ -101,6 +101,12 @@ impl Index {
         self.bodies.link(key).is_some_and(|link| link.cover_mm > 0)
     }
 
+    /// Whether an object neither hangs from anything nor carries anything.
+    #[inline]
+    pub fn is_loose(&self, key: Key) -> bool {
+        self.bodies.link(key).is_none()
+    }
+
     /// An object of a group has changed. It must then be carried or removed.
     #[inline]
     pub fn note_edit(&mut self, key: Key) {

@@ -1,5 +1,7 @@
 //! Tells what a viewer's client holds, when its view ends.
 
+use std::hint::select_unpredictable;
+
 use meridian_protocol::frame::Carry;
 use meridian_world::Stamp;
 
@@ -16,8 +18,12 @@ impl View {
     pub fn export(&self, viewer: &Viewer, floor: Stamp) -> Option<HeldSet> {
         let (Viewer { eye, admission, looked, .. }, owed) =
             (viewer, self.neighbourhoods.owed_to(viewer));
-        let mut keys = Vec::with_capacity(eye.count());
-        eye.seen().iter().for_each(|slot| keys.push(eye.key(slot)));
+        let (mut keys, mut are_owed) =
+            (Vec::with_capacity(eye.count()), Vec::with_capacity(eye.count()));
+        eye.seen().iter().for_each(|slot| {
+            keys.push(eye.key(slot));
+            are_owed.push(owed.contains(slot));
+        });
         // A key passes to another object only after it has lingered.
         if self.now - looked >= LINGER && keys.iter().any(|&key| self.objects.born(key) > *looked) {
             return None;
@@ -26,21 +32,26 @@ impl View {
         let mut parents: Vec<_> = admission.unnamed_parents().collect();
         let mut waits = Vec::from_iter(admission.waits(self.now));
         let (old_parents, oldest) = (self.groups.parents_at(*looked), viewer.ration.oldest());
-        let mut are_owed = eye.seen().iter().map(|slot| owed.contains(slot));
-        let named = keys.iter().zip(self.objects.entries_with_lives(&keys, &self.index)).map(
-            |(&key, entry)| {
-                // The next view may drop it for this news, and must then not show it as it was before.
-                floor = floor.max(entry.source.stamp);
-                let parent = old_parents.get(&key).copied().unwrap_or(entry.object.data.parent());
-                parents.extend(parent.map(|parent| (entry.object.id, parent)));
-                if let Some(since) = parent.and_then(|_| self.groups.awaited_since(key)) {
-                    waits.push((entry.object.id, self.now.saturating_sub(since)));
-                }
-                let is_owed = are_owed.next() == Some(true);
-                let since = if is_owed { viewer.reveals.current_at(key, oldest) } else { *looked };
-                (entry.object.id, self.known((key, entry), [*looked, since], is_owed))
-            },
-        );
+        let named =
+            keys.iter().zip(are_owed).zip(self.objects.entries_with_lives(&keys, &self.index)).map(
+                #[inline(always)]
+                |((&key, is_owed), entry)| {
+                    // The next view may drop it for this news, and must then not show it as it was before.
+                    floor = floor.max(entry.source.stamp);
+                    let parent =
+                        old_parents.get(&key).copied().unwrap_or(entry.object.data.parent());
+                    parents.extend(parent.map(|parent| (entry.object.id, parent)));
+                    if let Some(since) = parent.and_then(|_| self.groups.awaited_since(key)) {
+                        waits.push((entry.object.id, self.now.saturating_sub(since)));
+                    }
+                    let since = select_unpredictable(
+                        is_owed,
+                        viewer.reveals.current_at(key, oldest),
+                        *looked,
+                    );
+                    (entry.object.id, self.known((key, entry), [*looked, since], is_owed))
+                },
+            );
         let objects = admission.unnamed().chain(named).collect();
         let is_replayable = admission.is_replayable();
         let heard = Some(viewer.hearing.export(&self.events));
@@ -90,10 +101,9 @@ impl View {
         let data_changed = entry.history.data_changed.max(self.objects.reparented(key));
         let lacks = if is_gone && !is_as_it_was || data_changed > since {
             Carry::StateAndData
-        } else if is_owed | (entry.history.changed > since) {
-            Carry::State
         } else {
-            Carry::Nothing
+            let has_moved = is_owed | (entry.history.changed > since);
+            select_unpredictable(has_moved, Carry::State, Carry::Nothing)
         };
         match (last.pose, lacks) {
             // One that has no place may be anywhere, so the next view must find out.

@@ -1,9 +1,9 @@
 //! The order in which objects enter a set that is being filled, and where its frames may be cut.
 
 use meridian_index::Index;
-use meridian_world::{Place, limits};
+use meridian_world::{Place, limits, radix};
 
-use crate::{Key, admission::Moves, key_set::mask_of, objects::Objects, radix};
+use crate::{Key, admission::Moves, key_set::mask_of, objects::Objects};
 
 /// What is needed to put enters in order.
 #[derive(Clone, Copy)]

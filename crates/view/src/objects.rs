@@ -60,27 +60,53 @@ impl Tag {
     }
 }
 
-/// When a key was given to its object, and when that was removed, if it has been.
+/// A copy of all that is asked of most objects as they are [rebound](crate::admission).
 #[derive(Clone, Copy, Debug)]
+#[repr(align(16))]
+pub(crate) struct Label {
+    pub id: ObjectId,
+    /// The version at which it was created, or the most if that doesn't fit.
+    created: u32,
+    /// As in its [`Tag`].
+    region: RegionId,
+}
+
+impl Label {
+    #[inline]
+    pub fn region(&self) -> Option<RegionId> {
+        Some(self.region).filter(|&it| it != Tag::NO_REGION)
+    }
+
+    #[inline]
+    pub fn created(&self) -> Option<Version> {
+        (self.created < u32::MAX).then_some(Version(self.created.into()))
+    }
+}
+
+/// When a key was given to its object, and when that was removed, if it has been.
+///
+/// What is asked of each object of a set that is handed on comes first.
+#[derive(Clone, Copy, Debug)]
+#[repr(C)]
 struct Tenure {
-    born: Step,
     removed: Option<Step>,
-    /// If it has been removed: a read found it gone, so it may have gone long before its stamp.
-    was_read: bool,
-    /// Whether a viewer has ever stood at it.
-    is_avatar: bool,
     /// The version at which its object was created, once the feed has said.
     created: Option<Version>,
     /// When that last rose, or 0.
     respawned: Step,
     /// When it last got another parent or lost the one that it had, or 0.
     reparented: Step,
+    born: Step,
     /// The version from which it is known to have had its present parent, or none, without a break.
     attached: Version,
     /// When the layers that it sees last changed, or 0.
     regranted: Step,
     /// The layer of its group, as its last state gave that.
     layer: Layer,
+    /// If it has been removed: a read found it gone, so it may have gone long before its stamp.
+    was_read: bool,
+    /// Whether a viewer has ever stood at it.
+    is_avatar: bool,
     exposure: Exposure,
 }
 
@@ -121,6 +147,7 @@ impl Entry {
 pub(crate) struct Objects {
     entries: Vec<Entry>,
     tags: Vec<Tag>,
+    labels: Vec<Label>,
     lives: Vec<Tenure>,
     ended_lives: EndedLives,
     /// Those that linger too.
@@ -161,13 +188,19 @@ impl Objects {
         &self.tags[key as usize]
     }
 
+    #[inline(always)]
+    pub fn label(&self, key: Key) -> &Label {
+        &self.labels[key as usize]
+    }
+
     /// Says which region's feed would tell of an object's next version, if any.
     #[inline(always)]
     pub fn set_region(&mut self, key: Key, region: Option<RegionId>) {
         // Hardly any change need touch the tag.
         if self.entry(key).source.region != region {
             self.entry_mut(key).source.region = region;
-            self.tags[key as usize].region = region.unwrap_or(Tag::NO_REGION);
+            let region = region.unwrap_or(Tag::NO_REGION);
+            (self.tags[key as usize].region, self.labels[key as usize].region) = (region, region);
         }
     }
 
@@ -175,6 +208,13 @@ impl Objects {
     pub fn prefetch_with_life(&self, key: Key) {
         self.prefetch(key);
         prefetch(&self.lives[key as usize]);
+    }
+
+    /// Sends for what says whether an object is removed, and when it was created and last attached.
+    #[inline(always)]
+    pub fn prefetch_life(&self, key: Key) {
+        let life = std::ptr::from_ref(&self.lives[key as usize]);
+        prefetch_at(life.cast(), std::mem::offset_of!(Tenure, born));
     }
 
     /// Sends for an object's bytes and extras. This reads its entry.
@@ -213,8 +253,9 @@ impl Objects {
     ) -> impl ExactSizeIterator<Item = &Entry> {
         keys.iter().enumerate().map(move |(at, &key)| {
             if let Some(&later) = keys.get(at + AHEAD / 2) {
-                self.prefetch_with_life(later);
-                index.expect_place(later);
+                self.prefetch(later);
+                self.prefetch_life(later);
+                index.has_groups().then(|| index.expect_place(later));
             }
             keys.get(at + AHEAD / 4).into_iter().for_each(|&next| self.prefetch_parent(next));
             self.entry(key)
@@ -364,6 +405,7 @@ impl Objects {
         let (history, data_version) = (History::default(), object.version);
         let tag =
             Tag { terms, reparented: now as u32, region: source.region.unwrap_or(Tag::NO_REGION) };
+        let label = Label { id: object.id, created: 0, region: tag.region };
         let entry = Entry { object, source, history, data_version };
         let life = Tenure {
             born: now,
@@ -380,10 +422,11 @@ impl Objects {
         };
         if (key as usize) < self.entries.len() {
             (self.entries[key as usize], self.lives[key as usize]) = (entry, life);
-            self.tags[key as usize] = tag;
+            (self.tags[key as usize], self.labels[key as usize]) = (tag, label);
         } else {
             self.entries.push(entry);
             self.tags.push(tag);
+            self.labels.push(label);
             self.lives.push(life);
         }
         key
@@ -456,6 +499,7 @@ impl Objects {
     /// Returns whether that has happened `now`.
     pub fn set_created(&mut self, key: Key, created: Version, now: Step) -> bool {
         let life = &mut self.lives[key as usize];
+        self.labels[key as usize].created = created.0.try_into().unwrap_or(u32::MAX);
         // A forced recovery may take an object back to an earlier life.
         let ended = life.created.replace(created).filter(|&old| old < created);
         if let Some(old) = ended {

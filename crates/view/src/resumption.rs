@@ -9,7 +9,9 @@ use meridian_protocol::frame::Carry;
 use meridian_world::{HashMap, ObjectId, ServerId, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Heard, HeldSet, Known, Step, View, Viewer, admission::lack, objects::LINGER};
+use crate::{
+    Heard, HeldObjects, HeldSet, Key, Known, Step, View, Viewer, admission::lack, objects::LINGER,
+};
 
 /// So long after a look, all that it saw still lingers.
 const YOUNG_STEPS: Step = LINGER / 2;
@@ -17,6 +19,8 @@ const YOUNG_STEPS: Step = LINGER / 2;
 const NOTE_STEPS: Step = 25;
 /// A frame that leaves more of a brought set unnamed gets no bookmark.
 pub(crate) const MAX_UNNAMED: usize = 64;
+/// How many objects ahead of their use they are fetched.
+const AHEAD: usize = 24;
 
 /// Names a frame, for the mirror that wrote it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,13 +78,10 @@ impl View {
         let plain = Note { looked: frame, unnamed: Vec::new() };
         let Note { looked, unnamed } = self.frame_notes.0.get(&(avatar, frame)).unwrap_or(&plain);
         self.now.checked_sub(*looked).filter(|&age| age < YOUNG_STEPS)?;
-        let observed = |(id, claimed)| {
-            (id, self.observed(id, claimed).filter(|_| !unnamed.contains(&id)).unwrap_or(claimed))
-        };
         Some(HeldSet {
             // The next view may drop an object for this news, and must then not show it as it was before.
             floor: held.floor.max(horizon),
-            objects: held.objects.iter().map(observed).collect(),
+            objects: self.observe_all(&held.objects, unnamed),
             heard: Some(Heard::below(held.floor)),
             crowded_steps: self.crowded_steps(held),
             was_crowded: false,
@@ -90,8 +91,24 @@ impl View {
         })
     }
 
-    fn observed(&self, id: ObjectId, claimed: Known) -> Option<Known> {
-        let key = self.objects.last_key(id)?;
+    /// What the mirror knows of each of the `claims`, but for those that are `unnamed`.
+    fn observe_all(&self, claims: &HeldObjects, unnamed: &[ObjectId]) -> HeldObjects {
+        let keys = Vec::from_iter(claims.ids().enumerate().map(|(at, id)| {
+            self.objects.expect_key(claims.id(at + AHEAD));
+            self.objects.last_key(id).filter(|_| !unnamed.contains(&id))
+        }));
+        let observed = claims.iter().enumerate().map(|(at, (id, claimed))| {
+            if let Some(&Some(later)) = keys.get(at + AHEAD) {
+                self.objects.prefetch_object(later);
+                self.objects.prefetch_life(later);
+            }
+            (id, keys[at].and_then(|key| self.observed(key, claimed)).unwrap_or(claimed))
+        });
+        observed.collect()
+    }
+
+    #[inline(always)]
+    fn observed(&self, key: Key, claimed: Known) -> Option<Known> {
         let (last, life) = (self.objects.observe_key(key, &self.index), claimed.life());
         if self.objects.is_removed(key) {
             return Some(Known::Observed { last, lacks: Carry::StateAndData, life });

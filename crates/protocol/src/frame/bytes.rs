@@ -51,8 +51,20 @@ impl<'a> Reader<'a> {
         self.array().map(|[low, middle, high]| u32::from_le_bytes([low, middle, high, 0]))
     }
 
-    #[inline]
+    /// With no loop for the usual numbers, since the processor would often guess its end wrong.
+    #[inline(always)]
     pub fn varint(&mut self) -> Result<u64, Problem> {
+        let word = self.0.first_chunk().map_or(u32::MAX, |&it| u32::from_le_bytes(it));
+        let ends = !word & 0x8080_8080;
+        if ends == 0 {
+            return self.long_varint();
+        }
+        self.0 = &self.0[ends.trailing_zeros() as usize / 8 + 1..];
+        Ok(gather(word & (ends ^ (ends - 1))).into())
+    }
+
+    #[inline(never)]
+    fn long_varint(&mut self) -> Result<u64, Problem> {
         let mut value = 0;
         for shift in (0..64).step_by(7) {
             let byte = self.u8()?;
@@ -64,12 +76,12 @@ impl<'a> Reader<'a> {
         Err("a varint in a frame is over ten bytes long")
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn varint32(&mut self) -> Result<u32, Problem> {
         u32::try_from(self.varint()?).map_err(|_| "a number in a frame is over 32 bits")
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn state(&mut self) -> Result<(Version, Pose), Problem> {
         let version = Version(self.varint()?);
         let place = Place::new(self.varint32()?, self.varint32()?, self.varint32()?);
@@ -161,6 +173,13 @@ fn spread(bits: u32) -> u32 {
     [0x7F, 0x7FFF, 0x7F_FFFF].into_iter().fold(bits, |bits, low: u32| bits + (bits & !low))
 }
 
+/// Undoes that, whatever each byte's top bit is.
+#[inline(always)]
+fn gather(bytes: u32) -> u32 {
+    let pairs = bytes & 0x007F_007F | (bytes & 0x7F00_7F00) >> 1;
+    pairs & 0x3FFF | (pairs & 0x3FFF_0000) >> 2
+}
+
 impl Packer<'_> {
     /// Appends the record that `pack` makes to `frame`.
     #[inline(always)]
@@ -172,6 +191,14 @@ impl Packer<'_> {
         pack(&mut packer);
         let end = start + packer.length;
         frame.truncate(end);
+    }
+
+    /// With no branch, since no processor could guess which objects have moved.
+    #[inline(always)]
+    pub fn state_if(&mut self, is_wanted: bool, object: &Object) {
+        let before = self.length;
+        self.state(object);
+        self.length = std::hint::select_unpredictable(is_wanted, self.length, before);
     }
 
     #[inline(always)]

@@ -1,6 +1,6 @@
 //! Which objects a client holds: the part of decoding that a set and a skimmer share.
 
-use meridian_world::{ObjectId, Place, Pose, Version};
+use meridian_world::{ObjectId, Place, Pose, Version, radix};
 
 use super::{
     Carry, Handle,
@@ -157,7 +157,14 @@ impl<T> Brought<T> {
     ) -> (Vec<u64>, Vec<u64>) {
         self.0.retain(Option::is_some);
         self.0.extend(bound.map(Some));
-        self.0.sort_unstable_by_key(|member| member.as_ref().map(&name));
-        self.iter().map(name).map(|(id, version)| (id.0, version.0)).unzip()
+        let mut order = Vec::from_iter(self.iter().map(|it| name(it).0.0).zip(0..));
+        if !order.is_sorted() {
+            radix::sort(&mut order, |&(id, _)| id);
+            self.0 = order.iter().map(|&(_, at): &(_, usize)| self.0[at].take()).collect();
+        }
+        (
+            order.into_iter().map(|(id, _)| id).collect(),
+            self.iter().map(|it| name(it).1.0).collect(),
+        )
     }
 }

@@ -125,6 +125,9 @@ impl Skimmer {
     }
 
     fn match_up(&mut self) -> Result<(), Problem> {
+        if self.left.is_empty() {
+            return Ok(());
+        }
         let expected = self.bound.len().checked_sub(self.left.len());
         let mut leaves = HashMap::<Handle, u32>::default();
         leaves.reserve(self.left.len());

@@ -8,10 +8,10 @@
 
 use std::iter::successors;
 
-use meridian_world::{HashMap, HashSet, MAX_GROUP_DEPTH, ObjectId};
+use meridian_world::{HashMap, HashSet, MAX_GROUP_DEPTH, ObjectId, radix};
 
 use super::{Brought, Held};
-use crate::{HeldSet, Step, radix};
+use crate::{HeldSet, Step};
 
 /// A child that no frame has named yet, and the parent that the client has for it.
 #[derive(Clone, Copy, Debug)]

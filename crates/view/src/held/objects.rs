@@ -9,10 +9,10 @@ use std::cmp::Ordering;
 use bytes::Bytes;
 use meridian_feed::Observation;
 use meridian_protocol::frame::Carry;
-use meridian_world::{Layer, MAX_SIZE_MM, ObjectId, Place, Pose, Version};
+use meridian_world::{Layer, MAX_SIZE_MM, ObjectId, Place, Pose, Version, radix};
 use serde::{Deserialize, Serialize};
 
-use crate::{Known, Life, radix};
+use crate::{Known, Life};
 
 /// An object's id and version, the kind of knowledge, its layer, size and three coordinates, and its life.
 const COLUMNS: usize = 9;
@@ -52,7 +52,13 @@ impl HeldObjects {
 
     /// Their ids.
     pub fn ids(&self) -> impl ExactSizeIterator<Item = ObjectId> {
-        (0..self.len()).map(|position| ObjectId(self.number(position, 0)))
+        (0..self.len()).map(|position| self.id(position))
+    }
+
+    /// The id at a position. One beyond the end has some id too.
+    #[inline(always)]
+    pub(crate) fn id(&self, position: usize) -> ObjectId {
+        ObjectId(self.number(position, 0))
     }
 
     /// Each id, with what is known of it.

@@ -1,4 +1,4 @@
-//! A radix sort. A crowded set is sorted whenever it is filled or handed on, and comparisons took
+//! A radix sort. A crowded set is sorted whenever it is filled, handed on or renumbered, and comparisons took
 //! four times as long.
 
 const DIGIT_BITS: u32 = 11;
@@ -7,7 +7,7 @@ const DIGITS: usize = 1 << DIGIT_BITS;
 const FEW: usize = DIGITS / 4;
 
 /// Sorts `items` by a number. Those with equal numbers stay in their order.
-pub(crate) fn sort<T: Copy>(items: &mut Vec<T>, number: impl Fn(&T) -> u64) {
+pub fn sort<T: Copy>(items: &mut Vec<T>, number: impl Fn(&T) -> u64) {
     if items.len() < FEW || items.is_sorted_by_key(&number) {
         return items.sort_by_key(number);
     }
