@@ -18,6 +18,7 @@ use crate::{
     freight::freight_of,
     record::Record,
     record_notes::Weight,
+    short_move::Moves,
 };
 
 /// Sending so many bytes to mirrors counts as one visit to a record.
@@ -136,9 +137,7 @@ impl Appraiser<'_> {
             let mut requests = Vec::new();
             while batch.read(&mut requests).ok()? {
                 self.add(&requests);
-                let first = self.appraisal.requests;
-                self.appraisal.requests +=
-                    batch.skip(|it, at| self.stands_for(it, first + at) == 0);
+                batch.visit_long_run(|moves| self.add_moves(moves, &mut requests));
             }
             return Some(batch.rest);
         }
@@ -172,7 +171,27 @@ impl Appraiser<'_> {
         }
     }
 
+    /// Only the few that need an appraisal are made into `requests`.
+    fn add_moves(&mut self, moves: &Moves, requests: &mut Vec<Request>) {
+        if self.newly_reaches.is_some() {
+            self.forest.table().prefetch_weights(moves.ids());
+        }
+        let (first, count) = (self.appraisal.requests, moves.count());
+        let is_due = |&row: &usize| self.stands_for(&moves.submission(row), first + row) > 0;
+        let due = SmallVec::<[_; FEW]>::from_iter((0..count).filter(is_due));
+        requests.clear();
+        requests.extend(due.iter().map(|&row| moves.request(row)));
+        self.add_at(requests, due.iter().map(|row| first + row));
+        self.appraisal.requests += count;
+    }
+
     fn add(&mut self, requests: &[Request]) {
+        self.add_at(requests, self.appraisal.requests..);
+        self.appraisal.requests += requests.len();
+    }
+
+    /// Appraises `requests`, which come at these `positions` of their batch.
+    fn add_at(&mut self, requests: &[Request], positions: impl Iterator<Item = usize> + Clone) {
         let count = |(request, position): (&Request, usize)| match &request.operation {
             Operation::Change(it) if it.plain_move().is_some() => self.stands_for(it, position),
             _ => 1,
@@ -180,15 +199,16 @@ impl Appraiser<'_> {
         let ids = requests.iter().map(|it| it.operation.object());
         let is_owner = self.newly_reaches.is_some();
         ids.clone().flatten().filter(|_| is_owner).for_each(|id| self.forest.prefetch_position(id));
-        let counts = SmallVec::<[_; FEW]>::from_iter(
-            requests.iter().zip(self.appraisal.requests..).map(count),
-        );
+        let counts =
+            SmallVec::<[_; FEW]>::from_iter(requests.iter().zip(positions.clone()).map(count));
         if is_owner {
             let due = ids.zip(&counts).filter_map(|(id, &count)| id.filter(|_| count > 0));
             due.clone().for_each(|id| self.forest.prefetch_record(id));
             due.for_each(|id| self.forest.prefetch_parts(id));
         }
-        for (Request { operation, writer, .. }, count) in requests.iter().zip(counts) {
+        for ((Request { operation, writer, .. }, count), position) in
+            requests.iter().zip(counts).zip(positions)
+        {
             let (mut work, mut freight) = (operation.cost().work, 0);
             let change = self.change_in(operation);
             if change.as_ref().is_some_and(|it| self.is_made_elsewhere(&it.change)) {
@@ -206,11 +226,9 @@ impl Appraiser<'_> {
                 }
             }
             if work + freight > 0 {
-                let position = self.appraisal.requests;
                 self.appraisal.dear.push(Dear { position, work, freight });
                 self.appraisal.work += work;
             }
-            self.appraisal.requests += 1;
             self.appraisal.plain_reads += usize::from(matches!(operation, Operation::Read(_)));
         }
     }

@@ -6,13 +6,16 @@
 use meridian_world::{ServerId, Stamp};
 
 use crate::{
-    Request, Submission,
+    Request,
     command::SERVE,
     packing::{Garbled, REPLACED, Unpacker},
+    short_move::Moves,
 };
 
 /// So many requests are read at a time.
 pub(crate) const FEW: usize = 64;
+/// A shorter run of moves is read with the requests around it, so that all their records are fetched together.
+const LONG_RUN: usize = 4;
 
 /// All of a [`Batch`](crate::Batch) but its requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize)]
@@ -50,19 +53,26 @@ impl<'a> BatchReader<'a> {
         self.items_left.min(self.rest.len()) + self.unpacker.rows_left()
     }
 
-    /// Passes over some of the short moves that come next, if they are trivial, and says how many. The test is told how many have been.
+    /// Takes a long run of short moves, if that comes next, and shows it a few at a time. Call it after each [`Self::read`].
     #[inline]
-    pub fn skip(&mut self, is_trivial: impl Fn(&Submission, usize) -> bool) -> usize {
-        self.unpacker.skip_in_run(is_trivial)
+    pub fn visit_long_run(&mut self, visit: impl FnMut(&Moves)) {
+        // The next item may add to the last move.
+        let is_last_whole = self.items_left == 0 || self.rest.first() != Some(&REPLACED);
+        if self.unpacker.run_len() >= LONG_RUN {
+            self.unpacker.visit_run(usize::from(!is_last_whole), visit);
+        }
     }
 
-    /// Puts the next few requests in place of the last, and says whether there were any.
+    /// Puts the next few requests in place of the last, up to any long run. Says whether it had any of either left.
     pub fn read(&mut self, requests: &mut Vec<Request>) -> Result<bool, Garbled> {
         requests.clear();
         loop {
+            if self.unpacker.run_len() >= LONG_RUN {
+                return Ok(true);
+            }
             self.unpacker.continue_run(FEW.saturating_sub(requests.len()), requests);
             let wants_more = requests.len() < FEW || self.rest.first() == Some(&REPLACED);
-            if self.unpacker.is_in_a_run() || self.items_left == 0 || !wants_more {
+            if self.unpacker.run_len() > 0 || self.items_left == 0 || !wants_more {
                 return Ok(!requests.is_empty());
             }
             let item;

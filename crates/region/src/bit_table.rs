@@ -63,8 +63,8 @@ pub(crate) fn pack<const N: usize>(rows: impl Iterator<Item = [u64; N]> + Clone)
         }
     };
     for row in rows {
-        for &Column { at, width, .. } in layout.columns() {
-            put(row[at] - least[at], width);
+        for column in layout.columns() {
+            put(row[column.at()] - least[column.at()], column.width.into());
         }
         put(0, row_bits - layout.used_bits);
     }
@@ -102,7 +102,7 @@ impl<'a, const N: usize> Rows<'a, N> {
     pub fn only(mut self, wanted: &[usize]) -> Self {
         let Layout { columns, count, .. } = &mut self.layout;
         for next in 0..std::mem::take(count) {
-            if wanted.contains(&columns[next].at) {
+            if wanted.contains(&columns[next].at()) {
                 (columns[*count], *count) = (columns[next], *count + 1);
             }
         }
@@ -117,25 +117,36 @@ impl<'a, const N: usize> Rows<'a, N> {
     /// There must be one left.
     #[inline(always)]
     pub fn take(&mut self) -> [u64; N] {
-        let row = self.peek();
-        self.skip();
-        row
-    }
-
-    /// The same goes for this.
-    #[inline(always)]
-    pub fn skip(&mut self) {
-        self.next_bit += self.layout.row_bits();
-    }
-
-    /// And for this.
-    #[inline(always)]
-    pub fn peek(&self) -> [u64; N] {
         let mut row = self.layout.least;
-        for &Column { at, offset, mask, .. } in self.layout.columns() {
-            row[at] = row[at].wrapping_add(bits_from(self.bytes, self.next_bit + offset) & mask);
+        for column in self.layout.columns() {
+            let bits = bits_from(self.bytes, self.next_bit + usize::from(column.offset));
+            row[column.at()] = row[column.at()].wrapping_add(bits & column.mask());
         }
+        self.next_bit += self.layout.row_bits();
         row
+    }
+
+    /// Each column's least value.
+    pub fn least(&self) -> &[u64; N] {
+        &self.layout.least
+    }
+
+    /// Takes as many as there are `rows`, a column at a time. It writes only the columns that vary.
+    pub fn take_into(&mut self, rows: &mut [[u64; N]]) {
+        let (bytes, row_bits) = (self.bytes, self.layout.row_bits());
+        for column in self.layout.columns() {
+            let (at, mask, is_narrow) = (column.at(), column.mask(), column.width <= 56);
+            let (least, mut bit) =
+                (self.layout.least[at], self.next_bit + usize::from(column.offset));
+            for row in &mut *rows {
+                let bits = match bytes.get(bit / 8..bit / 8 + 8).and_then(<[u8]>::first_chunk) {
+                    Some(word) if is_narrow => u64::from_le_bytes(*word) >> (bit % 8),
+                    _ => bits_from(bytes, bit),
+                };
+                (row[at], bit) = (least.wrapping_add(bits & mask), bit + row_bits);
+            }
+        }
+        self.next_bit += rows.len() * row_bits;
     }
 }
 
@@ -159,13 +170,25 @@ struct Layout<const N: usize> {
     used_bits: usize,
 }
 
+/// It is small, since even a batch of one move has its layout built and moved several times.
 #[derive(Clone, Copy, Default)]
 struct Column {
-    at: usize,
+    at: u8,
+    width: u8,
     /// In bits, as is the width.
-    offset: usize,
-    width: usize,
-    mask: u64,
+    offset: u16,
+}
+
+impl Column {
+    #[inline(always)]
+    fn at(self) -> usize {
+        self.at.into()
+    }
+
+    #[inline(always)]
+    fn mask(self) -> u64 {
+        u64::MAX >> (64 - self.width)
+    }
 }
 
 impl<const N: usize> Layout<N> {
@@ -174,9 +197,8 @@ impl<const N: usize> Layout<N> {
     }
 
     fn add_column(&mut self, at: usize, width: u8) {
-        let (width, mask) = (usize::from(width), u64::MAX >> (64 - width));
-        self.columns[self.count] = Column { at, offset: self.used_bits, width, mask };
-        (self.count, self.used_bits) = (self.count + 1, self.used_bits + width);
+        self.columns[self.count] = Column { at: at as u8, width, offset: self.used_bits as u16 };
+        (self.count, self.used_bits) = (self.count + 1, self.used_bits + usize::from(width));
     }
 
     #[inline(always)]
@@ -208,8 +230,10 @@ mod tests {
             let bytes = pack(noise.iter().map(row));
             let mut rows = Rows::open(Packed::new(&bytes)).unwrap();
             prop_assert_eq!(rows.len(), noise.len());
-            for noise in &noise {
-                prop_assert_eq!(rows.take(), row(noise));
+            let mut together = vec![*rows.least(); noise.len()];
+            Rows::open(Packed::new(&bytes)).unwrap().take_into(&mut together);
+            for (noise, taken) in noise.iter().zip(together) {
+                prop_assert_eq!([rows.take(), taken], [row(noise); 2]);
             }
         }
     }

@@ -150,13 +150,20 @@ impl Command {
         let mut requests = Vec::new();
         while !encoded.is_empty() {
             if let Some(mut batch) = BatchReader::skim(encoded) {
-                loop {
-                    batch.skip(|it, _| it.fits_as_a_plain_move(land));
+                let mut do_all_fit = true;
+                while do_all_fit {
                     match batch.read(&mut requests) {
-                        Ok(true) if requests.iter().all(|request| request.fits(land)) => {}
+                        Ok(true) => do_all_fit = requests.iter().all(|request| request.fits(land)),
                         Ok(false) => break,
-                        Ok(true) | Err(Garbled) => return false,
+                        Err(Garbled) => return false,
                     }
+                    batch.visit_long_run(|moves| {
+                        let fits = |row| moves.submission(row).fits_as_a_plain_move(land);
+                        do_all_fit &= (0..moves.count()).all(fits);
+                    });
+                }
+                if !do_all_fit {
+                    return false;
                 }
                 encoded = batch.rest;
                 continue;

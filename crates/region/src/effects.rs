@@ -19,6 +19,11 @@ pub trait Effects {
 
     /// An object changed, arrived or was deleted.
     fn changed(&mut self, transition: Transition<'_>);
+    /// The same for the commonest transition. Most who hear of it need no more than the `step`, and the `whole` takes cold reads.
+    #[inline(always)]
+    fn moved<'a>(&mut self, _step: &PlainStep, whole: impl Fn() -> Transition<'a>) {
+        self.changed(whole());
+    }
     /// An object has just been admitted, whose group had these bounds before it was sent.
     fn arrived_from(&mut self, _bounds: Bounds, _arrival: Transition<'_>) {}
     /// Whether anybody who hears of a group with one of these bounds would not with the other, or must now hear of it
@@ -84,6 +89,17 @@ pub struct Emitter<'a> {
     pub bounds: Bounds,
     /// The events that it had emitted lately.
     pub earlier: &'a [Emitted],
+}
+
+/// A step in which an object that is in no group has a new pose and nothing else, and stays in its region.
+#[derive(Clone, Copy, Debug)]
+pub struct PlainStep {
+    /// The object.
+    pub id: ObjectId,
+    /// Its version after the step.
+    pub version: Version,
+    /// Its poses before and after.
+    pub poses: [Pose; 2],
 }
 
 /// One step in an object's life, as one region saw it.

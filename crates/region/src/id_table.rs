@@ -38,6 +38,11 @@ impl<V> IdTable<V> {
         self.len
     }
 
+    /// All its entries, in no useful order.
+    pub fn iter(&self) -> impl Iterator<Item = &(ObjectId, V)> {
+        self.slots.iter().flatten()
+    }
+
     /// A hint that `id` is about to be looked up.
     #[inline]
     pub fn prefetch(&self, id: ObjectId) {

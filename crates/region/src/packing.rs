@@ -3,7 +3,7 @@
 //! Each is decoded four times, and its bytes are copied a dozen. Nearly all are plain moves. So those
 //! go into [tables](crate::bit_table) at the start, and the list of items only says how many come next.
 
-use std::{borrow::Cow, fmt, mem::ManuallyDrop};
+use std::{borrow::Cow, fmt};
 
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
@@ -12,9 +12,10 @@ use serde::{
 use smallvec::SmallVec;
 
 use crate::{
-    Operation, Replaced, Request, Submission, WriterId,
+    Operation, Replaced, Request, WriterId,
+    batch_reader::FEW,
     bit_table::{self, Packed, Rows},
-    short_move::{self, COLUMNS, Mover},
+    short_move::{self, COLUMNS, Mover, Moves},
 };
 
 #[derive(Serialize, Deserialize)]
@@ -49,7 +50,7 @@ pub(crate) struct Unpacker<'a> {
 }
 
 impl<'a> Unpacker<'a> {
-    /// Takes the next item, once the last is [done](Self::is_in_a_run).
+    /// Takes the next item, once the last is [done](Self::run_len).
     pub fn take(&mut self, item: Item<'a>, requests: &mut Vec<Request>) -> Result<(), Garbled> {
         let writer = self.writer.ok_or(Garbled);
         match item {
@@ -74,8 +75,9 @@ impl<'a> Unpacker<'a> {
         Ok(())
     }
 
-    pub fn is_in_a_run(&self) -> bool {
-        self.run.is_some()
+    /// How many of the rows that the last item calls for are left.
+    pub fn run_len(&self) -> usize {
+        self.run.map_or(0, |(_, count)| count)
     }
 
     /// Unpacks at `most` so many more of the rows that the last item calls for.
@@ -87,20 +89,17 @@ impl<'a> Unpacker<'a> {
         self.run = (count > most).then(|| (mover, count - most));
     }
 
-    /// Passes over those rows while they are trivial, and says how many. It leaves the last, which the next item may add to.
+    /// Takes all of those rows but the last `spared`, and shows them a few at a time.
     #[inline]
-    pub fn skip_in_run(&mut self, is_trivial: impl Fn(&Submission, usize) -> bool) -> usize {
-        let Some((mover, count)) = &mut self.run else { return 0 };
-        let rows = self.tables[*mover as usize].as_mut().expect("a run has a table");
-        let (before, is_services) = (*count, *mover == Mover::Service);
-        // It owns nothing, and to drop it would have it built in memory.
-        let peek =
-            |rows: &Rows<_>| ManuallyDrop::new(short_move::submission_of(rows.peek(), is_services));
-        while *count > 1 && is_trivial(&peek(rows), before - *count) {
-            rows.skip();
-            *count -= 1;
+    pub fn visit_run(&mut self, spared: usize, mut visit: impl FnMut(&Moves)) {
+        let Some((mover, count)) = self.run else { return };
+        let rows = self.tables[mover as usize].as_mut().expect("a run has a table");
+        let mut moves = Moves::new(self.writer.filter(|_| mover == Mover::Service));
+        for first in (0..count - spared).step_by(FEW) {
+            moves.take(rows, FEW.min(count - spared - first));
+            visit(&moves);
         }
-        before - *count
+        self.run = (spared > 0).then_some((mover, spared));
     }
 
     /// How many rows its tables have left.
@@ -169,7 +168,7 @@ mod tests {
 
     use super::*;
     use crate::{
-        Asker, Batch, Command, Pace, Player,
+        Asker, Batch, Command, Pace, Player, Submission,
         batch_reader::{BatchReader, Heading},
     };
 
@@ -220,6 +219,7 @@ mod tests {
         let (mut requests, mut few) = (Vec::new(), Vec::new());
         while reader.read(&mut few).ok()? {
             requests.append(&mut few);
+            reader.visit_long_run(|it| requests.extend((0..it.count()).map(|at| it.request(at))));
         }
         let Heading { gateway, number, sent } = reader.heading;
         Some(Command::Serve(Batch { gateway, number, sent, requests }))

@@ -178,6 +178,7 @@ impl Receipts {
     /// The answer to a change that must not be made now, or `None` for a new change.
     ///
     /// If any copy of the change was ever made, that was at a stamp above `born`.
+    #[inline]
     pub fn recall(&self, author: impl Into<Author>, sequence: u64, born: Stamp) -> Option<Outcome> {
         self.recall_with(author.into(), sequence, born, &mut Unpacked::default())
     }
@@ -308,6 +309,7 @@ impl Receipts {
     }
 
     /// From now on, a change from before `horizon` is never made, in any region.
+    #[inline]
     pub fn refuse_before(&mut self, horizon: Stamp) {
         self.forgotten = self.forgotten.max(horizon);
     }

@@ -61,6 +61,11 @@ impl Clone for RecordNotes {
 
 impl RecordNotes {
     #[inline]
+    pub fn prefetch(&self, at: usize) {
+        self.0.get(at).into_iter().for_each(meridian_index::prefetch);
+    }
+
+    #[inline]
     pub fn weight(&self, at: usize) -> Weight {
         let all = [Weight::Unknown, Weight::Light, Weight::Modest, Weight::Heavy];
         all[usize::from(self.get(at) & WEIGHT)]

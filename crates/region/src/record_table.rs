@@ -7,9 +7,11 @@ use std::{num::NonZeroU32, ops::Range};
 
 use meridian_index::prefetch;
 use meridian_world::{CutId, CutPage, ObjectId};
+use smallvec::SmallVec;
 
 use crate::{
     IdTable,
+    batch_reader::FEW,
     cut::Mark,
     effort::Effort,
     paged_list::PagedList,
@@ -113,6 +115,13 @@ impl RecordTable {
         &self.records
     }
 
+    /// In the order of their records, none of which it reads.
+    pub fn ids(&self) -> Vec<ObjectId> {
+        let mut ids = vec![ObjectId(0); self.records.len()];
+        self.positions.iter().for_each(|(id, position)| ids[position.index()] = *id);
+        ids
+    }
+
     /// Begins a snapshot of the records as they are now, to lie between `head` and `tail`.
     pub fn begin_snapshot(&mut self, head: Vec<u8>, tail: Tail) {
         self.snapshot = Some(Box::new(PartialSnapshot::new(head, self.records.len(), tail)));
@@ -170,11 +179,46 @@ impl RecordTable {
     /// The same for what a player's move needs besides the record, once that has been sent for.
     #[inline]
     pub fn prefetch_parts(&self, id: ObjectId) {
-        let Some(position) = self.positions.get(id) else { return };
-        let (_, record) = &self.records[position.index()];
+        self.positions.get(id).into_iter().for_each(|it| self.prefetch_parts_at(it.index()));
+    }
+
+    #[inline]
+    fn prefetch_parts_at(&self, at: usize) {
+        let (_, record) = &self.records[at];
         record.gait.as_deref().into_iter().for_each(prefetch);
         record.links.as_deref().into_iter().for_each(prefetch);
         record.body.iter().for_each(|body| prefetch(body.data.extras()));
+    }
+
+    /// Gives all those hints for some `ids`, and returns the positions of their records.
+    pub fn send_for(
+        &self,
+        ids: impl Iterator<Item = ObjectId> + Clone,
+        with_parts: bool,
+    ) -> SmallVec<[Option<usize>; FEW]> {
+        ids.clone().for_each(|id| self.prefetch_position(id));
+        let positions = SmallVec::from_iter(ids.map(|id| Some(self.positions.get(id)?.index())));
+        positions.iter().flatten().for_each(|&at| prefetch(&self.records[at]));
+        if with_parts {
+            positions.iter().flatten().for_each(|&at| self.prefetch_parts_at(at));
+        }
+        positions
+    }
+
+    /// The record of `id`, if it is still at this `position`, for a plain move. That leaves its notes true. No journal hears of it.
+    #[inline]
+    pub fn get_to_move(&mut self, position: usize, id: ObjectId) -> Option<&mut Record> {
+        self.records.get(position).filter(|(other, _)| *other == id)?;
+        self.focus = position;
+        self.keep(position..position + 1);
+        Some(&mut self.records[position].1)
+    }
+
+    /// A hint that the [weights](Self::weight) of these `ids` are about to be read.
+    #[inline]
+    pub fn prefetch_weights(&self, ids: impl Iterator<Item = ObjectId> + Clone) {
+        ids.clone().for_each(|id| self.prefetch_position(id));
+        ids.filter_map(|id| self.positions.get(id)).for_each(|it| self.notes.prefetch(it.index()));
     }
 
     /// What was [noted](Self::note_weight) of `id`, if it hasn't been changed since. It reads no record.

@@ -1,5 +1,7 @@
 //! Serving one gateway's batch of requests.
 
+mod runs;
+
 use meridian_world::{Edit, Emission, ObjectId, Outcome, Refusal, ServerId};
 
 use crate::{
@@ -38,6 +40,7 @@ pub(crate) fn serve_packed(commit: &mut Commit<impl Effects>, batch: &mut BatchR
     let mut requests = Vec::new();
     while batch.read(&mut requests).expect("an entry holds commands") {
         serving.answer_all(&requests, batch.most_left());
+        batch.visit_long_run(|moves| serving.answer_moves(moves));
     }
     serving.finish();
 }
@@ -89,18 +92,20 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
                 self.commit.forest.prefetch_parts(it.change.id);
             }
         }
-        for request in requests {
-            // A plain move leaves a record as heavy as it was.
-            let moved = request.operation.plainly_moved().filter(|_| E::HEARD);
-            let moved = moved.map(|id| (id, self.commit.forest.table().weight(id)));
-            let answer = self.answer(request);
-            self.commit.write_journal();
-            if let Some((id, weight)) = moved {
-                self.commit.forest.table().note_weight(id, weight);
-            }
-            if E::HEARD {
-                self.answers.push(answer);
-            }
+        requests.iter().for_each(|request| self.answer_one(request));
+    }
+
+    fn answer_one(&mut self, request: &Request) {
+        // A plain move leaves a record as heavy as it was.
+        let moved = request.operation.plainly_moved().filter(|_| E::HEARD);
+        let moved = moved.map(|id| (id, self.commit.forest.table().weight(id)));
+        let answer = self.answer(request);
+        self.commit.write_journal();
+        if let Some((id, weight)) = moved {
+            self.commit.forest.table().note_weight(id, weight);
+        }
+        if E::HEARD {
+            self.answers.push(answer);
         }
     }
 

@@ -1,11 +1,15 @@
 //! The short form of a plain move: a row of numbers, for a [table](crate::bit_table).
 
-use std::num::NonZeroU32;
+use std::{mem::ManuallyDrop, num::NonZeroU32};
 
 use meridian_world::{Change, Edit, ObjectId, Patch, Place, Rotation, Stamp};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-use crate::{Asker, Lead, Operation, Pace, Request, Stretch, Submission, WriterId};
+use crate::{
+    Asker, Lead, Operation, Pace, Request, Stretch, Submission, WriterId, batch_reader::FEW,
+    bit_table::Rows,
+};
 
 pub(crate) const COLUMNS: usize = 19;
 pub(crate) type Row = [u64; COLUMNS];
@@ -42,6 +46,61 @@ impl Mover {
             Asker::Avatar(_) => Some(Self::Avatar),
             Asker::Player(_) => None,
         }
+    }
+}
+
+/// A few rows of one table. They are read far faster together, and few of them need become requests.
+pub(crate) struct Moves {
+    rows: SmallVec<[Row; FEW]>,
+    service: Option<WriterId>,
+}
+
+impl Moves {
+    /// None yet. A `service` is named apart from its rows.
+    #[inline(always)]
+    pub fn new(service: Option<WriterId>) -> Self {
+        Self { rows: SmallVec::new(), service }
+    }
+
+    /// Puts the next `count` rows of a table in place of its last.
+    pub fn take(&mut self, table: &mut Rows<COLUMNS>, count: usize) {
+        self.rows.resize(count, *table.least());
+        table.take_into(&mut self.rows);
+    }
+
+    #[inline]
+    pub fn count(&self) -> usize {
+        self.rows.len()
+    }
+
+    #[inline]
+    pub fn ids(&self) -> impl Iterator<Item = ObjectId> + Clone {
+        self.rows.iter().map(|&[id, ..]| ObjectId(id))
+    }
+
+    /// The object of a row, if there is such a row.
+    #[inline]
+    pub fn id(&self, row: usize) -> Option<ObjectId> {
+        self.rows.get(row).map(|&[id, ..]| ObjectId(id))
+    }
+
+    pub fn are_of_avatars(&self) -> bool {
+        self.service.is_none()
+    }
+
+    #[inline(always)]
+    pub fn writer(&self, row: usize) -> WriterId {
+        self.service.unwrap_or(WriterId(self.rows[row][WRITER]))
+    }
+
+    /// It owns nothing, and to drop it would have it built in memory.
+    #[inline(always)]
+    pub fn submission(&self, row: usize) -> ManuallyDrop<Submission> {
+        ManuallyDrop::new(submission_of(self.rows[row], self.service.is_some()))
+    }
+
+    pub fn request(&self, row: usize) -> Request {
+        request_of(self.rows[row], self.service)
     }
 }
 
@@ -88,7 +147,7 @@ pub(crate) fn request_of(row: Row, service: Option<WriterId>) -> Request {
 }
 
 #[inline(always)]
-pub(crate) fn submission_of(row: Row, is_services: bool) -> Submission {
+fn submission_of(row: Row, is_services: bool) -> Submission {
     let [id, x, y, z, yaw, sequence, retry_depth, age_ms, flags, pitch, roll, size, rest @ ..] =
         row;
     let [_writer, at, waited_us, held_up_ms, speed, teleport_gap_s, spare_teleports] = rest;

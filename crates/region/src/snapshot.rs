@@ -11,7 +11,7 @@ use crate::{append, journal::Page, record_table::Records, rulebook::ListedParcel
 /// A millisecond or two of work. An ordinary region is one part.
 pub(crate) const PART_RECORDS: usize = 8192;
 /// A part of large objects or parcels ends sooner, once it has this much.
-const PART_BYTES: usize = 4 << 20;
+pub(crate) const PART_BYTES: usize = 4 << 20;
 /// Its size is looked at after each so many records.
 const RECORDS_A_LOOK: usize = 64;
 const USUAL_RECORD_BYTES: usize = 128;

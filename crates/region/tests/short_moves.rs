@@ -1,4 +1,4 @@
-//! A player's move of its own avatar has a short form and a short path. Both must do just what the long ones do.
+//! A player's move of its own avatar has a short form and a short path, and so has a run of moves. Each must do just what the long ones do.
 
 mod kit;
 
@@ -6,12 +6,12 @@ use std::num::NonZeroU32;
 
 use kit::{stage::*, *};
 use meridian_region::{
-    Answer, Asker, Batch, Command, Lead, Operation, Pace, Player, Replaced, Request, Roll,
-    RulingCopy, WriterId,
+    Admission, Answer, Asker, Batch, Command, Effects, Entry, Lead, Operation, Pace, Player,
+    Replaced, Request, Roll, RulingCopy, Submission, Transition, WriterId,
 };
 use meridian_world::{
     Area, Data, Edit, Extras, ExtrasPatch, Movement, ObjectId, Offset, Parcel, Patch, Place,
-    Refusal, Reserved, Rotation, RulesPatch, Ruling, ServerId, Stamp,
+    Refusal, RegionId, Reserved, Rotation, RulesPatch, Ruling, ServerId, Stamp,
 };
 use proptest::prelude::*;
 
@@ -34,6 +34,9 @@ enum Step {
     Acknowledge,
     CloseParcel,
     Settle,
+    /// One batch of moves by a service, or else by the avatars' players. Each has its object, and how far back its number is.
+    Crowd(bool, Vec<(u64, u64, Move)>),
+    Summon(u64),
 }
 
 #[derive(Clone, Debug)]
@@ -48,7 +51,7 @@ struct Move {
     retry_depth: u64,
 }
 
-fn any_step() -> impl Strategy<Value = Step> {
+fn any_move() -> impl Strategy<Value = Move> {
     let seldom = || prop::bool::weighted(0.1);
     let patch = (
         prop_oneof![4 => 1400..1600_u32, 1 => 0..3000_u32],
@@ -62,7 +65,7 @@ fn any_step() -> impl Strategy<Value = Step> {
         ..Patch::default()
     });
     let after_ms = prop_oneof![8 => 0..400_i64, 1 => -20_000..20_000_i64];
-    let moved = (patch, after_ms, [seldom(), seldom(), seldom(), seldom()], 0..3_u64).prop_map(
+    (patch, after_ms, [seldom(), seldom(), seldom(), seldom()], 0..3_u64).prop_map(
         |(
             patch,
             after_ms,
@@ -70,7 +73,7 @@ fn any_step() -> impl Strategy<Value = Step> {
             retry_depth,
         )| {
             let is_capped = !is_free;
-            Step::Move(Move {
+            Move {
                 patch,
                 after_ms,
                 is_capped,
@@ -78,8 +81,16 @@ fn any_step() -> impl Strategy<Value = Step> {
                 is_by_another_session,
                 stands_for_another,
                 retry_depth,
-            })
+            }
         },
+    )
+}
+
+fn any_step() -> impl Strategy<Value = Step> {
+    let object = || prop::sample::select(vec![ADA, ADA, BOB, BOB, THINGS[0], THINGS[1], CART, 99]);
+    let crowd = prop::collection::vec(
+        (object(), prop_oneof![9 => Just(0), 1 => 1..9_u64], any_move()),
+        4..20,
     );
     let child =
         || prop_oneof![6 => prop::sample::select(&THINGS[..]), 2 => Just(BOB), 1 => Just(ADA)];
@@ -96,7 +107,9 @@ fn any_step() -> impl Strategy<Value = Step> {
             }
         });
     prop_oneof![
-        20 => moved,
+        20 => any_move().prop_map(Step::Move),
+        8 => (any::<bool>(), crowd).prop_map(|(is_services, moves)| Step::Crowd(is_services, moves)),
+        1 => object().prop_map(Step::Summon),
         1 => (prop_oneof![Just(ADA), child()], rules).prop_map(|(id, rules)| Step::SetRules(id, rules)),
         2 => prop_oneof![1 => Just(Step::Displace), 4 => Just(Step::Acknowledge), 1 => Just(Step::CloseParcel)],
         8 => (child(), parent, offset_mm).prop_map(|(child, parent, mm)| Step::Hang(child, parent, mm)),
@@ -143,10 +156,38 @@ impl Run {
         commit(region, &Command::Serve(batch))
     }
 
-    /// Returns the answers to a move, and the versions that it published.
-    fn take(&mut self, step: &Step) -> (Vec<Answer>, Vec<u64>) {
+    /// Only a batch that is read in place has runs of moves. A pursuit's requests are each served alone.
+    fn serve_crowd(&mut self, is_services: bool, moves: &[(u64, u64, Move)]) -> Told {
+        let request = |&(id, back, ref it): &(u64, u64, Move)| {
+            self.stage.sequence += 1;
+            let (sequence, edit) =
+                (self.stage.sequence.saturating_sub(back), Edit::Update(it.patch.clone()));
+            let operation = change_to(ObjectId(id), sequence, edit, Lead::Unknown);
+            let Operation::Change(first) = operation else { unreachable!() };
+            let plain =
+                Submission { retry_depth: it.retry_depth, as_avatar: !is_services, ..first };
+            let (writer, submission) = match is_services {
+                true => (2, plain),
+                false => (2 * id + 1, plain.by(player(id, self.pace(it)))),
+            };
+            Request::new(WriterId(writer), Operation::Change(submission))
+        };
+        let requests = moves.iter().map(request).collect();
+        let batch = Batch { gateway: ServerId(0), number: 0, sent: Stamp(0), requests };
+        let command = if self.is_short {
+            Command::Serve(batch)
+        } else {
+            Command::Pursue { batch, hops_left: 0 }
+        };
+        let mut told = Told::default();
+        self.stage.regions[B.0 as usize]
+            .apply(&Entry::encode(Stamp(0), &command.encode()), &mut told);
+        told
+    }
+
+    fn take(&mut self, step: &Step) -> Told {
         let stage = &mut self.stage;
-        if !matches!(step, Step::Move(_)) {
+        if !matches!(step, Step::Move(_) | Step::Crowd(..)) {
             settle(&mut stage.regions);
             let roll =
                 Command::RollCall { roll: Roll::new(Vec::new(), GRACE_MS), checks_holders: true };
@@ -207,21 +248,30 @@ impl Run {
                     serve_now(region, 2, Operation::Rule(copy.clone().into()));
                 }
             }
+            Step::Crowd(is_services, ref moves) => return self.serve_crowd(is_services, moves),
+            Step::Summon(id) => {
+                let summons = Operation::Summon { id: ObjectId(id), for_ms: 1000 };
+                self.serve(id, Request::new(WriterId(2), summons));
+            }
             Step::Settle => {}
         }
         Default::default()
     }
 
-    fn make(&mut self, it: &Move) -> (Vec<Answer>, Vec<u64>) {
+    fn pace(&mut self, it: &Move) -> Option<Pace> {
         self.clock = Stamp(self.clock.0.saturating_add_signed(1000 * it.after_ms));
-        let pace = it.is_capped.then_some(Pace {
+        it.is_capped.then_some(Pace {
             at: self.clock,
             waited_us: 0,
             held_up_ms: 0,
             speed_mm_per_s: NonZeroU32::new(200).unwrap(),
             teleport_gap_s: 3,
             teleport_burst: NonZeroU32::new(2).unwrap(),
-        });
+        })
+    }
+
+    fn make(&mut self, it: &Move) -> Told {
+        let pace = self.pace(it);
         let mut next = || {
             self.stage.sequence += 1;
             let edit = Edit::Update(it.patch.clone());
@@ -243,8 +293,24 @@ impl Run {
             _ = Replaced::merge(&mut request.replaced, &mut request.operation, next());
         }
         let heard = self.serve(ADA, request);
-        (heard.answers, heard.made.iter().map(|version| version.0).collect())
+        Told(heard.answers, heard.made.iter().map(ToString::to_string).collect())
     }
+}
+
+/// The answers to some moves, and what was published of them.
+#[derive(Debug, Default, PartialEq)]
+struct Told(Vec<Answer>, Vec<String>);
+
+impl Effects for Told {
+    fn changed(&mut self, transition: Transition<'_>) {
+        self.1.push(format!("{transition:?}"));
+    }
+
+    fn answered(&mut self, _: ServerId, _: u64, answers: Vec<Answer>) {
+        self.0 = answers;
+    }
+
+    fn received(&mut self, _: RegionId, _: Admission) {}
 }
 
 proptest! {
