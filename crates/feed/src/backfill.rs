@@ -29,7 +29,7 @@ pub(crate) enum Patience {
 pub(crate) struct Backfill {
     /// The mirror may lack these objects, or have them though they no longer reach it.
     untold: HashSet<ObjectId>,
-    /// The roots of their groups. A group is told whole, and so is any change to it meanwhile.
+    /// The roots of their groups, and perhaps others of them. A group is told whole, and so is any change to it meanwhile.
     roots: VecDeque<ObjectId>,
     /// How many roots have had their turn.
     position: u64,
@@ -39,9 +39,15 @@ pub(crate) struct Backfill {
 }
 
 impl Backfill {
-    /// Makes room for so many objects in all. Growing by degrees would take as long as listing them.
-    pub fn make_room(&mut self, objects: usize) {
-        self.untold.reserve(objects.saturating_sub(self.untold.len()));
+    /// Leaves all of a region for later slices, but for what has just been `told`. Returns how many ids it has gone through.
+    ///
+    /// To tell the roots from the rest would take a look at each record. So that is left to the slices, which read them anyway.
+    pub fn defer_all(&mut self, region: &Region, told: &HashSet<ObjectId>) -> usize {
+        let ids = region.ids();
+        // Growing by degrees would take as long as listing them.
+        self.untold.reserve(ids.len().saturating_sub(self.untold.len()));
+        self.roots.extend(ids.iter().filter(|id| !told.contains(id) && self.untold.insert(**id)));
+        ids.len()
     }
 
     /// Leaves a group for a later slice, and returns how many objects it has.
@@ -126,9 +132,11 @@ impl Backfill {
             if !self.untold.contains(&root) {
                 continue;
             }
-            for object in region.owned_under(root).filter(|it| self.untold.remove(&it.id)) {
+            for object in region.group_of(root).filter(|it| self.untold.remove(&it.id)) {
                 Event::restate(&object, reaches(object.bounds_after()), &mut events);
             }
+            // It may have no object.
+            self.untold.remove(&root);
         }
         debug_assert!(!self.is_done() || self.untold.is_empty(), "a group changed unannounced");
         events

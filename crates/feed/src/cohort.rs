@@ -53,7 +53,6 @@ impl Cohort {
         self.has_old_copies |= old.is_none();
         self.old_interests.extend(old.filter(|it| !self.old_interests.contains(it)).cloned());
         self.first_page.take_if(|(stamp, _)| *stamp != region.stamp());
-        self.rest.make_room(region.id_count());
         let listed = || (region.stamp(), list(&mut self.rest).into());
         self.first_page.get_or_insert_with(listed).1.clone()
     }

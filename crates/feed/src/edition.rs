@@ -7,7 +7,9 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
-use meridian_region::{Admission, Answer, Effects, Emitted, Emitter, InGroup, Transition};
+use meridian_region::{
+    Admission, Answer, Effects, Emitted, Emitter, InGroup, PlainStep, Transition,
+};
 use meridian_world::{Bounds, HashMap, ObjectId, RegionId, ServerId};
 
 use crate::{
@@ -17,6 +19,7 @@ use crate::{
     interest::{Reach, Ruler},
     large_objects::LargeObjects,
     message::Event,
+    plain_move,
     subscriber::Subscriber,
 };
 
@@ -105,24 +108,15 @@ impl<'a> Edition<'a> {
         self.large_objects.note(transition, self.ruler);
         let before = transition.bounds_before().map(|it| self.ruler.reach(it));
         let after = transition.bounds_after().map(|it| self.ruler.reach(it));
-        let InGroup { is_unchanged, is_visitor, .. } = transition.group.unwrap_or_default();
+        let is_visitor = transition.group.is_some_and(|it| it.is_visitor);
         // The audience is ordered by distance from the region, and a departing object isn't in it.
         // Nor was a visitor.
         let farthest = match transition.departure.is_some() || is_visitor {
             true => u64::MAX,
             false => before.iter().chain(&after).map(|reach| reach.squared).max().unwrap_or(0),
         };
-        let tell = |reached, reaches, events: &mut Vec<u8>| {
-            match (reached, reaches) {
-                (false, false) => return,
-                (true, true) if is_unchanged && transition.departure.is_none() => return,
-                _ => Event::of(transition, reached, reaches).append_to(events),
-            }
-            // A mirror that first heard of these at a later handoff would take them for news.
-            if !reached || transition.before.is_none() || is_visitor {
-                Event::repeat(transition, events);
-            }
-        };
+        let tell =
+            |reached, reaches, events: &mut Vec<u8>| tell(transition, reached, reaches, events);
         let patience = self.patience_for(transition);
         let is_new_to_cohort =
             self.cohort.as_mut().is_some_and(|it| it.take(transition, [before, after], patience));
@@ -162,6 +156,36 @@ impl<'a> Edition<'a> {
         }
         while let Some((_, bounds)) = self.emitted_from.pop_if(|(id, _)| *id == transition.id) {
             self.add_for_former_audience(bounds, transition);
+        }
+    }
+
+    /// Does what [`Self::add`] would do with the `whole` transition, which it seldom needs.
+    #[inline]
+    pub fn add_step<'t>(&mut self, step: &PlainStep, whole: impl Fn() -> Transition<'t>) {
+        let &PlainStep { id, version, ref poses } = step;
+        let reaches = [0, 1].map(|at| Some(self.ruler.reach(poses[at].into())));
+        if self.cohort.is_some() || self.audience.has_backfills || !self.emitted_from.is_empty() {
+            return self.add(&whole());
+        }
+        self.telling = Telling::Anything;
+        self.large_objects.note_loose(id, poses[1].size_mm);
+        let first = if self.audience.shares(reaches) {
+            plain_move::append(id, version, &poses[1], &mut self.shared.up_to_date);
+            self.audience.sharing.end
+        } else {
+            self.shared.hand_out(self.audience, self.subscribers);
+            0
+        };
+        let farthest = reaches.iter().flatten().map(|reach| reach.squared).max().unwrap_or(0);
+        for (rank, at) in self.audience.around(reaches, first, farthest) {
+            let them = &mut self.subscribers[at];
+            let interest = them.interest();
+            match (interest.is_reached_by(reaches[0]), interest.is_reached_by(reaches[1])) {
+                (false, false) => continue,
+                (true, true) => plain_move::append(id, version, &poses[1], them.events()),
+                (reached, reaches) => tell(&whole(), reached, reaches, them.events()),
+            }
+            self.reached = self.reached.max(rank + 1);
         }
     }
 
@@ -272,10 +296,29 @@ impl<'a> Edition<'a> {
     }
 }
 
+/// Adds to the `events` of a mirror that the object `reached` before the transition, or `reaches` now, or both.
+fn tell(transition: &Transition<'_>, reached: bool, reaches: bool, events: &mut Vec<u8>) {
+    let InGroup { is_unchanged, is_visitor, .. } = transition.group.unwrap_or_default();
+    match (reached, reaches) {
+        (false, false) => return,
+        (true, true) if is_unchanged && transition.departure.is_none() => return,
+        _ => Event::of(transition, reached, reaches).append_to(events),
+    }
+    // A mirror that first heard of these at a later handoff would take them for news.
+    if !reached || transition.before.is_none() || is_visitor {
+        Event::repeat(transition, events);
+    }
+}
+
 /// Publishes an entry, and ignores all else that it does.
 impl Effects for Edition<'_> {
     fn changed(&mut self, transition: Transition<'_>) {
         self.add(&transition);
+    }
+
+    #[inline(always)]
+    fn moved<'t>(&mut self, step: &PlainStep, whole: impl Fn() -> Transition<'t>) {
+        self.add_step(step, whole);
     }
 
     fn arrived_from(&mut self, bounds: Bounds, arrival: Transition<'_>) {

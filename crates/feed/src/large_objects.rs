@@ -38,6 +38,12 @@ impl LargeObjects {
         });
     }
 
+    /// The same for a move of an object that is in no group.
+    #[inline]
+    pub fn note_loose(&mut self, id: ObjectId, size_mm: u32) {
+        self.0.take_if(|it| size_mm > it.others_size_mm && !it.ids.contains(&id));
+    }
+
     pub fn list(&mut self, region: &Region, ruler: Ruler) -> &List {
         self.0.get_or_insert_with(|| {
             let sized = |(id, bounds)| (Reverse(ruler.size_mm(bounds)), id);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use meridian_region::Region;
-use meridian_world::{Bounds, HashMap, Land, ObjectId, RegionId};
+use meridian_world::{Bounds, HashMap, HashSet, Land, ObjectId, RegionId};
 
 use crate::{
     Interest,
@@ -84,7 +84,7 @@ impl Snapshots {
         let area = self.land.area_of(region.id());
         let owned = match (old.is_some_and(|old| old.covers(area)), new.covers(area)) {
             (true, true) => Bytes::new(),
-            (false, true) => self.join_cohort(region, (old, new), rest),
+            (false, true) => self.join_cohort(region, old, rest),
             (_, false) => self.tell_alone(region, (old, new), rest),
         };
         // An object in mid-handoff must not flicker. That it is gone is not this region's to say.
@@ -110,17 +110,34 @@ impl Snapshots {
     fn join_cohort(
         &mut self,
         region: &Region,
-        (old, new): (Option<&Interest>, &Interest),
+        old: Option<&Interest>,
         rest: &mut Remainder,
     ) -> Bytes {
         let mut cohort = self.cohorts.remove(&region.id()).unwrap_or_default();
-        let list = |rest: &mut _| self.events_between(region, region.roots(), (None, new), rest);
+        let list = |rest: &mut _| self.first_of_all(region, rest);
         let events = cohort.admit(region, old.filter(|_| rest.is_nothing()), list);
         *rest = match cohort.rest().is_done() {
             true => Remainder::default(),
             false => Remainder::Shared { until: cohort.rest().end() },
         };
         self.cohorts.insert(region.id(), cohort);
+        events
+    }
+
+    /// The events of as many of a region's objects as fit a first page. All the others are added to the `rest`.
+    fn first_of_all(&mut self, region: &Region, rest: &mut Backfill) -> Vec<u8> {
+        let (mut events, mut told) = (Vec::new(), HashSet::default());
+        for (root, _) in region.roots() {
+            if events.len() > self.first_page_bytes {
+                self.allowance_bytes -= DEFERRAL_BYTES * rest.defer_all(region, &told) as i64;
+                break;
+            }
+            self.allowance_bytes -= LOOK_BYTES;
+            for object in region.owned_under(root) {
+                Event::restate(&object, true, &mut events);
+                told.insert(object.id);
+            }
+        }
         events
     }
 

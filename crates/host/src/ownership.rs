@@ -7,7 +7,7 @@ use std::{
 
 use meridian_feed::Edition;
 use meridian_region::{
-    Admission, Affected, Answer, Command, Effects, Emitted, Emitter, Region, Transition,
+    Admission, Affected, Answer, Command, Effects, Emitted, Emitter, PlainStep, Region, Transition,
     WaitingTakeover,
 };
 use meridian_world::{
@@ -182,6 +182,11 @@ impl Effects for Consequences<'_> {
     fn changed(&mut self, transition: Transition<'_>) {
         self.counters.handoffs += u64::from(transition.departure.is_some());
         self.edition.add(&transition);
+    }
+
+    #[inline(always)]
+    fn moved<'t>(&mut self, step: &PlainStep, whole: impl Fn() -> Transition<'t>) {
+        self.edition.add_step(step, whole);
     }
 
     fn arrived_from(&mut self, bounds: Bounds, arrival: Transition<'_>) {

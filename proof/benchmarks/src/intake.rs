@@ -13,8 +13,8 @@ use std::{
 use anyhow::{Result, ensure};
 use meridian_feed::{Edition, Interest, Mirror, Publisher, ToPublisher};
 use meridian_region::{
-    Admission, Answer, Batch, Command, Effects, Entry, Operation, Pace, Player, Region, Request,
-    Submission, Transition, Unheard, WriterId,
+    Admission, Answer, Batch, Command, Effects, Entry, Operation, Pace, PlainStep, Player, Region,
+    Request, Restoration, Submission, Transition, Unheard, WriterId,
 };
 use meridian_view::{Config, DigestKey, HeldSet, Key, Scratch, View, Viewer};
 use meridian_workloads::{Kind, Recipe, Schedule, Script};
@@ -136,7 +136,7 @@ pub fn run(args: &Args) -> Result<()> {
     );
     println!("{:6.1} bytes a change in the log", log_bytes as f64 / changes as f64);
     times.report();
-    report_snapshot(&owner, &mut swept);
+    report_long_jobs(&world, &mut owner, &mut swept);
     report_backfill(&world, &owner, helper.mirror.object_count(), &mut swept);
     Ok(())
 }
@@ -148,11 +148,36 @@ fn appraise(mut commands: &[u8], region: &Region, publisher: &mut Publisher) {
     }
 }
 
-fn report_snapshot(region: &Region, swept: &mut [u8]) {
+/// The jobs that go through all of a region. A host does nothing else during one of these, or during a part of one.
+fn report_long_jobs(world: &World, region: &mut Region, swept: &mut [u8]) {
+    let report = |took: Duration, job: &str| println!("{:6.1} ms: {job}", took.as_secs_f64() * 1e3);
     let mut snapshot = Vec::new();
     let took = time_cold(swept, || snapshot = region.snapshot());
-    let (ms, mb) = (took.as_secs_f64() * 1e3, snapshot.len() as f64 / 1e6);
-    println!("{ms:6.1} ms on one thread: a snapshot of {mb:.1} MB");
+    report(took, &format!("a snapshot of {:.1} MB, in all its parts", snapshot.len() as f64 / 1e6));
+    let mut copy = None;
+    report(time_cold(swept, || copy = Some(Region::restore(&snapshot))), "restoring it");
+    report(time_cold(swept, || drop(copy)), "dropping that copy");
+    let (mut restoration, mut copy, mut longest) = (Restoration::default(), None, Duration::ZERO);
+    while copy.is_none() {
+        longest = longest.max(time_cold(swept, || copy = restoration.advance(&snapshot)));
+    }
+    report(longest, "the longest part of restoring it in parts");
+    let whole = world.land.area();
+    let corner = Area { max: whole.max.map(|it| it / 2), ..whole };
+    for (area, job) in [(whole, "a helper's subscription"), (corner, "a neighbour's")] {
+        let mut publisher = Publisher::new(world, meridian_feed::Config::default(), 0);
+        let subscription = (Default::default(), 0, Interest::new([area]));
+        let subscribe = || publisher.subscribe(HELPER, subscription, [&*region].into_iter());
+        report(time_cold(swept, subscribe), job);
+    }
+    let requests = vec![Request::new(WriterId::new(2, false), Operation::Scan)];
+    let scan = Command::Serve(Batch { gateway: HELPER, number: 0, sent: Stamp(0), requests });
+    let mut publisher = Publisher::new(world, meridian_feed::Config::default(), 0);
+    for (command, job) in [(scan, "a scan"), (Command::Collect, "a collection")] {
+        let entry = Entry::encode(Stamp(0), &command.encode());
+        let mut effects = Published(publisher.edition(REGION));
+        report(time_cold(swept, || region.apply(&entry, &mut effects)), job);
+    }
 }
 
 fn add_audience(args: &Args, publisher: &mut Publisher, region: &Region) {
@@ -255,6 +280,11 @@ struct Published<'a>(Edition<'a>);
 impl Effects for Published<'_> {
     fn changed(&mut self, transition: Transition<'_>) {
         self.0.add(&transition);
+    }
+
+    #[inline(always)]
+    fn moved<'t>(&mut self, step: &PlainStep, whole: impl Fn() -> Transition<'t>) {
+        self.0.add_step(step, whole);
     }
 
     fn has_other_audience(
