@@ -26,7 +26,7 @@ use bytes::Bytes;
 use meridian_feed::{Bundle, Publisher, ToPublisher, Tree};
 use meridian_mesh::{Health, LinkEvent, Load, Mesh, Pacemaker, PacketCounts, Presence};
 use meridian_placement::Map;
-use meridian_region::{Entry, Region};
+use meridian_region::{Entry, Region, Restoration};
 use meridian_replication::{Event, ForceError, KeptCopy, Replicas, Saved, Stored, Write};
 use meridian_routing::Router;
 use meridian_trace::{Commit, Recent};
@@ -99,6 +99,8 @@ pub struct Host {
     unapplied: BTreeMap<RegionId, Unapplied>,
     /// The regions whose snapshots are under way, the oldest first.
     snapshotting: VecDeque<RegionId>,
+    /// The snapshots that are partly restored.
+    restorations: BTreeMap<RegionId, (Bytes, Restoration)>,
     /// How many ids each region's last snapshot has.
     snapshot_ids: HashMap<RegionId, usize>,
     owned: BTreeMap<RegionId, Ownership>,
@@ -215,6 +217,7 @@ impl Host {
             regions: HashMap::default(),
             unapplied: BTreeMap::new(),
             snapshotting: VecDeque::new(),
+            restorations: BTreeMap::new(),
             snapshot_ids: HashMap::default(),
             owned: BTreeMap::new(),
             last_recovery: 0,
@@ -380,7 +383,7 @@ impl Host {
 
     /// When to call [`Host::handle_timeout`] next. It may be in the past.
     pub fn next_timeout(&self) -> Moment {
-        if !self.has_effort_left() {
+        if !self.has_effort_left() || !self.restorations.is_empty() {
             return self.timeouts.real_now();
         }
         let is_cutting = self.cut_participant.is_paused() || self.cut_coordinator.has_schedule();
@@ -399,6 +402,7 @@ impl Host {
         }
         self.wall_clocks.note_own(now, wall_clock);
         self.effort = 0;
+        self.continue_restoration();
         if now >= self.next_tick {
             self.next_tick = now.next_beat(timing::STEP, timing::SLOT_PHASE + timing::SLOT);
             self.tick();

@@ -66,6 +66,18 @@ pub enum Event {
     },
 }
 
+impl Event {
+    fn region(&self) -> RegionId {
+        let (Self::Restored { region, .. }
+        | Self::Committed { region, .. }
+        | Self::WantSnapshot { region }
+        | Self::Leading { region, .. }
+        | Self::Deposed { region }
+        | Self::Removed { region }) = self;
+        *region
+    }
+}
+
 /// Why an entry wasn't taken. It will never be committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ProposeError {
@@ -423,6 +435,12 @@ impl Replicas {
     /// The next event.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.context.events.pop_front()
+    }
+
+    /// The next event of any region that isn't `held_up`. Only each region's own events need their order.
+    pub fn poll_event_unless(&mut self, held_up: impl Fn(RegionId) -> bool) -> Option<Event> {
+        let at = self.context.events.iter().position(|event| !held_up(event.region()))?;
+        self.context.events.remove(at)
     }
 
     /// Begins to make sure that this server leads the region, and that no other does just now.

@@ -1,8 +1,9 @@
-//! Work that is done a little at a time: snapshots, and applying the entries of regions that others own.
+//! Work that is done a little at a time: taking and restoring snapshots, and applying the entries of regions that others own.
 //!
 //! This thread also carries its own server's changes and feeds, and they would wait for any long job.
 
-use meridian_region::Unheard;
+use bytes::Bytes;
+use meridian_region::{Restoration, Unheard};
 use meridian_world::{RegionId, limits};
 
 use super::Host;
@@ -22,6 +23,29 @@ impl Host {
             if !self.has_effort_left() {
                 break;
             }
+        }
+    }
+
+    /// Restores the next part of a snapshot. Until it is whole, the region keeps any copy that it had, and its events wait.
+    pub(super) fn restore(&mut self, id: RegionId, snapshot: Bytes, mut restoration: Restoration) {
+        let Some(region) = restoration.advance(&snapshot) else {
+            self.restorations.insert(id, (snapshot, restoration));
+            return;
+        };
+        self.unapplied.remove(&id);
+        self.snapshot_ids.insert(id, region.id_count());
+        self.replicas.set_journal_bytes(id, region.journal_bytes());
+        self.regions.insert(id, region);
+        #[cfg(feature = "planted-bugs")]
+        if let Some(bug) = self.settings.bug {
+            self.regions.entry(id).and_modify(|it| it.plant(bug));
+        }
+    }
+
+    /// Takes one part in each turn, besides whatever else that has to do.
+    pub(super) fn continue_restoration(&mut self) {
+        if let Some((id, (snapshot, restoration))) = self.restorations.pop_first() {
+            self.restore(id, snapshot, restoration);
         }
     }
 

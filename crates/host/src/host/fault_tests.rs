@@ -10,11 +10,13 @@ use bytes::Bytes;
 use meridian_feed::{Interest, ToPublisher};
 use meridian_mesh::{Health, LinkEvent, Load, Presence};
 use meridian_placement::{Map, Member, Standing};
-use meridian_region::{Answer, Batch, Command, Entry, Operation, Request, Submission, WriterId};
+use meridian_region::{
+    Answer, Batch, Command, Entry, Operation, Request, Submission, Unheard, WriterId,
+};
 use meridian_replication::{Event, MemoryDisk};
 use meridian_world::{
-    Cause, Change, Edit, Moment, ObjectId, Patch, RegionId, ServerId, Stamp, TimeOfDay, World,
-    limits, timing,
+    Cause, Change, Data, Edit, Moment, ObjectId, Patch, Pose, RegionId, ServerId, Stamp, TimeOfDay,
+    World, limits, timing,
 };
 
 use super::Host;
@@ -249,6 +251,34 @@ fn a_copy_that_is_far_behind_when_it_is_handed_the_lead_catches_up_in_short_turn
         assert!(cluster.hosts[1].0.effort < 3 * limits::EFFORT_PER_TURN);
     }
     assert_eq!(cluster.hosts[1].0.owned_regions().count(), 1);
+}
+
+#[test]
+fn a_host_commits_for_its_own_region_while_it_restores_a_large_copy_of_another() {
+    let mut cluster = Cluster::new(2);
+    let take_turns = |cluster: &mut Cluster| {
+        cluster.now = cluster.now + timing::STEP;
+        cluster.hosts[1].0.enqueue(RegionId(1), &[], false);
+        (0..SERVERS).for_each(|id| cluster.turn(id));
+    };
+    (0..300).for_each(|_| take_turns(&mut cluster));
+    let mut large = cluster.hosts[1].0.regions[&REGION].clone();
+    let create = |id| {
+        let edit = Edit::Create(Pose { size_mm: 1, ..Pose::default() }, Data::default());
+        let change = Submission::new(Change { id: ObjectId(id), edit, expected: None }, id);
+        Request::new(WriterId(2), Operation::Change(change))
+    };
+    let requests = (1..200_000).map(create).collect();
+    let batch = Batch { gateway: ServerId(0), number: 1, sent: Stamp(1), requests };
+    large.apply(&Entry::encode(Stamp(1), &Command::Serve(batch).encode()), &mut Unheard);
+    let restored = Event::Restored { region: REGION, state: large.snapshot().into() };
+    cluster.hosts[1].0.handle_replication(restored);
+    let entries = cluster.hosts[1].0.counters.entries;
+    (0..4).for_each(|_| take_turns(&mut cluster));
+    assert!(cluster.hosts[1].0.counters.entries > entries);
+    assert_eq!(cluster.hosts[1].0.regions[&REGION].id_count(), 0);
+    (0..4).for_each(|_| take_turns(&mut cluster));
+    assert!(cluster.hosts[1].0.regions[&REGION] == large);
 }
 
 #[test]
