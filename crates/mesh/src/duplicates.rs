@@ -28,6 +28,15 @@ pub struct DuplicateFilter(VecDeque<(u64, VecDeque<u64>)>);
 impl DuplicateFilter {
     /// Notes the arrival of a process's packet with this sequence number.
     pub fn note(&mut self, incarnation: u64, number: u64) -> Arrival {
+        // Nearly every packet is the newest, and a search would read all the numbers, which are cold.
+        if let Some((_, numbers)) = self.0.front_mut().filter(|(it, _)| *it == incarnation)
+            && numbers.len() == REMEMBERED_PACKETS
+            && numbers.back().is_some_and(|&newest| newest < number)
+        {
+            numbers.pop_front();
+            numbers.push_back(number);
+            return Arrival::InOrder;
+        }
         let known = self.0.iter().position(|(it, _)| *it == incarnation);
         let (_, mut numbers) = known.and_then(|at| self.0.remove(at)).unwrap_or_default();
         let arrival = match numbers.binary_search(&number) {

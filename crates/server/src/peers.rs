@@ -17,7 +17,7 @@ mod link;
 mod tests;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io::{self, ErrorKind::ConnectionRefused},
     mem,
     net::{SocketAddr, TcpListener},
@@ -88,6 +88,8 @@ pub struct Peers {
     read_at: Moment,
     /// Peers with packets to send.
     unsent: Vec<ServerId>,
+    /// Peers whose links didn't take all that they were last given. Only those can be [lagging](Self::lagging).
+    backed_up: BTreeSet<ServerId>,
     buffer: Buffer,
     next_sweep: Moment,
     /// A server that has dialled this one and isn't in its map, with the revision of its own.
@@ -172,6 +174,7 @@ impl Peers {
             unread: Vec::new(),
             read_at: Moment(0),
             unsent: Vec::new(),
+            backed_up: BTreeSet::new(),
             buffer: Buffer::default(),
             next_sweep: Moment(0),
             unlisted: None,
@@ -353,21 +356,22 @@ impl Peers {
 
     /// The peers for which so much is waiting that packets may soon be dropped.
     pub fn lagging(&self) -> impl Iterator<Item = ServerId> {
-        let lags =
-            |&key: &usize| self.links[key].stream.backlog_bytes() > limits::LAGGING_PEER_BYTES;
-        self.peers
-            .iter()
-            .filter(move |(_, it)| it.links.last().is_some_and(lags))
-            .map(|(&id, _)| id)
+        let lags = |id: &ServerId| self.backlog_bytes(*id) > limits::LAGGING_PEER_BYTES;
+        self.backed_up.iter().copied().filter(lags)
+    }
+
+    fn backlog_bytes(&self, id: ServerId) -> usize {
+        self.peers[&id].links.last().map_or(0, |&key| self.links[key].stream.backlog_bytes())
     }
 
     /// Writes each peer's batch with one system call, and dials those that have no link.
     pub fn flush(&mut self, now: Moment, workers: &impl Workers) {
-        let (mut batches, mut undialled) = (BTreeMap::new(), Vec::new());
+        let (mut batches, mut undialled) = (Vec::new(), Vec::new());
         for id in mem::take(&mut self.unsent) {
             let peer = self.peers.get_mut(&id).expect("peers are never forgotten");
             if let Some(&key) = peer.links.last() {
-                batches.insert(key, mem::take(&mut peer.batch));
+                batches.push((key, mem::take(&mut peer.batch)));
+                self.backed_up.insert(id);
             } else if now - peer.batch_began > MAX_WAIT {
                 peer.batch = Batch::default();
             } else {
@@ -378,11 +382,21 @@ impl Peers {
         if !undialled.is_empty() {
             self.dial_some(now, undialled);
         }
-        if batches.is_empty() {
-            return;
+        self.write(batches, workers);
+        let mut backed_up = mem::take(&mut self.backed_up);
+        backed_up.retain(|&id| self.backlog_bytes(id) > 0);
+        self.backed_up = backed_up;
+    }
+
+    /// Writes each batch to the link with its key.
+    fn write(&mut self, batches: Vec<(usize, Batch)>, workers: &impl Workers) {
+        let size_bytes = batches.iter().map(|(_, batch)| batch.size_bytes()).sum::<usize>();
+        if size_bytes < BURST_BYTES || workers.count() == 1 {
+            // Lending the links to other threads takes a pass over all of them, and a large cluster has hundreds.
+            return batches.iter().for_each(|(key, it)| self.links[*key].stream.send(&it.parts()));
         }
         // A crowd's first frames are megabytes in each step, and all of it has to be encrypted.
-        let links = self.links.iter_mut();
+        let (links, mut batches) = (self.links.iter_mut(), BTreeMap::from_iter(batches));
         let mut sends =
             Vec::from_iter(links.filter_map(|(key, link)| Some((link, batches.remove(&key)?))));
         workers.share(

@@ -31,8 +31,7 @@ fn links_and_greetings() {
     fuzz_decoder("links and greetings", Grammar::Varints, &[valid], |input| {
         let (mut partial, mut packets) = (Vec::new(), Vec::new());
         for read in input.chunks(29) {
-            partial.extend(read);
-            let Ok(completed) = take_packets(&mut partial) else { return false };
+            let Ok(completed) = take_packets(&mut partial, read) else { return false };
             packets.extend(completed);
         }
         // A mutant whose length is wrong is still worth a look.

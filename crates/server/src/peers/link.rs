@@ -119,9 +119,8 @@ impl Link {
             .stream
             .read(buffer)
             .inspect_err(|it| self.has_spoken |= matches!(it, Ended::Tls(_)))?;
-        self.partial.extend_from_slice(bytes);
         self.has_spoken |= !bytes.is_empty();
-        let packets = take_packets(&mut self.partial)?;
+        let packets = take_packets(&mut self.partial, bytes)?;
         self.has_more_of_a_packet = !bytes.is_empty() && !self.partial.is_empty();
         // A long packet would otherwise be copied each time that it outgrew its room.
         let length = self.partial.first_chunk().map_or(0, |it| u32::from_le_bytes(*it) as usize);
@@ -133,18 +132,33 @@ impl Link {
     }
 }
 
-/// Removes the whole packets from the front of `partial`.
-pub fn take_packets(partial: &mut Vec<u8>) -> Result<Vec<Bytes>, Ended> {
+/// Returns the packets that a `read` completes. It follows the `partial` one, and any rest of it is left there.
+pub fn take_packets(partial: &mut Vec<u8>, read: &[u8]) -> Result<Vec<Bytes>, Ended> {
+    if partial.is_empty() {
+        let (packets, rest) = split_packets(read)?;
+        partial.extend_from_slice(rest);
+        return Ok(packets);
+    }
+    partial.extend_from_slice(read);
     // A long packet took many reads, and is nearly all that is here. So it isn't copied again.
     if let Some((length, body)) = partial.split_first_chunk()
         && let length @ LONG_PACKET_BYTES..=MAX_PACKET_BYTES = u32::from_le_bytes(*length) as usize
-        && let Some(rest) = body.get(length..)
+        && body.len() >= length
     {
-        let rest = rest.to_vec();
-        let packet = Bytes::from(std::mem::replace(partial, rest)).slice(4..4 + length);
-        return Ok([packet].into_iter().chain(take_packets(partial)?).collect());
+        let all = Bytes::from(std::mem::take(partial));
+        let others = take_packets(partial, &all[4 + length..])?;
+        return Ok([all.slice(4..4 + length)].into_iter().chain(others).collect());
     }
-    let (mut packets, mut rest) = (Vec::new(), &partial[..]);
+    let (packets, rest) = split_packets(partial)?;
+    if !packets.is_empty() {
+        *partial = rest.to_vec();
+    }
+    Ok(packets)
+}
+
+/// The whole packets at the front of `bytes`, and what follows them.
+fn split_packets(bytes: &[u8]) -> Result<(Vec<Bytes>, &[u8]), Ended> {
+    let (mut packets, mut rest) = (Vec::new(), bytes);
     while let Some((length, body)) = rest.split_first_chunk() {
         let length = u32::from_le_bytes(*length) as usize;
         if length > MAX_PACKET_BYTES {
@@ -155,10 +169,7 @@ pub fn take_packets(partial: &mut Vec<u8>) -> Result<Vec<Bytes>, Ended> {
         packets.push(Bytes::copy_from_slice(packet));
         rest = next;
     }
-    if !packets.is_empty() {
-        *partial = rest.to_vec();
-    }
-    Ok(packets)
+    Ok((packets, rest))
 }
 
 /// Packets to be sent together. They aren't joined, since encrypting them makes a copy anyway.
