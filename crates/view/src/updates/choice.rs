@@ -133,8 +133,10 @@ impl Choice<'_> {
             return self.pay_plainly();
         };
         lists.resize_with(lists.len().max(at + 1), List::default);
-        let symbols =
-            district.tracks(number).open(number, self.view, self.view.neighbourhoods.spares());
+        // Only a calm seat is owed thousands of its near list.
+        let is_calm = number == lists::NEAR && willing & self.plans.calm != 0;
+        let likely = is_calm.then_some((&self.updates.slots, self.candidates));
+        let symbols = district.tracks(number).open(number, likely, self.view);
         lists[at].fit_to(self.candidates.slot_count());
         let takers = lists[at].begin_turn(symbols, [willing, self.plans.punctual]);
         self.collect(&lists[at], rule);

@@ -6,17 +6,19 @@
 //! Tracks are in the order of their keys, as objects and most of a cell's slots are. So that pass and each row's read
 //! memory from front to back, which in a virtual machine is several times as fast as jumping about.
 //!
-//! A track begins from nothing but its object's state. So rows that need a new one can each make the same.
+//! A track begins from nothing but its object's state. So rows that need a new one can each make the same. Only when
+//! thousands start to move at once does the first row begin those for all.
 
 use std::sync::{Mutex, OnceLock};
 
-use meridian_index::{Key, Seat, Seats, accelerated, prefetch};
+use meridian_index::{Candidates, Key, Mask, Seat, Seats, accelerated, prefetch};
 use meridian_protocol::frame::{Drift, Piece, Predictor};
 use meridian_world::{Layer, Object};
 
 use crate::{
     Step, UNPOISONED, View,
     clearance::Clearance,
+    key_set::mask_of,
     records::Age,
     updates::{lists::NEAR, script::Pieces},
 };
@@ -29,6 +31,8 @@ const PACE_MEMORY_STEPS: Step = 2 * IDLE_STEPS;
 const IDLE_TURNS: Step = 12;
 /// How many tracks ahead of its use an object is fetched.
 const AHEAD: usize = 12;
+/// So many more objects than there are tracks are a *rush*, for which rows share the tracks and insertions that they begin.
+const RUSH: usize = 1024;
 
 /// One list's tracks, between turns or in one.
 #[derive(Debug, Default)]
@@ -42,18 +46,23 @@ pub(crate) struct SharedTracks {
 pub(crate) struct SpareTables(Mutex<Vec<Table>>);
 
 impl SharedTracks {
-    /// The symbols of this step's turn, which is taken now if need be.
-    pub fn open(&self, list: u8, view: &View, spares: &SpareTables) -> &Symbols {
+    /// The symbols of this step's turn, which is taken now if need be, by a row that is `likely` to want these slots.
+    pub fn open(&self, list: u8, likely: Option<(&Mask, Candidates)>, view: &View) -> &Symbols {
         self.open.get_or_init(|| {
             let mut tracks = std::mem::take(&mut *self.resting.lock().expect(UNPOISONED));
+            let spares = view.neighbourhoods.spares();
             let mut table = spares.0.lock().expect(UNPOISONED).pop().unwrap_or_default();
             tracks.renew(view.now);
+            let rush = likely.filter(|(slots, _)| slots.len() > tracks.subjects.len() + RUSH);
+            if let Some((slots, candidates)) = rush {
+                tracks.begin_all(slots.iter().map(|slot| candidates.key(slot)), view);
+            }
             accelerated(
                 #[inline(always)]
                 || tracks.encode(&mut table, view),
             );
             table.insertions.clear();
-            if list != NEAR {
+            if list != NEAR || rush.is_some() {
                 table.insertions.resize_with(table.symbols.len(), OnceLock::new);
             }
             Symbols { tracks, table }
@@ -172,6 +181,13 @@ pub(crate) struct Newcomer {
     pub predictor: Predictor,
 }
 
+impl Newcomer {
+    fn of(key: Key, view: &View) -> Self {
+        let Object { version, ref pose, .. } = view.objects.entry(key).object;
+        Self { subject: Subject::read(key, 0, view), predictor: Predictor::new(version, pose) }
+    }
+}
+
 /// The tracks of which a turn has left any client with a copy.
 #[derive(Debug, Default)]
 pub(crate) struct Wanted {
@@ -204,10 +220,10 @@ struct Tracks {
     private_until: OnceLock<Step>,
 }
 
-/// The pieces that give a copy of a track to clients whose states are [seconds](Age::Seconds) old, and their count.
+/// The pieces that give a copy of a track to clients whose states have some age, and their count.
 ///
 /// In seconds, some seat of nearly every row comes to see an object. So the first row to need these leaves them for the rest.
-type Insertion = ([Piece; SHARED_PIECES], u8);
+type Insertion = (Age, [Piece; SHARED_PIECES], u8);
 /// Hardly any insertion has more.
 const SHARED_PIECES: usize = 5;
 
@@ -220,7 +236,7 @@ struct Table {
     symbols: Vec<Symbol>,
     /// Of the symbols that have more than two.
     pieces: Vec<Piece>,
-    /// By track, in a list whose turns are far apart.
+    /// By track, in a list whose turns are far apart, or in a rush.
     insertions: Vec<OnceLock<Insertion>>,
     /// The tracks whose objects must be read.
     stirring: Vec<u32>,
@@ -237,6 +253,20 @@ impl Tracks {
         kept.clear();
 
         let newcomers = std::mem::take(newcomers);
+        self.adopt(&newcomers);
+        self.shelves.shrink_if_half_empty(&mut self.subjects);
+        self.subjects.shrink_to(4 * self.subjects.len());
+
+        self.turn_before = std::mem::replace(&mut self.turn, now);
+        if self.private_until.get().is_some_and(|&until| until <= now) {
+            (self.private_since, self.private_until) = (now, OnceLock::new());
+        } else if self.subjects.is_empty() {
+            self.private_since = now;
+        }
+    }
+
+    fn adopt(&mut self, newcomers: &[Newcomer]) {
+        let Self { subjects, shelves, .. } = self;
         let mut order = Vec::from_iter(newcomers.iter().map(|it| it.subject.key).zip(0_u32..));
         order.sort_unstable_by_key(|&(key, _)| key);
         order.dedup_by_key(|&mut (key, _)| key);
@@ -251,15 +281,22 @@ impl Tracks {
             subjects[unmoved + earlier] =
                 Subject { shelf: shelves.insert(Track(predictor)), ..subject };
         }
-        shelves.shrink_if_half_empty(subjects);
-        subjects.shrink_to(4 * subjects.len());
+    }
 
-        self.turn_before = std::mem::replace(&mut self.turn, now);
-        if self.private_until.get().is_some_and(|&until| until <= now) {
-            (self.private_since, self.private_until) = (now, OnceLock::new());
-        } else if self.subjects.is_empty() {
-            self.private_since = now;
-        }
+    /// Begins a track for each of these objects that has none, is public, and has changed since the last turn.
+    ///
+    /// So [`Self::sift`] has each read again. No client has a copy, since an object that is in a list has a track.
+    fn begin_all(&mut self, keys: impl Iterator<Item = Key>, view: &View) {
+        let tracked = mask_of(self.subjects.iter().map(|it| it.key));
+        let is_edited = view.index.edited_within(self.turn - self.turn_before);
+        let is_new = |&key: &Key| {
+            is_edited(key)
+                && view.index.layer(key) == Layer::PUBLIC
+                && !tracked.contains(key as usize)
+        };
+        let keys = Vec::from_iter(keys.filter(is_new));
+        let entries = keys.iter().zip(view.objects.entries(&keys, |&key| key));
+        self.adopt(&Vec::from_iter(entries.map(|(&key, _)| Newcomer::of(key, view))));
     }
 
     fn idle_steps(&self) -> u32 {
@@ -426,8 +463,8 @@ impl Symbols {
         view: &View,
         room: &'a mut Vec<Piece>,
     ) -> Pieces<'a, SHARED_PIECES> {
-        let shared = self.table.insertions.get(number).filter(|_| age == Age::Seconds);
-        if let Some((pieces, count)) = shared.and_then(OnceLock::get) {
+        let shared = self.table.insertions.get(number);
+        if let Some((_, pieces, count)) = shared.and_then(OnceLock::get).filter(|it| it.0 == age) {
             return Pieces::Few(pieces, *count);
         }
         // A drift can remember more than the seats are cleared for.
@@ -438,7 +475,7 @@ impl Symbols {
         let Some(pieces) = room.first_chunk().filter(|_| count <= SHARED_PIECES) else {
             return Pieces::Many(&room[..count]);
         };
-        shared.into_iter().for_each(|shared| _ = shared.set((*pieces, count as u8)));
+        shared.into_iter().for_each(|shared| _ = shared.set((age, *pieces, count as u8)));
         Pieces::Few(pieces, count as u8)
     }
 
@@ -460,9 +497,8 @@ impl Symbols {
 
     /// Begins a track for an object that has none. It lasts only if it is then [adopted](Wanted::begin).
     pub fn begin(&self, key: Key, view: &View) -> (Symbol, Newcomer) {
-        let (subject, object) = (Subject::read(key, 0, view), &view.objects.entry(key).object);
-        let predictor = Predictor::new(object.version, &object.pose);
-        (subject.symbol(self.tracks.idle_steps(), 0), Newcomer { subject, predictor })
+        let newcomer = Newcomer::of(key, view);
+        (newcomer.subject.symbol(self.tracks.idle_steps(), 0), newcomer)
     }
 
     /// Takes over what one row has `wanted`.

@@ -6,7 +6,7 @@ use meridian_feed::Scene;
 use meridian_index::Instructions;
 use meridian_protocol::frame::Set;
 use meridian_view::{Scratch, Viewer};
-use meridian_world::{Place, Version};
+use meridian_world::{Data, Place, Version};
 use proptest::prelude::*;
 
 use crate::{
@@ -95,6 +95,24 @@ impl Square {
         self.clients.iter_mut().for_each(|client| client.viewer.set_budget(0));
         (0..120).for_each(|_| _ = self.step(|_| true));
         self.clients.iter().for_each(|client| self.stage.assert_exact(client));
+    }
+}
+
+#[test]
+fn rows_stay_exact_when_a_still_crowd_starts_to_move_and_some_of_it_has_new_data() {
+    let mut square = Square::new(200, 1400, 30, 50);
+    square.walk(|_| true);
+    for round in 0..2 {
+        square.settle();
+        for tick in 0..3 {
+            square.walk(|_| true);
+            for id in (201..1400).filter(|id| id % 20 == tick) {
+                square.stage.edit(id, |it| it.data = Data::from(&[round][..]));
+            }
+            (0..5).for_each(|_| _ = square.step(|_| true));
+            square.stage.view.check_invariants();
+            square.clients.iter().for_each(|client| square.stage.assert_exact(client));
+        }
     }
 }
 
