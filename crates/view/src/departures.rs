@@ -42,6 +42,13 @@ impl Departures {
         }
     }
 
+    /// A hint that some are about to be noted.
+    #[inline]
+    pub fn prefetch(&self) {
+        let (older, newer) = self.listed.as_slices();
+        [older, newer].into_iter().for_each(meridian_index::prefetch);
+    }
+
     /// The client has had no news above this of an object that it doesn't hold.
     pub fn last_news_of(&self, id: ObjectId) -> Stamp {
         self.listed.iter().filter(|it| it.0 == id).map(|it| it.1).fold(self.until, Stamp::max)

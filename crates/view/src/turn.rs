@@ -228,6 +228,7 @@ impl Turn<'_> {
             items.get_mut(at + 2).into_iter().for_each(|later| prefetch::<Viewer>(later.as_mut()));
             if let Some(next) = items.get_mut(at + 1).map(T::as_mut) {
                 next.ration.prefetch_oldest();
+                next.hearing.departures.prefetch();
                 view.expect_place_of(next);
             }
             let item = &mut items[at];

@@ -82,16 +82,19 @@ impl Drift {
     }
 
     /// How many versions it spans, unless that is unknown.
+    #[inline]
     pub(super) fn versions(self) -> Option<u8> {
         (self.versions < u8::MAX).then_some(self.versions)
     }
 
     /// How far it reaches along x or y and along z, unless that is unknown.
+    #[inline]
     pub(super) fn reach_mm(self) -> [Option<u16>; 2] {
         [self.across_mm, self.up_mm].map(|mm| (mm < u16::MAX).then_some(mm))
     }
 
     /// Whether the yaw, the tilt and the size may have changed.
+    #[inline]
     pub(super) fn may_change(self) -> [bool; 3] {
         [YAW, TILT, SIZE].map(|field| self.fields & field != 0)
     }
