@@ -4,7 +4,7 @@ use std::{iter, mem};
 
 use bytes::{Bytes, BytesMut};
 use meridian_relay::{FromView, ViewId};
-use meridian_view::{Scratch, Viewer};
+use meridian_view::{Scratch, Viewer, prefetch};
 use meridian_world::{ObjectId, ServerId, Workers};
 
 use crate::{
@@ -12,6 +12,10 @@ use crate::{
     mirror_state::MirrorState,
     view_table::name_of,
 };
+
+/// A piece's frames are handed over together, unless they come to more than this. Then they would wait long, and
+/// each would need memory that the kernel has yet to provide.
+const MOST_HELD_BYTES: u64 = 1 << 20;
 
 /// A message, after the session that it is for.
 pub(crate) type Letter = ((ServerId, ViewId), FromView);
@@ -55,7 +59,9 @@ struct Arena(BytesMut);
 
 impl Arena {
     /// A frame that waits for a slow client keeps this much.
-    const BYTES: usize = 32 << 10;
+    const BYTES: usize = 128 << 10;
+    /// The processor finds the rest of a longer frame's room by itself.
+    const FETCHED_BYTES: usize = 4 << 10;
 
     fn copy(&mut self, frame: &[u8]) -> Bytes {
         if frame.len() > Self::BYTES / 4 {
@@ -64,7 +70,11 @@ impl Arena {
             self.0 = BytesMut::with_capacity(Self::BYTES);
         }
         self.0.extend_from_slice(frame);
-        self.0.split().freeze()
+        let copy = self.0.split().freeze();
+        // Another core last had this memory, and the next frame is likely to be as long.
+        let room = self.0.spare_capacity_mut();
+        prefetch(&room[..room.len().min(frame.len()).min(Self::FETCHED_BYTES)]);
+        copy
     }
 }
 
@@ -91,7 +101,7 @@ impl FrameWriter {
     }
 
     /// Writes the frames of views that were in the last step. `piece` says how many of those that are
-    /// left one thread should take next. If there is a `hand_over`, it gets each piece's frames at once.
+    /// left one thread should take next. If there is a `hand_over`, it gets each piece's frames by that one's end.
     pub fn write(
         &mut self,
         state: &mut MirrorState,
@@ -108,10 +118,7 @@ impl FrameWriter {
             first_bookmark: state.first_bookmark(),
         };
         workers.share(due, &mut self.jobs, piece, |job, due| {
-            job.write(self.me, mirror, due);
-            if let Some(hand_over) = hand_over.filter(|_| !job.frames.is_empty()) {
-                hand_over(job.frames.drain(..).collect());
-            }
+            job.write(self.me, mirror, due, hand_over);
         });
 
         due.iter().for_each(|it| state.view.note_turn(it.view.viewer()));
@@ -152,9 +159,12 @@ pub(crate) fn longest_waiting_first(due: &mut Vec<Due>) {
 }
 
 impl Job {
-    fn write(&mut self, me: ServerId, mirror: Mirrored, due: &mut [Due]) {
+    fn write(&mut self, me: ServerId, mirror: Mirrored, due: &mut [Due], to: Option<HandOver>) {
         due.iter_mut().for_each(|it| it.view.prepare(mirror));
-        let memory = (&mut self.scratch, &mut self.frame);
+        let (memory, mut handed_bytes) = ((&mut self.scratch, &mut self.frame), self.bytes.all);
+        let hand_over = |frames: &mut Vec<Letter>| {
+            to.filter(|_| !frames.is_empty()).inspect(|to| to(frames.drain(..).collect()));
+        };
         mirror.view.write_frames(
             due,
             memory,
@@ -172,7 +182,12 @@ impl Job {
                 );
                 let missing = Vec::from_iter(scratch.drain_missing().filter(|_| *is_fed));
                 self.missing.extend(Some(missing).filter(|it| !it.is_empty()));
+                if self.bytes.all >= handed_bytes + MOST_HELD_BYTES {
+                    handed_bytes = self.bytes.all;
+                    hand_over(&mut self.frames);
+                }
             },
         );
+        hand_over(&mut self.frames);
     }
 }
