@@ -4,7 +4,9 @@ mod objects;
 
 use meridian_feed::{Milestones, Observation};
 use meridian_protocol::frame::Carry;
-use meridian_world::{Area, ObjectId, Place, Pose, Stamp, Threshold, Version, ViewSettings};
+use meridian_world::{
+    Area, ObjectId, Place, Pose, Stamp, Threshold, Version, ViewSettings, Viewpoint,
+};
 use serde::{Deserialize, Serialize};
 
 pub use self::objects::HeldObjects;
@@ -33,6 +35,8 @@ pub struct HeldSet {
     pub waits: Vec<(ObjectId, Step)>,
     /// For how many more steps its viewer counts as crowded, if a view has said.
     pub crowded_steps: Step,
+    /// Whether it was crowded at its last frame, which had this very floor.
+    pub was_crowded: bool,
     /// The frame that left it so, if it is straight from a `Watch` whose floor says that.
     pub bookmark: Option<Bookmark>,
     /// Which history its last frame came from.
@@ -56,6 +60,8 @@ pub struct Standpoint {
     pub place: Place,
     /// The threshold that the frame was made with.
     pub threshold: Threshold,
+    /// A subscriber's area.
+    pub area: Option<Area>,
 }
 
 /// What is known of one held object.
@@ -75,6 +81,10 @@ pub enum Known {
 }
 
 impl Standpoint {
+    pub(crate) fn of(&Viewpoint { place, threshold, area, .. }: &Viewpoint) -> Self {
+        Self { place, threshold, area }
+    }
+
     pub(crate) fn is_a_walk_from(self, place: Place) -> bool {
         Area::under(self.place).gap_squared(Area::under(place)) <= HeldSet::LONGEST_WALK_MM.pow(2)
     }
@@ -103,6 +113,7 @@ impl HeldSet {
             is_replayable: false,
             waits: Vec::new(),
             crowded_steps: 0,
+            was_crowded: false,
             bookmark: None,
             milestones: Default::default(),
             is_from_watch: false,
