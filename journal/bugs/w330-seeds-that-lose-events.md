@@ -26,6 +26,7 @@ An object that enters a set brought no event that was over a tick old, lest the 
 | `9094276 --hostile` | An event that is heard only for having moved had to go first, from the newest avatar. No older state of its vehicle could follow. | That rule is gone. The main frame's events are judged by the last two frames that the client really gets. |
 | `930007915 --tumble` | A held child had changed parents before the event. Only its later landings were tried. | Its last landing so far comes first. |
 | `7053871 --hostile` | A new view could not tell that the client had no later state of the emitter's parent. | The last view says so, for its unsent events (`handover.rs`). |
+| `941010708 --hostile` | An event had waited for a frame, so the view feared that it had sent a later state of the parent meanwhile. | It asks the list of what has left the set. |
 | W301's expected failure | A new view dropped the emitter on the last one's word, before its mirror had the event. | The last view passes such last words on. |
 | `9154039 --hostile` | A held child was between parents during the event, so no frame could have both it and that state of their ancestor. | As a last resort the emitter hangs from the ancestors that the client has. |
 | `933100019 --hostile --economy --instances --journal` | Events that an extra frame passed over had been charged to the budget. | They are refunded. |
@@ -40,7 +41,7 @@ It now leaves, and enters again in the first frame of the run, as a new life doe
 ## Tests and cost
 
 `view/tests/view/extra_frames.rs` has a test for each cause, and `passers.rs` for the latecomer and the last words. The other seeds were [W335](w335-a-read-that-never-catches-up.md) and [D335](d335-two-late-frames.md).
-`780301066 --tumble` is D1: the late change waits behind a queue of attachments, and commits after 275 ms.
+`780301066 --tumble` is D1: the late change waits behind a queue of attachments, and commits after 275 ms. The fresh `--tumble` seeds 930001705, 930002228 and 930004128 are still up to 50 ms late, which looks the same and is not traced.
 
 - A mirror appends 64 bytes for each change of an object in a group, at most once a step. Objects on their own pay one test. CPU was not measured.
 - A viewer is 40 bytes larger. A held set grows by up to 16 kB of last words, and by 16 bytes for each ancestor of an emitter whose event is unsent.

@@ -128,7 +128,8 @@ impl Prelude<'_> {
         let (stamp, is_new) = (logged.event.order.stamp, self.view.objects.born(key) > looked);
         let precedence = logged.precedence(level);
         // An earlier view's mirror may have heard of a deletion, and not yet of what came before it.
-        if stamp <= hearing.gone_until(self.view.objects.entry(key).object.id) {
+        let id = self.view.objects.entry(key).object.id;
+        if stamp <= hearing.gone_until(id) {
             return false;
         }
         // A mirror has each event no later than its emitter's next states, and a view sends it with those at the latest.
@@ -136,6 +137,6 @@ impl Prelude<'_> {
             return is_new || precedence != Precedence::Overtaken;
         }
         let is_fresh = matches!(precedence, Precedence::NewestSince(_)) && logged.came > looked;
-        is_new || is_fresh || stamp > hearing.listened
+        is_new || is_fresh || stamp > hearing.listened.min(hearing.departures.last_news_of(id))
     }
 }

@@ -1,8 +1,8 @@
 //! A short-lived child is heard whatever else its group does within the tick, and each extra frame is a right set.
 
-use meridian_feed::Scene;
+use meridian_feed::{Observation, Scene};
 use meridian_region::Emitted;
-use meridian_world::{ObjectId, RegionId, Stamp};
+use meridian_world::{ObjectId, RegionId, Stamp, Version};
 
 use crate::{
     events::hang,
@@ -109,6 +109,24 @@ fn a_new_view_shows_a_shot_on_a_state_of_the_bus_that_the_last_view_had_gone_pas
         let told = frames(&mut stage, &mut client);
         assert!(told[0] == "=3v2 +2v1" && told[1].ends_with("!2"), "{told:?}");
     }
+}
+
+#[test]
+fn an_event_that_has_waited_for_a_frame_is_shown_on_a_parent_that_the_client_has_not_had() {
+    let (mut stage, mut client) = scene(false);
+    let mut region = stage.twin();
+    [&mut stage, &mut region].into_iter().for_each(|it| it.put(OTHER, east(300)));
+    frames(&mut stage, &mut client);
+    region.put(OTHER, east(10));
+    hang(&mut region, SHOT, OTHER, 0);
+    stage.view.hear(ObjectId(SHOT), emission(&mut region, SHOT), false);
+    assert_eq!(frames(&mut stage, &mut client), [""; 0]);
+    stage.versions.insert(OTHER, Version(2));
+    stage.put(OTHER, east(300));
+    let last = Observation { version: Version(2), ..Observation::of(None) };
+    assert!(stage.view.remove_again(ObjectId(SHOT), last, region.source.stamp));
+    let told = frames(&mut stage, &mut client);
+    assert!(told[0] == "+2v1 +6v2" && told[1].ends_with("!2"), "{told:?}");
 }
 
 #[test]
