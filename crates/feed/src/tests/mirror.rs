@@ -156,6 +156,19 @@ fn a_stamp_that_was_awaited_as_a_region_changed_hands_is_asked_of_its_next_owner
 }
 
 #[test]
+fn a_region_whose_owner_has_just_resigned_may_have_news_that_is_only_late() {
+    let mut stage = Stage::new();
+    for ms in [1, 10_000] {
+        stage.now = at(ms);
+        (0..2).for_each(|server| stage.tell(server, page(server, 1 + ms, Changes, &[])));
+        stage.mirror.set_publishers(stage.now, &[0, 1].map(ServerId));
+    }
+    assert!(stage.mirror.lacks_only_stopped_regions(stage.now));
+    stage.tell(0, page(0, 10_001, Resigned, &[]));
+    assert!(!stage.mirror.lacks_only_stopped_regions(stage.now));
+}
+
+#[test]
 fn a_deposed_owner_is_not_listened_to() {
     let mut stage = Stage::new();
     stage.tell(1, page(0, 9, SNAPSHOT, &[]));
