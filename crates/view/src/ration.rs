@@ -98,6 +98,8 @@ impl Share {
 pub(crate) struct Delays {
     /// Until this step, the hand goes faster.
     pub haste_until: Step,
+    /// Not while displaced views wait for the time that this would take.
+    pub is_haste_put_off: bool,
     /// At this step, a hand that a low budget has slowed goes all the way round.
     pub catch_up_at: Step,
     /// While this server is overloaded, how many times as long as usual its steps take. Distant
@@ -106,6 +108,12 @@ pub(crate) struct Delays {
     /// Until this step, lots that an overload has held up just wait for the hand. To send them all
     /// at once would be another overload.
     pub recovering_until: Step,
+}
+
+impl Delays {
+    pub fn is_hasty(self, now: Step) -> bool {
+        now < self.haste_until && !self.is_haste_put_off
+    }
 }
 
 #[derive(Debug)]
@@ -263,7 +271,7 @@ impl Ration {
         let spare_bytes = if is_spending { SHARE_TO_SPEND * self.credit_bytes } else { 0.0 };
         let affordable_laps = spare_bytes / (owed as f32 * TYPICAL_UPDATE_BYTES);
         let rota = self.rota.get_or_insert_with(|| Box::new(Rota::new(now, &config)));
-        let lap_ms = if now < delays.haste_until && has_credit { lap_ms / HASTE } else { lap_ms };
+        let lap_ms = if delays.is_hasty(now) && has_credit { lap_ms / HASTE } else { lap_ms };
         let wished_lap_ms = (is_crowded && stretch <= 1.0 && !is_spending).then_some(lap_ms);
         // A faster pace than its own costs bytes.
         let is_taken = |it: &&Offer| has_credit || it.lap_ms * MOST_EXTRA_PACE >= lap_ms;
