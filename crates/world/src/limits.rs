@@ -101,7 +101,8 @@ pub const FULL_CLIENT_BACKLOGS_BYTES: usize = 512 << 20;
 /// The kernel's buffer for each client. It is small, so that a slow reader soon shows as a backlog.
 pub const SEND_BUFFER_BYTES: usize = 64 << 10;
 /// The views that set out in one second, while they could stay, have about this many objects in their
-/// sets, counting 3,000 more for each view: 375 views in a city, and about 90 in a crowd.
+/// sets, counting 3,000 more for each view: 375 views in a city, and about 100 in a crowd. A server that is half busy
+/// takes as many.
 pub const MOVED_OBJECTS_PER_S: usize = 1_500_000;
 /// The most clients that are asked to move in one step. Each costs two servers a handshake.
 pub const REDIRECTS_PER_STEP: usize = 10;
