@@ -1,7 +1,7 @@
 //! How long a step may go on with first frames, once its running views have had theirs.
 //!
 //! A first frame costs as much as dozens of others. A login gets only time that the running views don't need. A
-//! displaced viewer has no frames at all, so for its sake the others' come further apart. See journal/the-line.md.
+//! displaced viewer has no frames at all, so for its sake the others' come somewhat further apart. See journal/the-line.md.
 
 use std::time::Duration;
 
@@ -9,17 +9,16 @@ use meridian_view_server::Arrival;
 
 /// While displaced views wait, a beat may take so many steps' time. A tick of 150 ms still has the nearest objects in time.
 const LONGEST_BEAT_IN_STEPS: f32 = 1.5;
-/// Even a very long step gives them this part of what it took. In an overload of all servers, they would otherwise
-/// get no frame until it ends.
+/// Even a step that is longer than that gives them this part of what it took. In an overload
+/// of all servers, they would otherwise get no frame until it ends.
 const LEAST_SHARE: f32 = 0.25;
 
 /// The time for this kind of `arrival`, if the running views `took` so long over beats that had been `given` so long.
 pub(crate) fn allowance(arrival: Arrival, took: Duration, given: Duration) -> Duration {
-    let (share, longest) = (took.mul_f32(LEAST_SHARE), given.mul_f32(LONGEST_BEAT_IN_STEPS));
+    let share = took.mul_f32(LEAST_SHARE);
     match arrival {
         Arrival::Login => share.min(given.saturating_sub(took)),
-        // A server whose running views need over half of that is late while it has any line, so it ends the line soon.
-        Arrival::Displaced => longest.saturating_sub(took).max(took.min(longest)).max(share),
+        Arrival::Displaced => share.max(given.mul_f32(LONGEST_BEAT_IN_STEPS).saturating_sub(took)),
     }
 }
 
@@ -27,8 +26,8 @@ pub(crate) fn allowance(arrival: Arrival, took: Duration, given: Duration) -> Du
 mod tests {
     use super::*;
 
-    fn allowances_ms(arrival: Arrival) -> [u32; 5] {
-        [8, 16, 20, 60, 200].map(|took_ms| {
+    fn allowances_ms(arrival: Arrival) -> [u32; 4] {
+        [8, 16, 20, 200].map(|took_ms| {
             let [took, given] = [took_ms, 20].map(Duration::from_millis);
             (1000.0 * allowance(arrival, took, given).as_secs_f32()).round() as u32
         })
@@ -36,11 +35,11 @@ mod tests {
 
     #[test]
     fn a_login_never_makes_a_step_longer_than_its_beats() {
-        assert_eq!(allowances_ms(Arrival::Login), [2, 4, 0, 0, 0]);
+        assert_eq!(allowances_ms(Arrival::Login), [2, 4, 0, 0]);
     }
 
     #[test]
-    fn displaced_views_get_half_of_a_step_or_more_unless_the_server_is_overloaded() {
-        assert_eq!(allowances_ms(Arrival::Displaced), [22, 16, 20, 30, 50]);
+    fn a_displaced_view_may_make_it_half_as_long_again_and_gets_time_in_any_overload() {
+        assert_eq!(allowances_ms(Arrival::Displaced), [22, 14, 10, 50]);
     }
 }
