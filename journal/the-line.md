@@ -40,7 +40,7 @@ A wider door alone only lengthens the line. The hold never ended, so it left a r
 
 | change | where | its own effect |
 | --- | --- | --- |
-| A client whose connection ended dials one server, and two more after 0.7 s | both SDKs' dialers | About 2.3 connections for each displaced client with the next three rows, and not five. One of them is the move to its view's server |
+| A client whose connection ended dials one server, and two more after 0.7 s | both SDKs' dialers | About 2.1 connections for each displaced client with the next three rows, and not five. One of them is the move to its view's server |
 | A front's round of handshakes grows to 16 ms while its latest Hellos are from clients that come back | `session/src/returns.rs`, `server/src/intake.rs` | All are back within about 1 s, and not 2.4 to 2.9 |
 | Otherwise a round holds a step up by 1 ms, and not by half of a step | the same | Not measured alone |
 | A caller that has hung up in the kernel's queue gets no handshake | `server/src/lobby.rs` | One run had about 1,900 calls too many in half a second. Not measured alone |
