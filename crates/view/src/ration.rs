@@ -222,12 +222,12 @@ impl Ration {
         self.rota.as_ref().map_or(0, |rota| rota.oldest()).max(self.paid)
     }
 
-    /// Plans the frame of step `now`, given how many objects in view have `changed` since the last, how many of
-    /// those are known to have `repeated` that, and how many are `owed` with them. `None` means that all are sent.
+    /// Plans the frame of step `now`, given how many objects in view have `changed` since the last
+    /// and how many are `owed` with them. `None` means that all are sent.
     pub fn plan(
         &mut self,
         now: Step,
-        [changed, repeated, owed]: [usize; 3],
+        [changed, owed]: [usize; 2],
         delays: Delays,
         offer: Option<&Offer>,
     ) -> Option<Share> {
@@ -238,8 +238,7 @@ impl Ration {
         let most_bytes = LARGEST_BURST_S * self.budget_bytes_per_s;
         let affordable = self.credit_bytes.min(most_bytes) / TYPICAL_UPDATE_BYTES;
         let stretch = Config::FULL_BUDGET_BYTES_PER_S as f32 / self.budget_bytes_per_s;
-        let is_crowded =
-            self.crowding.count([since, now], [changed, repeated], stretch, &self.config);
+        let is_crowded = self.crowding.count([since, now], changed, stretch, &self.config);
         let is_eased = delays.overload.is_some() && owed > WORTH_CHOOSING;
         let is_affordable = stretch <= 1.0 || affordable >= owed as f32;
         let is_calm = is_affordable && !is_crowded && !is_eased;

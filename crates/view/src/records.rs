@@ -41,8 +41,6 @@ pub(crate) struct History {
     epochs: [[Drift; 2]; 2],
     ever: Drift,
     pace: Pace,
-    /// The steps between its last two changes, or the most if they were further apart.
-    gap: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -60,12 +58,6 @@ impl History {
     #[inline]
     pub fn is_moving(&self) -> bool {
         self.pace == Pace::Moving
-    }
-
-    /// Whether it has changed at least twice after step `then`.
-    #[inline]
-    pub fn has_changed_twice_after(&self, then: Step) -> bool {
-        self.gap < u8::MAX && self.changed > then + Step::from(self.gap)
     }
 
     /// Has the next change count as one that could have come from any state, and the data as new in step `now`.
@@ -228,12 +220,7 @@ impl Records {
             _ if !has_data => Pace::Moving,
             _ => Pace::Still,
         };
-        let gap = match history.pace {
-            Pace::Concealed => u8::MAX,
-            _ => (now - history.changed).try_into().unwrap_or(u8::MAX),
-        };
-        let epochs = [tick, seconds];
-        *history = History { changed: now, data_changed, epochs, ever, pace, gap };
+        *history = History { changed: now, data_changed, epochs: [tick, seconds], ever, pace };
         // Only a viewer itself knows whether it has had the new data.
         let shared =
             |drift, covered_from: Step| (data_changed < covered_from.max(1)).then_some(drift);

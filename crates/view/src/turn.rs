@@ -101,23 +101,6 @@ enum Tally {
     Own { changed: usize, owed: usize },
 }
 
-/// By seat, of the objects in view: how many have changed, how many of those twice, and how many others it is owed.
-type Counts = [[u32; SEATS]; 3];
-
-impl Tally {
-    /// How many of a seat's objects have stayed and changed, how many of those twice, and how many it is owed.
-    fn counts(self, seat: Seat, of_row: &Counts) -> [usize; 3] {
-        match self {
-            Self::Together { entered } => {
-                let [changed, repeated] =
-                    [0, 1].map(|at| (of_row[at][seat] as usize).saturating_sub(entered));
-                [changed, repeated, changed + of_row[2][seat] as usize]
-            }
-            Self::Own { changed, owed } => [changed, 0, owed],
-        }
-    }
-}
-
 impl Default for Tally {
     fn default() -> Self {
         Self::Together { entered: 0 }
@@ -430,8 +413,7 @@ impl<'a> Turn<'a> {
         viewers: &mut [&mut Viewer],
         district: Option<&District>,
     ) {
-        let (plans, since) =
-            self.plan(candidates, row, viewers, district.and_then(District::offer));
+        let (plans, since) = self.plan(row, viewers, district.and_then(District::offer));
         let Desk { sheets, look, favourites, updates, .. } = &mut *self.desk;
         let sheets = &sheets[..viewers.len()];
         if let Some(district) = district {
@@ -458,61 +440,51 @@ impl<'a> Turn<'a> {
         choice.make(favourites, district.map(|it| (it, &mut row.lists)));
     }
 
-    /// Counts for the seats that [tally together](Tally::Together), as exactly as their plans need.
-    fn count(&mut self, candidates: Candidates, row: &Row, viewers: &[&mut Viewer]) -> Counts {
-        let (view, Desk { sheets, changed, spare: [older, twice], .. }) =
-            (self.view, &mut *self.desk);
-        let (seen, owed, mut counts) = (row.party.seen(), &row.debts.owed, [[0; SEATS]; 3]);
-        let together = viewers.iter().zip(&*sheets);
-        let together = together.filter(|(_, it)| matches!(it.tally, Tally::Together { .. }));
-        if together.clone().next().is_none() {
-            return counts;
-        }
-        owed.any(older);
-        older.subtract(changed);
-        let bounds = seen.count_roughly(changed);
-        let is_enough = viewers.iter().all(|it| it.ration.needs_no_count(view.now, bounds));
-        counts[0] = if is_enough { [bounds[0] as u32; _] } else { seen.count(changed, None) };
-        counts[2] = [u32::from(!older.is_empty()); _];
-        let first_counts = counts;
-        let present = together.filter(|(_, it)| it.stand.is_some());
-        let mut own =
-            present.map(|(it, sheet)| (it, sheet.tally.counts(sheet.seat, &first_counts)[0]));
-        if own.clone().any(|(it, changed)| it.ration.weighs_debts(view.delays, changed)) {
-            counts[2] = seen.count(older, Some(owed));
-        }
-        // A crowd that starts to move makes its server late. If each object then counted only once, its viewers would be
-        // rationed later still.
-        let is_late_for_a_crowd = |(it, changed): &(&&mut Viewer, usize)| {
-            view.now - it.looked > view.config.tick()
-                && it.ration.crowding.steps_left(view.now) == 0
-                && it.ration.will_be_crowded(*changed)
-        };
-        if let Some((viewer, _)) = own.find(is_late_for_a_crowd) {
-            view.find_changed_twice(changed, viewer.looked, candidates, twice);
-            counts[1] = seen.count(twice, None);
-        }
-        counts
-    }
-
     /// Returns the plans, and the earliest steps at which any packing seat's fresh and aged objects were all current.
     fn plan(
         &mut self,
-        candidates: Candidates,
         row: &mut Row,
         viewers: &mut [&mut Viewer],
         offer: Option<Offer>,
     ) -> (Plans, [Step; 2]) {
-        let counts = self.count(candidates, row, viewers);
-        let (view, Desk { sheets, updates, .. }) = (self.view, &mut *self.desk);
+        let (view, Desk { sheets, changed, updates, spare: [older, _], .. }) =
+            (self.view, &mut *self.desk);
+        let (seen, owed) = (row.party.seen(), &row.debts.owed);
         let (mut plans, mut since) = (Plans::default(), [view.now; 2]);
+        let mut counts = [[0; SEATS]; 2];
+        if sheets[..viewers.len()].iter().any(|it| matches!(it.tally, Tally::Together { .. })) {
+            owed.any(older);
+            older.subtract(changed);
+            let bounds = seen.count_roughly(changed);
+            let is_enough = viewers.iter().all(|it| it.ration.needs_no_count(view.now, bounds));
+            counts[0] = if is_enough { [bounds[0] as u32; _] } else { seen.count(changed, None) };
+            counts[1] = [u32::from(!older.is_empty()); _];
+            let weighs_debts = |(viewer, sheet): (&&mut Viewer, &Sheet)| match sheet.tally {
+                Tally::Together { entered } => {
+                    let changed = (counts[0][sheet.seat] as usize).saturating_sub(entered);
+                    viewer.ration.weighs_debts(view.delays, changed)
+                }
+                Tally::Own { .. } => false,
+            };
+            if viewers.iter().zip(&*sheets).any(weighs_debts) {
+                counts[1] = seen.count(older, Some(owed));
+            }
+        }
         for (viewer, sheet) in viewers.iter_mut().zip(sheets) {
             sheet.share = None;
             let Some((avatar, _)) = sheet.stand else { continue };
-            let counts @ [changed, ..] = sheet.tally.counts(sheet.seat, &counts);
+            let (changed, owed) =
+                match (sheet.tally, counts.each_ref().map(|it| it[sheet.seat] as usize)) {
+                    (Tally::Together { entered }, [changed, older]) => {
+                        let changed = changed.saturating_sub(entered);
+                        (changed, changed + older)
+                    }
+                    (Tally::Own { changed, owed }, _) => (changed, owed),
+                };
             sheet.since = [viewer.looked, viewer.ration.oldest().min(viewer.looked)];
             let was_throttled = viewer.ration.is_throttled();
-            sheet.share = viewer.ration.plan(view.now, counts, view.delays, offer.as_ref());
+            sheet.share =
+                viewer.ration.plan(view.now, [changed, owed], view.delays, offer.as_ref());
             plans.add(sheet.seat, sheet.share.as_ref());
             if let Some(share) = sheet.share {
                 // The frame is seen from the avatar's newest version, however many share its very place.
@@ -564,23 +536,6 @@ impl View {
         self.index.keep_reparented(&viewer.eye, look, reparented);
         [&mut viewer.owed, aged].into_iter().for_each(|mask| mask.subtract(reparented));
         Tally::Own { changed, owed: viewer.owed.len() }
-    }
-
-    /// Puts in `twice` those of the `changed` slots whose objects have done so at least twice after step `looked`.
-    #[cold]
-    fn find_changed_twice(
-        &self,
-        changed: &Mask,
-        looked: Step,
-        among: Candidates,
-        twice: &mut Mask,
-    ) {
-        let slots = Vec::from_iter(changed.iter());
-        let entries = slots.iter().zip(self.objects.entries(&slots, |&slot| among.key(slot)));
-        twice.clear();
-        for (&slot, _) in entries.filter(|(_, it)| it.history.has_changed_twice_after(looked)) {
-            twice.insert(slot);
-        }
     }
 
     /// The index takes an object that comes back as it was for a change, but no version is sent twice.

@@ -23,7 +23,7 @@ const VOUCHED_MS: u32 = 3_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Crowding {
-    /// For each frame of the longest window: the step after which it counts, and how many changes.
+    /// For each frame of the longest window: the step after which it counts, and how many changed.
     recent: VecDeque<(Step, usize)>,
     /// The sum of those.
     total: usize,
@@ -35,20 +35,19 @@ pub(crate) struct Crowding {
 }
 
 impl Crowding {
-    /// Counts the objects that have `changed` between two frames, and again those of them that have `repeated` that.
-    /// Returns whether the viewer is crowded at the second.
+    /// Counts the objects that have `changed` between two frames. Returns whether the viewer is crowded at the second.
     ///
     /// An operator who raises the budget, so that its `stretch` is under 1, puts rationing off in proportion.
     pub fn count(
         &mut self,
         [since, now]: [Step; 2],
-        [changed, repeated]: [usize; 2],
+        changed: usize,
         stretch: f32,
         config: &Config,
     ) -> bool {
         self.latest = [self.latest[1], changed];
-        self.recent.push_back((since, changed + repeated));
-        self.total += changed + repeated;
+        self.recent.push_back((since, changed));
+        self.total += changed;
         let start = now.saturating_sub(config.steps_in(WINDOWS_MS[2]));
         while let Some((_, old)) = self.recent.pop_front_if(|(since, _)| *since < start) {
             self.total -= old;

@@ -105,25 +105,6 @@ fn a_viewer_that_is_not_quite_crowded_is_wholly_fresh() {
 }
 
 #[test]
-fn a_late_frame_counts_an_object_that_has_changed_twice_as_two_changes_and_no_other() {
-    let is_rationed_after = |rounds| {
-        let Crowd { mut stage, mut client, size, tick, .. } = Crowd::new(9_000, 0, tower);
-        for _ in 0..50 {
-            (0..4).for_each(|_| stage.step([]));
-            stage.step([&mut client]);
-        }
-        assert!(!client.viewer.is_throttled());
-        for round in 1..=rounds {
-            (2..=size).for_each(|id| stage.put(id, tower(id, tick + round)));
-        }
-        (0..9).for_each(|_| stage.step([]));
-        stage.step([&mut client]);
-        client.viewer.is_throttled()
-    };
-    assert_eq!([1, 2].map(is_rationed_after), [false, true]);
-}
-
-#[test]
 fn a_crowded_viewer_gets_its_nearest_at_once_and_the_rest_in_turn() {
     for (size, place, promised_ticks) in [
         (4_000, field as fn(_, _) -> _, 20),
