@@ -163,7 +163,7 @@ impl Job {
         due.iter_mut().for_each(|it| it.view.prepare(mirror));
         let (memory, mut handed_bytes) = ((&mut self.scratch, &mut self.frame), self.bytes.all);
         let hand_over = |frames: &mut Vec<Letter>| {
-            to.filter(|_| !frames.is_empty()).inspect(|to| to(frames.drain(..).collect()));
+            to.filter(|_| !frames.is_empty()).inspect(|to| to(frames.split_off(0)));
         };
         mirror.view.write_frames(
             due,
