@@ -125,6 +125,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The socket floor](socket-floor.md) | One thread on epoll, woken every 20 ms. | measured |
 | [Cheaper fronts and bots](cheaper-sockets.md) | A front with no slack shares short batches, and witnesses decode after the run. The kernel's part is at its floor. | measured |
 | [Threads wait while cores are idle](idle-cores.md) | The late concert waits on run queues. Choosing where a pool wakes its hands made it worse, and was removed. | measured |
+| [The steady concert](the-steady-concert.md) | Long frames are not copied, and rows share a rush's tracks. The steady cost is as it was, and huge pages failed again. | measured, mostly in single runs |
 | [A bot's TLS records](a-bots-records.md) | Bots take their keys from rustls, and servers don't. | measured |
 | [The fronts' CPU](the-fronts-cpu.md) | rustls seals the records, though our own code was 4% cheaper. jemalloc saves memory. | measured |
 | [Sockets](sockets.md) | The kernel gives up on a link after 800 ms. | measured for links, argued for clients |

@@ -22,7 +22,7 @@ The rest was ours. These are µs for each frame, in the tick that had most of ea
 | Each seat searched alone for the distances of its nearest and its largest objects, from nothing. | not timed; 14 with our first attempt, and now 3.5 | One seat searches, and the row checks and scales its answer together. |
 | Thousands of entries were taken out of the near list one by one. | 6 in joining | The list is emptied. |
 | Each seat searched its set for its own avatar. | 4 to 5 | It does so when it sits down. |
-| Each row begins its own track and insertion for every object that starts to move. | 16 to 20, twice | **Not changed.** Rows could share those. |
+| Each row begins its own track and insertion for every object that starts to move. | 16 to 20, twice | **Not changed.** Rows [now share those](the-steady-concert.md#the-first-move). |
 
 A view that moved to another server began uncrowded too, and was sent about 11,000 plain records. A held set now says for how long its viewer is still crowded.
 
