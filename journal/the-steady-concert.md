@@ -37,11 +37,11 @@ Four clusters ran side by side, once: `concert --side 3 --scale 0.4 --fans 7500 
 | that, with one arena, and huge pages made later by a thread (b0c69731) | 3.55 | 974 |
 | or with one arena, and huge pages everywhere | 3.52 | 980 |
 
-In an earlier run, with two servers each, f7cf9b1f took 2.11 cores. With only the change to long frames, and under a profiler, 76d9467f took 2.17. So this round's floors and departures had cost up to 3%, which is now won back. The city was not measured on a quiet machine.
+In an earlier run, with two servers each, f7cf9b1f took 2.11 cores. With only the change to long frames and the fetch of leaves' entries, and under a profiler, 76d9467f took 2.17. So this round's floors and departures had cost up to 3%, which is now won back. The city was not measured on a quiet machine.
 
 | change | its own gain, as a share of the views' samples in two profiles |
 | --- | --- |
-| A leave's entry and the viewer's departures are fetched ahead. Noting departures had brought back the wait that tags had removed | from 2.0% to 0.9 |
+| A leave's entry and the viewer's departures are fetched ahead. Noting departures had brought back the wait that tags had removed | the departures from 2.0% to 0.9; the entries not timed alone |
 | Frames are cut from blocks of 128 kB and not 32, and the next one's room is fetched ahead | from 2.0% to 1.1 |
 | An insertion's flags no longer go through an array's `map`, which wasn't inlined; a due view is fetched whole | not timed alone |
 
