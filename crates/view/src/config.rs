@@ -24,6 +24,9 @@ pub struct Config {
     pub less_detail: bool,
     /// So many viewers of one cell are served in one step, however full that is.
     pub neighbours_together: u32,
+    /// Sets of so many objects share their encoded states as they change views. Smaller ones share too little to be
+    /// worth that table's memory.
+    pub large_set: u32,
     /// A mistake to make on purpose. It has no effect without the feature `planted-bugs`.
     pub bug: Option<Bug>,
 }
@@ -65,6 +68,7 @@ impl Default for Config {
             spends_budgets: false,
             less_detail: false,
             neighbours_together: 128,
+            large_set: 2_048,
             bug: None,
         }
     }

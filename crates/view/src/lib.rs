@@ -65,6 +65,7 @@ mod respawns;
 mod resumption;
 mod seating;
 mod sent_versions;
+mod states;
 mod turn;
 mod updates;
 mod view;

@@ -8,7 +8,7 @@ use meridian_protocol::frame::Drift;
 use meridian_region::IdTable;
 use meridian_world::{Data, HashMap, Layer, Object, ObjectId, Pose, RegionId, Stamp, Version};
 
-use crate::{Key, Life, Source, Step, life::EndedLives, records::History};
+use crate::{Key, Life, Source, Step, life::EndedLives, records::History, states::States};
 
 /// How long a removed object keeps its key. It may come back before a viewer has noticed, and until
 /// then the key still says which object a client's handle stands for.
@@ -121,6 +121,12 @@ enum Exposure {
 }
 
 impl Entry {
+    /// The version since which its data has been as it is, and its newest.
+    #[inline(always)]
+    pub fn versions(&self) -> [Version; 2] {
+        [self.data_version, self.object.version]
+    }
+
     pub fn differs(&self, version: Version, pose: &Pose, data: Option<&Data>) -> bool {
         let object = &self.object;
         (version, pose) != (object.version, &object.pose)
@@ -148,6 +154,7 @@ pub(crate) struct Objects {
     entries: Vec<Entry>,
     tags: Vec<Tag>,
     labels: Vec<Label>,
+    pub states: States,
     lives: Vec<Tenure>,
     ended_lives: EndedLives,
     /// Those that linger too.
@@ -170,6 +177,7 @@ impl Objects {
 
     #[inline]
     pub fn entry_mut(&mut self, key: Key) -> &mut Entry {
+        self.states.outdate(key);
         &mut self.entries[key as usize]
     }
 
@@ -402,6 +410,7 @@ impl Objects {
     pub fn add(&mut self, (object, terms): (Object, u64), source: Source, now: Step) -> Key {
         let key = self.free.pop().unwrap_or(self.entries.len() as Key);
         self.keys.insert(object.id, key);
+        self.states.outdate(key);
         let (history, data_version) = (History::default(), object.version);
         let tag =
             Tag { terms, reparented: now as u32, region: source.region.unwrap_or(Tag::NO_REGION) };
@@ -460,6 +469,7 @@ impl Objects {
         if is_new && (life.born < now || entry.history.changed > 0) {
             entry.history.conceal(now);
             entry.data_version = entry.object.version;
+            self.states.outdate(key);
         }
         is_new
     }
@@ -557,6 +567,7 @@ impl Objects {
 
     pub fn free_old_keys(&mut self, now: Step) {
         self.ended_lives.forget_old(now);
+        self.states.forget_old(now);
         while let Some((then, key)) = self.lingering.pop_front_if(|(then, _)| now - *then >= LINGER)
         {
             let object = &mut self.entries[key as usize].object;

@@ -116,7 +116,7 @@ impl View {
             return Some(Known::deleted_before(life, self.objects.created(key)));
         }
         // One that has no place may be anywhere.
-        let lacks = lack(claimed, self.objects.entry(key), || last.layer);
+        let lacks = lack(claimed, self.objects.entry(key).versions(), || last.layer);
         last.pose.map(|_| Known::Observed { last, lacks, life })
     }
 }

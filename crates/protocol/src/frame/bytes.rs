@@ -143,6 +143,26 @@ pub(super) struct Packer<'a> {
     length: usize,
 }
 
+/// An object's state as a rebind has it, encoded once for many viewers. Its last byte is its length.
+#[derive(Clone, Copy, Debug)]
+pub struct State(pub [u64; 3]);
+
+impl State {
+    const BYTES: usize = size_of::<Self>();
+
+    /// That of an object, unless it is one of the rare ones that don't fit.
+    #[inline(always)]
+    pub fn of(object: &Object) -> Option<Self> {
+        let mut bytes = [0; RECORD_ROOM];
+        let mut packer = Packer { bytes: &mut bytes, length: 0 };
+        packer.state(object);
+        let length = packer.length;
+        bytes[Self::BYTES - 1] = length as u8;
+        let words = std::array::from_fn(|at| u64::from_le_bytes(bytes.as_chunks().0[at]));
+        (length < Self::BYTES).then_some(Self(words))
+    }
+}
+
 /// The longest record without its data is an enter of 53 bytes.
 pub(super) const RECORD_ROOM: usize = 64;
 
@@ -195,10 +215,17 @@ impl Packer<'_> {
 
     /// With no branch, since no processor could guess which objects have moved.
     #[inline(always)]
-    pub fn state_if(&mut self, is_wanted: bool, object: &Object) {
+    pub fn keep_if(&mut self, is_wanted: bool, pack: impl FnOnce(&mut Self)) {
         let before = self.length;
-        self.state(object);
+        pack(self);
         self.length = std::hint::select_unpredictable(is_wanted, self.length, before);
+    }
+
+    #[inline(always)]
+    pub fn copy(&mut self, State(words): &State) {
+        let room = self.bytes[self.length..][..State::BYTES].as_chunks_mut().0;
+        room.iter_mut().zip(words).for_each(|(room, word)| *room = word.to_le_bytes());
+        self.length += usize::from(words[words.len() - 1].to_be_bytes()[0]);
     }
 
     #[inline(always)]

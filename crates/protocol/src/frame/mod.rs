@@ -31,6 +31,7 @@ mod wide_join;
 mod writer;
 
 pub use bits::Piece;
+pub use bytes::State;
 pub use events::{append_events, event_bytes};
 pub use joiner::Trays;
 pub use predictor::Predictor;

@@ -158,7 +158,7 @@ impl Admission {
 
     fn lacks_state_of(&self, at: usize, key: Key, gate: &Gate) -> bool {
         let known = self.brought[at].known(&self.held);
-        lack(known, gate.objects.entry(key), || gate.index.layer(key)) != Carry::Nothing
+        lack(known, gate.objects.entry(key).versions(), || gate.index.layer(key)) != Carry::Nothing
     }
 }
 

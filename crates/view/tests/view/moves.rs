@@ -81,6 +81,52 @@ fn so_does_what_the_last_view_had_put_off_for_the_sake_of_the_budget() {
     new.assert_exact(&client);
 }
 
+/// Both mirrors, with so many things that their states are shared, and two clients that hold all of those.
+fn crowded_scene() -> (Stage, Stage, [Client; 2]) {
+    let (mut old, mut new, first) = scene();
+    for stage in [&mut old, &mut new] {
+        (3..3_000).for_each(|id| stage.put(id, east(5)));
+    }
+    let mut clients = [first, old.connect(4, 0, Set::default())];
+    old.step(&mut clients);
+    (old, new, clients)
+}
+
+#[test]
+fn a_state_that_was_encoded_for_one_arrival_is_not_sent_to_the_next_once_it_has_changed() {
+    let changes: [Change; 4] = [
+        |stage| put(stage, east(7)),
+        rewrite,
+        |stage| [delete, rewrite].into_iter().for_each(|change| change(stage)),
+        |stage| {
+            // Its key is freed, and given out again.
+            delete(stage);
+            (0..300).for_each(|_| stage.step([]));
+            put(stage, east(7));
+        },
+    ];
+    for change in changes {
+        let (mut old, mut new, [mut first, mut second]) = crowded_scene();
+        [&mut old, &mut new].into_iter().for_each(|stage| put(stage, east(6)));
+        hand_over(&old, &mut new, &mut first);
+        new.assert_exact(&first);
+        change(&mut new);
+        hand_over(&old, &mut new, &mut second);
+        new.assert_exact(&second);
+    }
+}
+
+#[test]
+fn a_set_that_is_still_in_view_is_rebound_with_a_few_bytes_for_each_object_that_has_not_changed() {
+    let (old, mut new, [mut client, _]) = crowded_scene();
+    hand_over(&old, &mut new, &mut client);
+    assert!(
+        client.viewer.has_arrived() && client.written.bytes < 4 * 3_000,
+        "{:?}",
+        client.written
+    );
+}
+
 #[test]
 fn a_mirror_that_is_ahead_brings_the_set_up_to_date_at_once() {
     let changes: [Change; 4] =
