@@ -143,14 +143,7 @@ fn play(args: &Args, script: &Script, pool: &Pool, viewers: Option<usize>) -> Re
     let avatars = (0..script.tracks.len()).filter(|&it| script.tracks[it].kind == Kind::Avatar);
     let first = avatars.rev().take(viewers.unwrap_or(usize::MAX)).last().unwrap_or(usize::MAX);
     let is_served = |track: usize| track >= first && track.is_multiple_of(args.one_in);
-    let mut areas = divide(script.world.land.area(), &mut avatar_places(script), args.servers);
-    if let Some(only) = args.only {
-        areas = vec![*areas.get(only).context("--only must be less than --servers")?];
-    }
-    let mut servers: Vec<_> = areas
-        .into_iter()
-        .map(|area| Server::new(&script.world, config, area, [!args.plain, args.moves_per_s > 0]))
-        .collect();
+    let mut servers = start_servers(args, script, config)?;
     let mut schedule = Schedule::new(script, |_| true);
     let (mut truth, wobble) = (Truth::new(&script.world), Wobble { mm: args.wobble, seed: 1 });
     let (mut tally, mut homeless) = (Tally::default(), Vec::new());
@@ -210,6 +203,17 @@ fn play(args: &Args, script: &Script, pool: &Pool, viewers: Option<usize>) -> Re
     let fullest = recordings.into_iter().max_by_key(|(_, recording)| recording.mean_set());
     fullest.map_or(Ok(()), |(avatar, it)| it.replay(avatar, &script.world, &args.replay_to))?;
     Ok(tally)
+}
+
+fn start_servers(args: &Args, script: &Script, config: Config) -> Result<Vec<Server>> {
+    let mut areas = divide(script.world.land.area(), &mut avatar_places(script), args.servers);
+    if let Some(only) = args.only {
+        areas = vec![*areas.get(only).context("--only must be less than --servers")?];
+    }
+    let servers = areas
+        .into_iter()
+        .map(|area| Server::new(&script.world, config, area, [!args.plain, args.moves_per_s > 0]));
+    Ok(servers.collect())
 }
 
 fn avatar_places(script: &Script) -> Vec<Place> {
