@@ -29,6 +29,8 @@ pub(super) struct Bindings {
     full: Vec<Vec<u8>>,
     open: Vec<u8>,
     len: usize,
+    /// Whether any that it has ever been given had a parent.
+    has_had_children: bool,
 }
 
 impl Bindings {
@@ -36,19 +38,30 @@ impl Bindings {
         self.len
     }
 
+    pub fn may_have_children(&self) -> bool {
+        self.has_had_children
+    }
+
     pub fn end(&self) -> *const u8 {
         self.open.as_ptr_range().end
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, handle: Handle, Member { id, named, parent }: Member) {
+        self.has_had_children |= parent != 0;
         let chunk = self.make_room();
         let start = chunk.len();
-        Packer::append(chunk, |packer| {
-            packer.fixed(0_u8, 1);
-            packer.fixed(handle, 4);
-            [id.0, named.0, parent].into_iter().for_each(|number| packer.varint(number));
-        });
+        Packer::append(
+            chunk,
+            #[inline(always)]
+            |packer| {
+                packer.fixed(0_u8, 1);
+                packer.fixed(handle, 4);
+                packer.varint(id.0);
+                packer.varint(named.0);
+                packer.varint(parent);
+            },
+        );
         chunk[start] = (chunk.len() - start) as u8;
     }
 
@@ -64,7 +77,8 @@ impl Bindings {
 
     /// Keeps those whose handles pass a test, which is made in order.
     pub fn retain(&mut self, mut is_kept: impl FnMut(Handle) -> bool) {
-        let Self { full, open, .. } = std::mem::take(self);
+        let Self { full, open, has_had_children, .. } = std::mem::take(self);
+        self.has_had_children = has_had_children;
         for chunk in full.into_iter().chain([open]) {
             for (_, binding) in split(&chunk).filter(|&(handle, _)| is_kept(handle)) {
                 self.make_room().extend_from_slice(binding);

@@ -93,9 +93,9 @@ pub(super) fn read_moves<'a>(
         } else if carry > Carry::StateAndData as u32 {
             return Err("a rebind is of an unknown kind");
         }
-        let state = (carry >= Carry::State as u32).then(|| reader.state()).transpose()?;
-        let data =
-            (carry == Carry::StateAndData as u32).then(|| Incoming::read(reader)).transpose()?;
+        let state = if carry >= Carry::State as u32 { Some(reader.state()?) } else { None };
+        let has_data = carry == Carry::StateAndData as u32;
+        let data = if has_data { Some(Incoming::read(reader)?) } else { None };
         on_move(Move::Rebind { position, handle, state, data })?;
     }
     let mut packed = is_packed.then(|| Enters::seen_from(Place::default()));

@@ -53,12 +53,18 @@ impl Skimmer {
     /// The same set, in which each of these children hangs from its parent. It comes before any frame.
     pub fn with_parents(self, parents: impl Iterator<Item = (ObjectId, ObjectId)>) -> Self {
         let parents: HashMap<_, _> = parents.collect();
+        if parents.is_empty() {
+            return self;
+        }
         let hung = |it: &Member| Member { parent: parents.get(&it.id).map_or(0, |it| it.0), ..*it };
         Self { brought: self.brought.iter().map(hung).collect(), ..self }
     }
 
     /// The parents of these objects, as a `Watch` lists them.
     pub fn parents_of(&self, ids: &[u64]) -> Vec<u64> {
+        if !self.bound.may_have_children() && self.brought.iter().all(|it| it.parent == 0) {
+            return Vec::new();
+        }
         // A later binding of an id replaces an earlier one that has yet to be matched up.
         let mut parents = HashMap::default();
         for member in self.brought.iter().copied().chain(self.bound.iter().map(|(_, it)| it)) {

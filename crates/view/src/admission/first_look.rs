@@ -64,7 +64,22 @@ impl Admission {
         }
         self.has_looked = true;
         self.list(others);
+        self.expect_evidence(gate);
         unsettled
+    }
+
+    /// Sends for what the mirror knows of the listed objects, unless the last view's word is enough to drop them.
+    /// After a second without frames, a thousand of a crowded set have gone out of sight.
+    fn expect_evidence(&self, gate: &Gate) {
+        let is_in_doubt = |it: &&Brought| it.key.is_none() && !it.is_out_of_sight(&self.held, gate);
+        let doubtful = Vec::from_iter(self.brought.iter().filter(is_in_doubt));
+        for some in doubtful.chunks(AHEAD) {
+            some.iter().for_each(|it| gate.objects.expect_key(it.id));
+            for key in some.iter().filter_map(|it| gate.objects.last_key(it.id)) {
+                gate.objects.prefetch(key);
+                gate.objects.prefetch_life(key);
+            }
+        }
     }
 
     /// For each object that has `entered`: one more than its position, or 0 if it is listed or was not brought.
