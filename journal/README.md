@@ -122,6 +122,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Cold memory](cold-memory.md) | Fetch ahead, and keep each cell on one thread. The tick stays at 100 ms. | measured |
 | [What one change costs](cost-of-a-change.md) | Regions and mirrors fetch their memory in bursts, and plain moves have short paths. | measured; four further options are noted |
 | [What a crowded viewer costs](crowded-viewers.md) | A held set crosses fronts packed, and a crowded cell is served in few steps. A move costs half as much, and a frame a sixth less. | measured; five rivals built |
+| [Reopening a fan](reopening-a-fan.md) | A floor says that its viewer was crowded, and arrivals share encoded states. Distant objects can't wait for their turn. | measured in single runs; the plan argued |
 | [The socket floor](socket-floor.md) | One thread on epoll, woken every 20 ms. | measured |
 | [Cheaper fronts and bots](cheaper-sockets.md) | A front with no slack shares short batches, and witnesses decode after the run. The kernel's part is at its floor. | measured |
 | [Threads wait while cores are idle](idle-cores.md) | The late concert waits on run queues. Choosing where a pool wakes its hands made it worse, and was removed. | measured |

@@ -27,6 +27,8 @@
 //!   again on a new layer. (`clearance.rs`)
 //! - **Featured objects count among a rationed viewer's nearest.** A viewer that asks for less detail is
 //!   rationed too, and is sent the rest twice a second. (`journal/less-detail.md`)
+//! - **A new view brings the whole set up to date in its first frame.** Its distant objects may have used up their time
+//!   already. Viewers that arrive together share that work. (`states.rs`; `journal/reopening-a-fan.md`)
 //! - **A heavy set enters in portions**, the nearest first. (`portions.rs`)
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
