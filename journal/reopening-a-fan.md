@@ -32,7 +32,7 @@ The time of "later frames" is a difference of large numbers, and varied from 0 t
 
 On real servers, with the other changes of this round up to then, one run of `concert --servers 8 --tls --wobble 20 --seconds 18 --faults kill-crowd` was clean, with troubles of 3.1 and 3.1 s (seed 2795892584).
 It had a probe, by which a resumed fan's first frame took 0.6 to 1.2 ms by the wall clock, a moved fan's 0.9 to 1.6 ms, and a login's 1.5 to 2.1 ms. Hardly any viewer needed a second turn as a guest.
-With only the first two changes below, and none of the others, a run had troubles of 5.1 and 5.3 s and 258,000 misses. So the clean run is not their doing alone.
+Without those, and without the shared states, a run had troubles of 5.1 and 5.3 s and 258,000 misses. Two runs can't say how much of the difference is this work's.
 
 ## What was changed
 
@@ -59,7 +59,7 @@ This was worked out, and not built.
 
 ## What failed
 
-We took the cost for instructions, and it is cold memory: 30 to 50 ns for each line, even when it is fetched ahead. Four designs therefore took just as long as the old code.
+We took the cost for instructions, and it is cold memory: 30 to 50 ns for each line, even when it is fetched ahead. Four designs therefore gained nothing.
 
 | design | the first frame, old against new |
 | --- | --- |
