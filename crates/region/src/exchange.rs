@@ -225,9 +225,8 @@ impl Exchange {
     /// All that the region holds, if it owns the records in `forest`.
     pub fn contents_with(&self, forest: &Forest) -> Contents {
         let mut contents = Contents::default();
-        let steps = forest.all_arrivals(self.land).chain(self.outbox.objects(self.land));
-        for Transition { id, version, after, departure, private, .. } in steps {
-            let Some((pose, data)) = after else { continue };
+        let mut add = |Transition { id, version, after, departure, private, .. }: Transition| {
+            let Some((pose, data)) = after else { return };
             let list =
                 if departure.is_some() { &mut contents.departed } else { &mut contents.owned };
             let object = Object { id, version, pose, data: data.clone() };
@@ -236,10 +235,20 @@ impl Exchange {
                 None => object,
             });
             contents.avatars.extend(data.extras().is_avatar.then_some(id));
+        };
+        // A crowd's records are far more than any cache holds, so they are gone through only once.
+        let mut roots = Vec::new();
+        for (id, record) in forest.iter() {
+            if record.is_root() {
+                roots.push(id);
+            } else if !record.is_in_group() {
+                add(record.arrival(id, None));
+            }
+            contents.revoked.extend(record.saved.layers().map(|it| (id, it.clone())));
+            contents.rules.extend(record.saved_rules(id));
         }
-        let revoked = |(id, it): (ObjectId, &Record)| Some((id, it.saved.layers()?.clone()));
-        contents.revoked.extend(forest.iter().filter_map(revoked));
-        contents.rules.extend(forest.iter().flat_map(|(id, record)| record.saved_rules(id)));
+        let groups = roots.into_iter().flat_map(|id| forest.arrivals(id, None, self.land));
+        groups.chain(self.outbox.objects(self.land)).for_each(add);
         contents
             .away
             .extend(self.whereabouts.ids().filter(|&id| self.land.home_of(id) == self.here));
