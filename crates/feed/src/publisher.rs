@@ -66,18 +66,20 @@ impl Publisher {
         }
     }
 
-    /// Starts or revises `server`'s subscription to the regions that this server owns.
+    /// Starts or revises `server`'s subscription to the regions that this server owns. Returns about how much
+    /// [effort](Region::take_effort) that took.
     pub fn subscribe<'a>(
         &mut self,
         server: ServerId,
         (subscription, revision, interest): (u64, u64, Interest),
         owned: impl Iterator<Item = &'a Region>,
-    ) {
+    ) -> usize {
+        let allowance_bytes = self.snapshots.allowance_bytes();
         let known = find(&mut self.subscribers, server);
         match known.and_then(|them| Some((them.revision_of(subscription)?, them))) {
             Some((old, _)) if old >= revision => {}
             // The mirror asks until it is answered.
-            _ if !self.snapshots.can_afford_more() => return,
+            _ if !self.snapshots.can_afford_more() => return 0,
             Some((_, same)) => {
                 same.revise((revision, interest), owned, &mut self.snapshots);
                 self.audiences.clear();
@@ -93,6 +95,7 @@ impl Publisher {
             }
         }
         self.owed.insert(server);
+        (allowance_bytes - self.snapshots.allowance_bytes()) as usize
     }
 
     /// Takes a [`Grant`](crate::ToPublisher::Grant), which is served at the next tick.

@@ -69,6 +69,10 @@ impl Snapshots {
             SNAPSHOT_BYTES_AT_ONCE.min(self.allowance_bytes + SNAPSHOT_BYTES_A_TICK);
     }
 
+    pub fn allowance_bytes(&self) -> i64 {
+        self.allowance_bytes
+    }
+
     pub fn can_afford_more(&self) -> bool {
         self.allowance_bytes > 0
     }

@@ -12,6 +12,7 @@ mod log;
 mod membership;
 mod routes;
 pub(crate) mod search;
+mod subscriptions;
 mod takeovers;
 mod tallies;
 
@@ -115,6 +116,7 @@ pub struct Host {
     successions: Successions,
     router: Router,
     publisher: Publisher,
+    subscriptions: subscriptions::Subscriptions,
     tree: Tree,
     presence: Presence,
     announced_at: Moment,
@@ -228,6 +230,7 @@ impl Host {
             successions: Successions::default(),
             router: Router::new(settings.me, settings.incarnation, &map.world.land, now),
             publisher: Publisher::new(&map.world, settings.feed, settings.incarnation),
+            subscriptions: Default::default(),
             tree: Tree::new(settings.feed.fan_out),
             presence: Presence::default(),
             announced_at: now,
@@ -383,7 +386,8 @@ impl Host {
 
     /// When to call [`Host::handle_timeout`] next. It may be in the past.
     pub fn next_timeout(&self) -> Moment {
-        if !self.has_effort_left() || !self.restorations.is_empty() {
+        let has_long_job = !self.restorations.is_empty() || self.subscriptions.waiting() > 0;
+        if has_long_job || !self.has_effort_left() {
             return self.timeouts.real_now();
         }
         let is_cutting = self.cut_participant.is_paused() || self.cut_coordinator.has_schedule();
@@ -403,6 +407,8 @@ impl Host {
         self.wall_clocks.note_own(now, wall_clock);
         self.effort = 0;
         self.continue_restoration();
+        self.subscriptions.begin_turn();
+        self.serve_subscriptions();
         if now >= self.next_tick {
             self.next_tick = now.next_beat(timing::STEP, timing::SLOT_PHASE + timing::SLOT);
             self.tick();
@@ -828,11 +834,8 @@ impl Host {
 
     fn serve_mirror(&mut self, server: ServerId, request: ToPublisher) {
         match request {
-            // The mirror asks again, and by then there may be no region left to send it.
-            ToPublisher::Subscribe { .. } if !self.would_feed(server) => {}
             ToPublisher::Subscribe { subscription, revision, interest } => {
-                let regions = open_regions(&self.owned, &self.regions);
-                self.publisher.subscribe(server, (subscription, revision, interest), regions);
+                self.take_subscription(server, (subscription, revision, interest))
             }
             ToPublisher::Renew { regions, asked_at } => {
                 for region in regions {

@@ -167,7 +167,7 @@ fn report_long_jobs(world: &World, region: &mut Region, swept: &mut [u8]) {
     for (area, job) in [(whole, "a helper's subscription"), (corner, "a neighbour's")] {
         let mut publisher = Publisher::new(world, meridian_feed::Config::default(), 0);
         let subscription = (Default::default(), 0, Interest::new([area]));
-        let subscribe = || publisher.subscribe(HELPER, subscription, [&*region].into_iter());
+        let subscribe = || _ = publisher.subscribe(HELPER, subscription, [&*region].into_iter());
         report(time_cold(swept, subscribe), job);
     }
     let requests = vec![Request::new(WriterId::new(2, false), Operation::Scan)];

@@ -11,12 +11,12 @@ use meridian_feed::{Interest, ToPublisher};
 use meridian_mesh::{Health, LinkEvent, Load, Presence};
 use meridian_placement::{Map, Member, Standing};
 use meridian_region::{
-    Answer, Batch, Command, Entry, Operation, Request, Submission, Unheard, WriterId,
+    Answer, Batch, Command, Entry, Operation, Region, Request, Submission, Unheard, WriterId,
 };
 use meridian_replication::{Event, MemoryDisk};
 use meridian_world::{
-    Cause, Change, Data, Edit, Moment, ObjectId, Patch, Pose, RegionId, ServerId, Stamp, TimeOfDay,
-    World, limits, timing,
+    Area, Cause, Change, Data, Edit, Moment, ObjectId, Patch, Pose, RegionId, ServerId, Stamp,
+    TimeOfDay, World, limits, timing,
 };
 
 use super::Host;
@@ -253,6 +253,38 @@ fn a_copy_that_is_far_behind_when_it_is_handed_the_lead_catches_up_in_short_turn
     assert_eq!(cluster.hosts[1].0.owned_regions().count(), 1);
 }
 
+/// Creates an object for each of so many `ids` whose home it is.
+fn crowd(region: &mut Region, ids: u64) {
+    let create = |id| {
+        let edit = Edit::Create(Pose { size_mm: 1, ..Pose::default() }, Data::default());
+        let change = Submission::new(Change { id: ObjectId(id), edit, expected: None }, id);
+        Request::new(WriterId(2), Operation::Change(change))
+    };
+    let requests = (1..ids).map(create).collect();
+    let batch = Batch { gateway: ServerId(0), number: 1, sent: Stamp(1), requests };
+    region.apply(&Entry::encode(Stamp(1), &Command::Serve(batch).encode()), &mut Unheard);
+}
+
+#[test]
+fn an_owner_goes_through_a_crowd_for_only_one_subscription_in_a_turn() {
+    let mut cluster = Cluster::running();
+    let (now, host) = (cluster.now, &mut cluster.hosts[0].0);
+    crowd(host.regions.get_mut(&REGION).unwrap(), 50_000);
+    for server in (1..SERVERS).chain(3..SERVERS).map(ServerId) {
+        let interest = Interest::new([Area { min: [0; 2], max: [1000; 2] }]);
+        host.serve_mirror(
+            server,
+            ToPublisher::Subscribe { subscription: 1, revision: 1, interest },
+        );
+    }
+    for waiting in [3, 2, 1] {
+        assert_eq!((host.subscriptions.waiting(), host.next_timeout()), (waiting, now));
+        host.handle_timeout(now, TimeOfDay(now.0));
+    }
+    let uninvited = host.publisher.invitations(now, (1..SERVERS).map(ServerId));
+    assert_eq!((host.subscriptions.waiting(), uninvited), (0, Vec::new()));
+}
+
 #[test]
 fn a_host_commits_for_its_own_region_while_it_restores_a_large_copy_of_another() {
     let mut cluster = Cluster::new(2);
@@ -263,14 +295,7 @@ fn a_host_commits_for_its_own_region_while_it_restores_a_large_copy_of_another()
     };
     (0..300).for_each(|_| take_turns(&mut cluster));
     let mut large = cluster.hosts[1].0.regions[&REGION].clone();
-    let create = |id| {
-        let edit = Edit::Create(Pose { size_mm: 1, ..Pose::default() }, Data::default());
-        let change = Submission::new(Change { id: ObjectId(id), edit, expected: None }, id);
-        Request::new(WriterId(2), Operation::Change(change))
-    };
-    let requests = (1..200_000).map(create).collect();
-    let batch = Batch { gateway: ServerId(0), number: 1, sent: Stamp(1), requests };
-    large.apply(&Entry::encode(Stamp(1), &Command::Serve(batch).encode()), &mut Unheard);
+    crowd(&mut large, 200_000);
     let restored = Event::Restored { region: REGION, state: large.snapshot().into() };
     cluster.hosts[1].0.handle_replication(restored);
     let entries = cluster.hosts[1].0.counters.entries;

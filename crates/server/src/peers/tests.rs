@@ -233,6 +233,18 @@ fn a_peer_that_stops_reading_costs_bounded_memory() {
 }
 
 #[test]
+fn a_peer_lags_from_when_much_waits_for_it_until_it_has_read_that_and_is_then_looked_at_no_more() {
+    let (listeners, map) = cluster("127.0.0.1");
+    let [mut a, mut b] = [0, 1].map(|me| End::new(me, SECRET, &listeners, &map));
+    exchange(&mut a, &mut b, b"hello");
+    a.send(&vec![0; limits::MAX_PEER_BACKLOG_BYTES]);
+    (0..2).for_each(|_| a.turn());
+    assert_eq!(Vec::from_iter(a.peers.lagging()), [a.other]);
+    run(&mut a, &mut b, |a, _| a.peers.backed_up.is_empty());
+    assert_eq!(a.peers.lagging().count(), 0);
+}
+
+#[test]
 fn a_stranger_or_a_server_of_another_cluster_is_neither_heard_nor_told_anything() {
     let (listeners, map) = cluster("127.0.0.1");
     let other_cluster = Map { cluster: 8, ..map.clone() };
