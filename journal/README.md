@@ -98,6 +98,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Fewer instructions in a frame](fewer-instructions.md) | 3 to 7% comes off a frame, and a fifth with outfits. Narrower rows would gain only 7%. | measured, on a busy machine |
 | [The start of motion](the-start-of-motion.md) | The promise has a crowd sent every change until it has made 15,000. The rest of the leap is smaller. | measured, on a busy machine |
 | [The owner's thread](the-owners-thread.md) | Light records' moves are not appraised, and a move looks only at the mirrors near its cell. | measured |
+| [Runs of moves](runs-of-moves.md) | A run of plain moves finds each record once, and a large snapshot is restored in parts. | measured |
 | [The concert on separate machines](the-concert-on-separate-machines.md) | With two dozen helpers the run is valid, and the views never settle. | one run |
 | [A crowd of 50,000](fifty-thousand.md) | Dressed, it stalls at 17,000 logins, with the machine two thirds idle. | one run |
 | [Getting a dressed crowd in](dressed-crowds.md) | Eight kinds of work went by the attached objects, and now go by their wearers. | measured, mostly in single runs |

@@ -48,4 +48,4 @@ Bounded entries alone made it worse, as far as such builds compare. Turns then u
 
 ## What is left
 
-An attachment still walks its group about six times. A new owner applies its whole backlog at once. A new mirror's subscription and a scan each go through the whole region.
+An attachment still walks its group about six times. A new owner applies its whole backlog at once. A new mirror's subscription and a scan each go through the whole region. ([Since changed](runs-of-moves.md#long-jobs).)

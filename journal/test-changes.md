@@ -1559,3 +1559,5 @@ A model tester read these, and had written neither.
 `deploy/alerts.test.yml`: three stories had no series of any running server, which `ClusterDown` now rightly takes for a cluster that has gone. Each got one. What they expect is unchanged.
 | The SDKs' tests of a broken or refused connection expect one dial at first, and the race 0.7 s later | That is the new behaviour. They still name each open connection |
 | The benchmarks' test of moving views tries an export, a `Watch` and a login | It tried only the first. As many views move as before |
+
+`region/tests/short_moves.rs` also plays batches of moves and summonses, and compares whole transitions for those. The test of reading a batch in place, and the fuzzer of links' packets, call the functions' new forms, and expect the same.
