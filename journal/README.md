@@ -104,6 +104,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The concert at the edge](the-concert-at-the-edge.md) | Where a crowd's time goes, and how many fans one machine holds. | measured, mostly in single runs |
 | [No cliff](no-cliff.md) | Pools borrow threads only from spare cores, and late steps stay short. | argued; the choice is measured |
 | [Handing frames over](hand-over.md) | Frames go to the front as they are written. | simulated |
+| [One measure of capacity](one-measure-of-capacity.md) | Seats follow the CPU that a server gets, a team has room for a death, and a rush gets in as fast as its team has time for. | simulated, and measured in single runs |
 | [One planner](one-planner.md) | A crowd's team and patches follow from counted seats, and from no measure of time. | simulated, and measured in single runs |
 | [Patches](patches.md) | A crowd is cut along a curve, and only a crowd gets helpers. | measured against lots, in runs that were all late |
 | [Needless helpers](needless-helpers.md) | A server asks for help by its count of viewers. | traced |

@@ -1542,3 +1542,17 @@ A model tester read these, and had written neither.
 `deploy/alerts.test.yml`: three stories had no series of any running server, which `ClusterDown` now rightly takes for a cluster that has gone. Each got one. What they expect is unchanged.
 | The SDKs' tests of a broken or refused connection expect one dial at first, and the race 0.7 s later | That is the new behaviour. They still name each open connection |
 | The benchmarks' test of moving views tries an export, a `Watch` and a login | It tried only the first. As many views move as before |
+
+## With one measure of capacity
+
+| change | why |
+| --- | --- |
+| D27's two expected failures are plain tests | They pass, unchanged |
+| The story in which all of a robbed server's work moves within 3 s keeps only its two deepest thefts | In the other four the server is now meant to keep some. They are held to the same promises in `a_server_with_a_part_of_the_cpu...` |
+| A helper that keeps 45% of its CPU must have given up a third of its views in 3 s, and not all | The same. Its promises are judged as before |
+| The balancer's tests expect larger teams, such as 15 helpers where there were 10 | That is the slack. A new test demands a seat for every fan after the largest member's death |
+| A hot spot that fills in 10 s must end with one helper, and may make 2,600 moves where it had 600 | **This asks less of the moves**, and more of the team. To let a rush's helpers go moves their views |
+| Luck 3's concert may have no slow server in its team | The smallest helpers now go once the rush is over. Lucks 0 to 2 still compare slow servers with fast ones |
+| The tests of a stand-in's cap, of doubling for a line, and of `Room` are gone with those rules | `capacity.rs` and `admission.rs` have tests of the same cases |
+| The outlier's tests of lagging from a load of 100 ask for a verdict from 250, or from a late host | Below that, seats are cut |
+| A member takes fans a few at a time only if it is busy | An idle one now fills faster |

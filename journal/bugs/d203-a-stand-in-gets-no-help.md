@@ -1,6 +1,6 @@
 # D203. A stand-in that had run out of time got no help
 
-**State:** fixed.
+**State:** fixed. [One measure of capacity](../one-measure-of-capacity.md) has since replaced the rule below.
 
 **How it showed.** In the simulator's `14200045 --overload` and `14200146 --overload`, a few states were late over 5 s after the overload. A third of the servers had been found slow, and rested for 30 s.
 Most of their land went to one server, which had three times its usual views and a load of about 100 for as long as the run lasted. Its peers were at 5 to 22.

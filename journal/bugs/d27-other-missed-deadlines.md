@@ -1,13 +1,15 @@
 # D27. Other missed deadlines
 
-**State:** open.
+**State:** its two stories are fixed.
 
-**Found by** model testers, with benchmarks and recorded runs on real processes.
+**Found by** model testers, with benchmarks and recorded runs on real processes. A model-run review of 0.3.0 traced them.
 
-**How it showed.** [The open bugs](../../docs/reference/open-bugs.md) list the cases. A few simulated runs are late too.
+**How it showed.** A server that was a little short of CPU stayed at a load of about 200 if the others were over two thirds busy. And 3,000 fans who came in a rush kept four servers, where two served those who came slowly.
 
-**Cause.** Not traced.
+**Cause.** A server gave away all of its work or none, and the others had no room for all. A rush is planned for as if it went on for 30 s, and a helper went only once the rest had three times the demand.
 
-**Fix.** None has been tried.
+**Fix.** A short server cuts its seats, and gives up only the views that have none. Helpers go at a margin of 50%. [The journal](../one-measure-of-capacity.md) has the design.
 
-**Tests.** [Two of the cases have stories](../stories-of-open-bugs.md) that are expected to fail, in `stolen_cpu.rs` and `crowds.rs`.
+**Tests.** `a_server_that_is_a_little_short_of_cpu_catches_up_though_the_others_are_two_thirds_busy` and `a_crowd_that_came_in_a_rush_keeps_no_more_helpers_than_one_that_came_slowly`, which were expected to fail.
+
+**Cost.** The views of the helpers that go must move. In the balancer's test, a hot spot of 1,300 that fills in 10 s makes about 1,900 moves, where it made under 600.

@@ -113,7 +113,9 @@ impl Assignment {
                     .any(|(_, it)| it.ready.contains(region) || it.loading.contains(region))
         };
         let since = |region| (region, self.neglected.get(&region).copied().unwrap_or(now));
-        self.neglected = running.filter(falls_to_me).map(since).collect();
+        // In a large cluster it is named for few regions, and that is the quickest thing to ask.
+        let named = running.filter(|it| map.viewer_servers_of(*it).any(|id| id == self.me));
+        self.neglected = named.filter(falls_to_me).map(since).collect();
         // By then it has heard from every server that is there.
         let overdue =
             self.neglected.iter().filter(|(_, since)| now - **since >= timing::PEER_SILENCE);

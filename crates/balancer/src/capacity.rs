@@ -18,21 +18,27 @@ pub(crate) const SEATED: Load = Load(60);
 /// A server is short from this load on, if that is so many times the usual one. Its steps are uneven, so some are late by then.
 const SHORT: Load = Load(90);
 const STANDS_OUT: f32 = 4.0 / 3.0;
-/// It keeps the seats that would leave it with this load.
+/// A server that uses so many times as much CPU as another uses about as much. Its work costs more while it is robbed.
+const ABOUT_AS_MUCH: f32 = 1.2;
+/// It keeps the seats that would leave it with this load. A backlog makes a load rise faster than the work does, so
+/// no cut leaves less than this part of that.
 const BEARABLE: f32 = 70.0;
+const DEEPEST_CUT: f32 = 0.4;
 /// It must have been short for this long, since a neighbour's burst or a spell of arrivals ends by itself.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// If its machine withholds this much CPU, it waits the less the later it is: half as long for each so much more load.
 const ROBBED: f32 = 0.2;
 const LOAD_TO_HALVE_PATIENCE: f32 = 25.0;
-const LEAST_PATIENCE: Duration = timing::LOAD_MEMORY;
+const LEAST_PATIENCE: Duration = timing::LOAD_MEMORY.saturating_mul(2);
 /// The views that a cut has left without seats are given this long to go, before the next.
 const BETWEEN_CUTS: Duration = Duration::from_millis(1500);
 /// Fewer seats than this part of its rating would relieve no server.
 const LEAST_SHARE: f32 = 1.0 / 16.0;
 /// Every change of seats shifts a crowd's patches. So empty ones go only once no more than this part is left,
 const WORTH_SAYING: f32 = 0.8;
-/// and they come back in steps of this part of its rating, each after so long at ease.
+/// and all come back once it gets this share of its CPU.
+const WHOLE: f32 = 0.9;
+/// Otherwise they come back in steps of this part of its rating, each after so long at ease.
 const STEP_BACK: f32 = 1.0 / 8.0;
 const CALM: Duration = timing::RECOVERY;
 /// The part of its average load that each review leaves, and of its average share of CPU, which comes in bursts.
@@ -72,10 +78,11 @@ impl Peers {
         (3 * well().count() > 2 * working.len()).then_some(Self { median_load, most_millicores })
     }
 
-    /// The load from which a server is short, if it is robbed and has this `supply`. It bears more if they all use less
+    /// The load from which a server is short, if it is robbed and has this `supply`. It bears more if they all use far less
     /// than it gets, since they may have none to spare.
     fn short_from(self, supply: Option<Supply>) -> f32 {
-        let is_ease_proven = supply.is_none_or(|it| it.millicores < self.most_millicores);
+        let proven = f32::from(self.most_millicores) * ABOUT_AS_MUCH;
+        let is_ease_proven = supply.is_none_or(|it| f32::from(it.millicores) < proven);
         let least = if is_ease_proven { SHORT } else { Load::BEHIND };
         f32::from(least.0).max(STANDS_OUT * f32::from(self.median_load.0))
     }
@@ -121,10 +128,14 @@ impl Default for Capacity {
 
 impl Capacity {
     pub fn shortfall(&self) -> Option<Shortfall> {
-        match self.state {
-            State::Rated => (self.share < 1.0).then_some(Shortfall::Robbed),
-            State::Short { .. } | State::Recovering => Some(Shortfall::Short),
+        match self.is_cut() {
+            true => Some(Shortfall::Short),
+            false => (self.share < 1.0).then_some(Shortfall::Robbed),
         }
+    }
+
+    fn is_cut(&self) -> bool {
+        !matches!(self.state, State::Rated)
     }
 
     /// Returns its seats. Call it once a tick.
@@ -137,7 +148,9 @@ impl Capacity {
         let served = filled * f32::from(SEATED.0) / self.load.max(1.0);
         let supplied = self.speed.max(served).max(filled).min(1.0);
 
-        let (load, is_robbed) = (self.load.min(signs.load.0.into()), withheld >= ROBBED);
+        let load = self.load.min(signs.load.0.into());
+        // One that fills its own cores, as a stand-in may, has only too much to do.
+        let is_robbed = withheld >= ROBBED && !signs.cpu.is_used_up;
         let is_late =
             signs.peers.is_some_and(|it| load >= it.short_from(is_robbed.then_some(signs.cpu)));
         let excess = if is_robbed { (load - f32::from(SHORT.0)).max(0.0) } else { 0.0 };
@@ -147,7 +160,12 @@ impl Capacity {
             self.calm_since = now;
         }
         if self.late_since.is_some_and(|since| now >= since + patience.max(LEAST_PATIENCE)) {
-            self.cut(now, filled * BEARABLE / self.load);
+            self.cut(now, filled * DEEPEST_CUT.max(BEARABLE / load));
+        } else if signs.load < SEATED && filled > self.share && self.is_cut() {
+            // It has caught up before all those views have gone, so the rest can stay.
+            self.share = filled.min(1.0);
+        } else if self.speed >= WHOLE && !self.is_cut() {
+            self.share = 1.0;
         } else if signs.peers.is_some() && supplied < WORTH_SAYING * self.share {
             (self.share, self.calm_since) = (supplied, now);
         } else if now - self.calm_since >= CALM {
@@ -228,7 +246,16 @@ mod tests {
     #[test]
     fn a_burst_of_theft_costs_a_server_seats_that_are_taken_only_if_it_is_long_or_deep() {
         let is_cut = |tenths, load| seats_after([(20, WELL), (tenths, robbed(60, load))])[1] < 1600;
-        assert_eq!([is_cut(15, 110), is_cut(30, 110), is_cut(10, 220)], [false, true, true]);
+        assert_eq!(
+            [is_cut(15, 110), is_cut(30, 110), is_cut(8, 400), is_cut(14, 220)],
+            [false, true, false, true]
+        );
+    }
+
+    #[test]
+    fn one_that_catches_up_before_its_views_have_gone_has_seats_for_the_rest() {
+        let half_way = Signs { taken: 1300.0, ..WELL };
+        assert_eq!(seats_after([(20, robbed(60, 200)), (1, half_way)]), [600, 1300]);
     }
 
     #[test]
@@ -250,15 +277,22 @@ mod tests {
 
     #[test]
     fn a_robbed_server_bears_more_if_no_other_has_shown_that_it_gets_as_much_cpu() {
-        let peers = Some(Peers { median_load: Load(35), most_millicores: 800 });
+        let peers = Some(Peers { median_load: Load(35), most_millicores: 700 });
         let seats = [110, 160].map(|load| seats_after([(50, Signs { peers, ..robbed(60, load) })]));
         assert!(seats[0][0] >= 1600 && seats[1][0] < 1000, "{seats:?}");
     }
 
     #[test]
+    fn one_that_has_filled_its_own_cores_needs_no_such_proof() {
+        let cpu = Supply { millicores: 2000, withheld: Load(60), is_used_up: true };
+        assert_eq!(seats_after([(50, Signs { cpu, load: Load(112), ..WELL })]), [1000]);
+    }
+
+    #[test]
     fn seats_come_back_in_steps_after_half_a_minute_and_twice_as_late_after_a_relapse() {
-        let short = (40, robbed(60, 120));
-        let seats = seats_after([short, (270, WELL), (60, WELL), short, (550, WELL), (450, WELL)]);
+        let (short, eased) = ((40, robbed(60, 120)), Signs { taken: 900.0, ..WELL });
+        let seats =
+            seats_after([short, (270, eased), (60, eased), short, (550, eased), (450, eased)]);
         assert_eq!(seats, [900, 900, 1400, 900, 900, 4000]);
     }
 }

@@ -117,7 +117,8 @@ impl Outlier {
             && !is_host_behind;
         let stands_out = is_worse_off && !needs_only_seats;
         let is_robbed = !supply.is_used_up && peers.are_mostly_at_ease();
-        let lags = is_worse_off || is_robbed && (own >= Load::OVERLOADED || is_host_behind);
+        let lags =
+            is_worse_off || is_robbed && (own >= Load::OVERLOADED || host_load >= Load::FULL);
         self.lags_since = (lags && is_settled).then(|| self.lags_since.unwrap_or(now));
         let has_lagged = self.lags_since.is_some_and(|since| now - since >= LAG_TO_CONFIRM);
         self.is_returning &= self.is_slow();
@@ -268,7 +269,7 @@ mod tests {
     #[test]
     fn a_robbed_server_is_slow_only_if_it_stays_overloaded_or_its_host_is_behind() {
         let after = |loads| lags_after(loads, cpu(900, 60), [(40, 30), (75, 0), (50, 10)]);
-        assert_eq!([[200, 50], [300, 50], [160, 160]].map(after), [None, Some(15), Some(15)]);
+        assert_eq!([[200, 50], [300, 50], [110, 110]].map(after), [None, Some(15), Some(15)]);
     }
 
     #[test]

@@ -262,7 +262,7 @@ fn a_member_that_runs_short_gives_fans_up_and_founds_no_team_for_its_city() {
     let before = fans(&concert, robbed);
     concert.robbed.0 = vec![robbed];
     concert.moves_in(2);
-    concert.robbed.0.clear();
+    concert.robbed.1 = Load(80);
     concert.moves_in(10);
     let after = fans(&concert, robbed);
     assert!((1..2 * before / 3).contains(&after), "{before} fans, and then {after}");
@@ -272,12 +272,13 @@ fn a_member_that_runs_short_gives_fans_up_and_founds_no_team_for_its_city() {
 
 #[test]
 fn members_that_are_robbed_and_keep_up_keep_their_fans() {
-    let mut concert = Concert::filled(28, 2800);
-    concert.moves_in(10);
-    concert.robbed = (concert.helpers()[..8].to_vec(), Load(80));
+    let mut concert = Concert::filled(16, 6000);
+    concert.load = 30.0;
+    concert.moves_in(25);
+    concert.robbed = (concert.helpers()[..3].to_vec(), Load(80));
     let moves = concert.moves_in(10);
     let seats = |it: &usize| concert.cluster.servers[*it].presence().occupancy.seats;
-    assert!(concert.robbed.0.iter().any(|it| seats(it) < 2800));
+    assert!(concert.robbed.0.iter().all(|it| seats(it) < 6000));
     assert!(moves < FANS / 100, "{moves} moves");
 }
 
