@@ -1564,7 +1564,7 @@ A model tester read these, and had written neither.
 
 | change | why |
 | --- | --- |
-| D27's two expected failures are plain tests | They pass, unchanged |
+| D27's story of helpers is a plain test, and so is the second city of its story of CPU | They pass, unchanged. The first city is still expected to fail |
 | The story in which all of a robbed server's work moves within 3 s keeps only its two deepest thefts | In the other four the server is now meant to keep some. They are held to the same promises in `a_server_with_a_part_of_the_cpu...` |
 | A helper that keeps 45% of its CPU must have given up a third of its views in 3 s, and not all | The same. Its promises are judged as before |
 | The balancer's tests expect larger teams, such as 15 helpers where there were 10 | That is the slack. A new test demands a seat for every fan after the largest member's death |

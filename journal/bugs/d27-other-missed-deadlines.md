@@ -1,6 +1,6 @@
 # D27. Other missed deadlines
 
-**State:** its two stories are fixed.
+**State:** fixed for helpers, and partly for a server that is short of CPU.
 
 **Found by** model testers, with benchmarks and recorded runs on real processes. A model-run review of 0.3.0 traced them.
 
@@ -13,3 +13,6 @@
 **Tests.** `a_server_that_is_a_little_short_of_cpu_catches_up_though_the_others_are_two_thirds_busy` and `a_crowd_that_came_in_a_rush_keeps_no_more_helpers_than_one_that_came_slowly`, which were expected to fail.
 
 **Cost.** The views of the helpers that go must move. In the balancer's test, a hot spot of 1,300 that fills in 10 s makes about 1,900 moves, where it made under 600.
+
+**What is left.** In the first of the story's two cities the other servers turn out at 80 to 160, and not 70, so no seat is cut. That city passed in earlier builds by luck, and is still expected to fail.
+To cut from a load of 150 while a bare majority keeps up did not mend it.

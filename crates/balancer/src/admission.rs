@@ -8,8 +8,6 @@
 
 use meridian_mesh::{Load, Presence};
 
-use crate::capacity::SEATED;
-
 /// Servers that have room overrun up to an eighth of their steps in a rush, and deadlines are missed
 /// from about a half. journal/no-room.md has the measurements.
 const MOST_OVERRUNS: Load = Load(25);
@@ -65,7 +63,7 @@ pub(crate) fn are_full<'a>(servers: impl Iterator<Item = &'a Presence> + Clone) 
 
 fn has_room(said: &Presence) -> bool {
     let its = said.occupancy;
-    its.taken() < its.seats as f32 && said.load < SEATED
+    its.taken() < its.seats as f32 && said.load < Load::SEATED
         || said.load < HALF_IDLE && said.overruns < MOST_OVERRUNS
         || RATING_OVER_IDLE * its.views.count() < its.rated as f32 && said.front_busy <= IDLE_FRONT
 }

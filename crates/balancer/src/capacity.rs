@@ -13,25 +13,22 @@ use std::time::Duration;
 use meridian_mesh::{Load, Presence, Shortfall, Supply};
 use meridian_world::{Moment, timing};
 
-/// The load of a server whose seats are all taken.
-pub(crate) const SEATED: Load = Load(60);
 /// A server is short from this load on, if that is so many times the usual one. Its steps are uneven, so some are late by then.
-const SHORT: Load = Load(90);
+const SHORT: Load = Load(85);
 const STANDS_OUT: f32 = 4.0 / 3.0;
+/// A load wavers, so it has caught up only once that is under this part of the one at which it fell behind.
+const CAUGHT_UP: f32 = 0.88;
 /// A server that uses so many times as much CPU as another uses about as much. Its work costs more while it is robbed.
 const ABOUT_AS_MUCH: f32 = 1.2;
-/// It keeps the seats that would leave it with this load. A backlog makes a load rise faster than the work does, so
-/// no cut leaves less than this part of that.
-const BEARABLE: f32 = 70.0;
+/// A backlog makes a load rise faster than the work does, so no cut leaves less than this part of the work.
 const DEEPEST_CUT: f32 = 0.4;
 /// It must have been short for this long, since a neighbour's burst or a spell of arrivals ends by itself.
 const PATIENCE: Duration = Duration::from_secs(3);
-/// If its machine withholds this much CPU, it waits the less the later it is: half as long for each so much more load.
+/// It has less if its machine withholds this much CPU, so that its viewers are on time within [`timing::RECOVERY`].
 const ROBBED: f32 = 0.2;
-const LOAD_TO_HALVE_PATIENCE: f32 = 25.0;
-const LEAST_PATIENCE: Duration = timing::LOAD_MEMORY.saturating_mul(2);
-/// The views that a cut has left without seats are given this long to go, before the next.
-const BETWEEN_CUTS: Duration = Duration::from_millis(1500);
+const PATIENCE_WHEN_ROBBED: Duration = Duration::from_millis(1500);
+/// The views that a cut has left without seats have gone within about this time.
+const TIME_TO_GO: Duration = Duration::from_secs(2);
 /// Fewer seats than this part of its rating would relieve no server.
 const LEAST_SHARE: f32 = 1.0 / 16.0;
 /// Every change of seats shifts a crowd's patches. So empty ones go only once no more than this part is left,
@@ -92,8 +89,8 @@ impl Peers {
 enum State {
     /// It has the seats that its rating and its CPU are good for.
     Rated,
-    /// It has run short, and gets no seat back before this. A machine on a quota looks well once it has less to do.
-    Short { until: Moment },
+    /// It last cut them then, and gets none back for long. A machine on a quota looks well once it has less to do.
+    Short { cut_at: Moment },
     /// It is trying more again.
     Recovering,
 }
@@ -107,7 +104,7 @@ pub(crate) struct Capacity {
     /// Averages of its load, and of the share of CPU that it gets.
     load: f32,
     speed: f32,
-    /// Since when it has been late, or from when it can next count as late after a cut.
+    /// Since when it has been late, or since its last cut.
     late_since: Option<Moment>,
     calm_since: Moment,
 }
@@ -145,25 +142,29 @@ impl Capacity {
         self.load = average(self.load, signs.load.0.into(), KEPT_OF_LOAD);
         self.speed = average(self.speed, 1.0 - withheld, KEPT_OF_SPEED);
         let filled = signs.taken / signs.rated.max(1) as f32;
-        let served = filled * f32::from(SEATED.0) / self.load.max(1.0);
+        let served = filled * f32::from(Load::SEATED.0) / self.load.max(1.0);
         let supplied = self.speed.max(served).max(filled).min(1.0);
 
         let load = self.load.min(signs.load.0.into());
         // One that fills its own cores, as a stand-in may, has only too much to do.
         let is_robbed = withheld >= ROBBED && !signs.cpu.is_used_up;
-        let is_late =
-            signs.peers.is_some_and(|it| load >= it.short_from(is_robbed.then_some(signs.cpu)));
-        let excess = if is_robbed { (load - f32::from(SHORT.0)).max(0.0) } else { 0.0 };
-        let patience = PATIENCE.mul_f32(0.5_f32.powf(excess / LOAD_TO_HALVE_PATIENCE));
+        let short_from = signs.peers.map(|it| it.short_from(is_robbed.then_some(signs.cpu)));
+        let part = if self.late_since.is_some() { CAUGHT_UP } else { 1.0 };
+        let is_late = short_from.is_some_and(|it| load >= part * it);
+        let is_shedding =
+            matches!(self.state, State::Short { cut_at } if now - cut_at < TIME_TO_GO);
+        let patience = if is_robbed { PATIENCE_WHEN_ROBBED } else { PATIENCE };
         self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
-        if self.load >= signs.peers.map_or(SEATED, |it| it.median_load.max(SEATED)).0.into() {
+        if self.load
+            >= signs.peers.map_or(Load::SEATED, |it| it.median_load.max(Load::SEATED)).0.into()
+        {
             self.calm_since = now;
         }
-        if self.late_since.is_some_and(|since| now >= since + patience.max(LEAST_PATIENCE)) {
-            self.cut(now, filled * DEEPEST_CUT.max(BEARABLE / load));
-        } else if signs.load < SEATED && filled > self.share && self.is_cut() {
+        if self.late_since.is_some_and(|since| now - since >= patience) && !is_shedding {
+            self.cut(now, filled * DEEPEST_CUT.max(f32::from(Load::SEATED.0) / load));
+        } else if is_shedding && signs.load < Load::SEATED {
             // It has caught up before all those views have gone, so the rest can stay.
-            self.share = filled.min(1.0);
+            self.share = filled.clamp(self.share, 1.0);
         } else if self.speed >= WHOLE && !self.is_cut() {
             self.share = 1.0;
         } else if signs.peers.is_some() && supplied < WORTH_SAYING * self.share {
@@ -182,13 +183,13 @@ impl Capacity {
             State::Recovering => timing::LONGEST_REST_WHEN_SLOW.min(2 * self.hold),
         };
         self.share = self.share.min(share);
-        self.state = State::Short { until: now + self.hold };
-        self.late_since = Some(now + BETWEEN_CUTS);
+        self.state = State::Short { cut_at: now };
+        self.late_since = Some(now);
     }
 
     /// Takes a step back toward the share that its machine is `supplied` for.
     fn regain(&mut self, now: Moment, supplied: f32) {
-        if matches!(self.state, State::Short { until } if now < until) {
+        if matches!(self.state, State::Short { cut_at } if now - cut_at < self.hold) {
             return;
         }
         let most = if supplied >= WORTH_SAYING { 1.0 } else { supplied };
@@ -230,7 +231,7 @@ mod tests {
 
     #[test]
     fn a_robbed_server_that_keeps_up_loses_only_empty_seats() {
-        let seats = [(10, 40), (40, 58), (70, 85)]
+        let seats = [(10, 40), (40, 58), (70, 80)]
             .map(|(withheld, load)| seats_after([(20, WELL), (100, robbed(withheld, load))])[1]);
         assert!(seats[0] == 4000 && (2400..=3000).contains(&seats[1]), "{seats:?}");
         assert!((1600..=2000).contains(&seats[2]), "{seats:?}");
@@ -240,14 +241,14 @@ mod tests {
     fn one_that_is_short_keeps_the_seats_that_it_can_serve_and_no_fewer_if_no_view_leaves() {
         let [_, soon, later] =
             seats_after([(20, WELL), (25, robbed(60, 120)), (600, robbed(60, 120))]);
-        assert!((900..=1100).contains(&soon) && later == 900, "{soon}, and later {later}");
+        assert!((800..=1000).contains(&soon) && later == 800, "{soon}, and later {later}");
     }
 
     #[test]
-    fn a_burst_of_theft_costs_a_server_seats_that_are_taken_only_if_it_is_long_or_deep() {
+    fn a_burst_of_theft_costs_a_server_seats_that_are_taken_only_if_it_lasts() {
         let is_cut = |tenths, load| seats_after([(20, WELL), (tenths, robbed(60, load))])[1] < 1600;
         assert_eq!(
-            [is_cut(15, 110), is_cut(30, 110), is_cut(8, 400), is_cut(14, 220)],
+            [is_cut(15, 110), is_cut(25, 110), is_cut(12, 400), is_cut(18, 220)],
             [false, true, false, true]
         );
     }
@@ -261,7 +262,7 @@ mod tests {
     #[test]
     fn one_that_is_rated_too_high_finds_out_but_not_from_two_late_seconds() {
         let late = robbed(0, 120);
-        assert_eq!(seats_after([(20, late), (5, WELL), (45, late)]), [4000, 4000, 900]);
+        assert_eq!(seats_after([(20, late), (5, WELL), (45, late)]), [4000, 4000, 800]);
     }
 
     #[test]
@@ -272,7 +273,7 @@ mod tests {
             let signs = Signs { peers: Peers::if_well(peers.iter()), ..robbed(5, 110) };
             seats_after([(100, signs)])[0]
         };
-        assert_eq!([[90, 0], [170, 0], [40, 2], [40, 1]].map(peers), [4000, 4000, 4000, 1000]);
+        assert_eq!([[95, 0], [170, 0], [40, 2], [40, 1]].map(peers), [4000, 4000, 4000, 900]);
     }
 
     #[test]
@@ -285,14 +286,14 @@ mod tests {
     #[test]
     fn one_that_has_filled_its_own_cores_needs_no_such_proof() {
         let cpu = Supply { millicores: 2000, withheld: Load(60), is_used_up: true };
-        assert_eq!(seats_after([(50, Signs { cpu, load: Load(112), ..WELL })]), [1000]);
+        assert_eq!(seats_after([(50, Signs { cpu, load: Load(112), ..WELL })]), [900]);
     }
 
     #[test]
     fn seats_come_back_in_steps_after_half_a_minute_and_twice_as_late_after_a_relapse() {
-        let (short, eased) = ((40, robbed(60, 120)), Signs { taken: 900.0, ..WELL });
+        let (short, eased) = ((40, robbed(60, 120)), Signs { taken: 800.0, ..WELL });
         let seats =
             seats_after([short, (270, eased), (60, eased), short, (550, eased), (450, eased)]);
-        assert_eq!(seats, [900, 900, 1400, 900, 900, 4000]);
+        assert_eq!(seats, [800, 800, 1300, 800, 800, 4000]);
     }
 }

@@ -152,7 +152,8 @@ impl Census<'_> {
     fn needs_help(&self, helpers: &[ServerId], demand: f32) -> bool {
         let own = self.account(self.decider);
         if !helpers.is_empty() {
-            return self.lack(helpers, demand, LEAST_MARGIN) > LEAST_LACK * own.all;
+            let least_lack = if own.is_short() { LEAST_LACK_WHEN_SHORT } else { LEAST_LACK };
+            return self.lack(helpers, demand, LEAST_MARGIN) > least_lack * own.all;
         }
         // A robbed server that keeps up founds no team that it would not have founded anyway.
         let (all, least_lack) = match (own.is_short(), self.has_spare_cores) {
@@ -216,7 +217,10 @@ impl Census<'_> {
 
     /// The `helpers` without those that the team could do without. The smallest go first, and all do if the decider has room.
     fn trimmed(&self, helpers: &[ServerId], demand: f32) -> Vec<ServerId> {
-        if demand <= self.offer(self.decider) {
+        let own = self.account(self.decider);
+        // One that has run short would do so again if its views came back to its last seat.
+        let room = if own.is_short() { own.free() - LEAST_LACK * own.all } else { own.offer() };
+        if demand <= room {
             return Vec::new();
         }
         let mut largest_first = helpers.to_vec();

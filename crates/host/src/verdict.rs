@@ -90,8 +90,9 @@ impl Verdict {
             }
             None => (load, waiting),
         };
-        let (host_load, supply) = (lateness.host_load(), lateness.cpu());
-        let condition = Condition { load: own.0, host_load, supply, waiting: own.1 };
+        let (host_load, host_busy, supply) =
+            (lateness.host_load(), lateness.busy(), lateness.cpu());
+        let condition = Condition { load: own.0, host_load, host_busy, supply, waiting: own.1 };
         self.outlier.review(now, condition, mesh.heard());
         self.waits_for_cpu = matches!(waiting, Some(Waiting::Cpu(_)));
         let cause = defect

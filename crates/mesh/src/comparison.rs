@@ -36,6 +36,8 @@ pub struct Condition {
     pub load: Load,
     /// That of its host alone, which fewer views would not relieve.
     pub host_load: Load,
+    /// The share of its time in which its host works, or waits to go on.
+    pub host_busy: Load,
     /// What it gets of its machine's CPU.
     pub supply: Supply,
     /// What a high load is from, unless it is from work.
@@ -50,6 +52,8 @@ pub(crate) struct Comparison {
     /// Those that are behind, or would be with more to do, since they too are kept from their CPUs.
     behind: usize,
     overloaded: usize,
+    /// Those that are as busy as a server is planned to be.
+    seated: usize,
     /// Those that keep up, and have more of what this server waits for. One that keeps up because
     /// it has little to do may be just as short.
     faster: usize,
@@ -69,6 +73,7 @@ impl Comparison {
             let cpu = if let Some(Waiting::Cpu(own)) = waiting { Some(own) } else { None };
             let has_more = cpu.is_none_or(|own| peer.cpu.millicores > own.millicores);
             counts.working += 1;
+            counts.seated += usize::from(load >= Load::SEATED);
             counts.at_ease += usize::from(load < Load::FULL && peer.cpu.is_quicker_than(supply));
             // It may be behind only because it has just taken on a slow server's work. But if this
             // server keeps up, it uses little CPU because it needs little.
@@ -95,6 +100,11 @@ impl Comparison {
     /// A bare majority is not enough: when all lose a little, those with the least work still keep up.
     pub fn are_mostly_at_ease(&self) -> bool {
         3 * self.at_ease > 2 * (self.working + self.resting)
+    }
+
+    /// Whether most could take on much more.
+    pub fn have_room(&self) -> bool {
+        2 * self.seated <= self.working
     }
 
     pub fn are_mostly_overloaded(&self) -> bool {

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 pub struct Load(pub u16);
 
 impl Load {
+    /// That of a server whose seats are all taken.
+    pub const SEATED: Self = Self(60);
     /// A round takes all the time that it has.
     pub const FULL: Self = Self(100);
     /// From here on, a server has no room for more work.

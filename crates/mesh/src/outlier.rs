@@ -3,9 +3,10 @@
 //! Each server judges only itself, from its peers' heartbeats. When most are behind, none stands
 //! out, and nothing moves. A server that rests counts as behind, so at most half ever rest.
 //!
-//! A want of CPU is mostly no matter for a verdict: such a server has fewer seats, and gives up some views. It is slow
-//! within three heartbeats only if that can't be enough, as when its host is behind, or it gets next to no CPU. So is one that is
-//! overloaded by its disk or its network. One that only *lags* is slow once it has stayed overloaded in spite of that.
+//! There are two ways to stand out. A server that is overloaded while it waits for something does so within three
+//! heartbeats. One whose machine withholds far more CPU than most does so once it has *lagged* for longer: it stays
+//! overloaded, or its host has no time left. A smaller want of CPU is no matter for a verdict. Such a server has fewer
+//! seats, and gives up some views.
 
 use std::time::Duration;
 
@@ -19,8 +20,8 @@ const HEARTBEATS_TO_CONFIRM: u32 = 3;
 /// A server that only lags must stand out for this long without a break. Neighbours are busy in shorter bursts,
 /// and its first views have left by then.
 const LAG_TO_CONFIRM: Duration = timing::LOAD_MEMORY.saturating_mul(3);
-/// With so much of its CPU withheld, a server has too little left for its regions and its mirror alone.
-const NEARLY_ALL: Load = Load(75);
+/// A host that is this busy keeps its input waiting, though its turns may begin on time.
+const ALL_THE_TIME: Load = Load(95);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
@@ -98,7 +99,7 @@ impl Outlier {
         condition: Condition,
         peers: impl Iterator<Item = &'a Presence>,
     ) {
-        let Condition { load: own, host_load, supply, waiting } = condition;
+        let Condition { load: own, host_load, host_busy, supply, waiting } = condition;
         let peers = Comparison::new(condition, peers);
         let settles_at = self.settles_at.get_or_insert(now + timing::RECOVERY);
         if peers.are_mostly_overloaded() {
@@ -112,13 +113,14 @@ impl Outlier {
         let is_settled = now >= *settles_at;
         let is_worse_off = is_starved && is_settled && peers.are_better_off();
         let is_host_behind = host_load >= Load::BEHIND || is_still_late;
-        let needs_only_seats = matches!(waiting, Some(Waiting::Cpu(it)) if it.withheld < NEARLY_ALL)
+        // Peers that have no room for all of its work may have some for a part.
+        let needs_only_seats = matches!(waiting, Some(Waiting::Cpu(_)))
             && own < Load::FAR_BEHIND
-            && !is_host_behind;
+            && !(is_host_behind || peers.have_room());
         let stands_out = is_worse_off && !needs_only_seats;
         let is_robbed = !supply.is_used_up && peers.are_mostly_at_ease();
-        let lags =
-            is_worse_off || is_robbed && (own >= Load::OVERLOADED || host_load >= Load::FULL);
+        let is_host_full = host_load >= Load::FULL || host_busy >= ALL_THE_TIME;
+        let lags = is_worse_off || is_robbed && (own >= Load::OVERLOADED || is_host_full);
         self.lags_since = (lags && is_settled).then(|| self.lags_since.unwrap_or(now));
         let has_lagged = self.lags_since.is_some_and(|since| now - since >= LAG_TO_CONFIRM);
         self.is_returning &= self.is_slow();
@@ -164,7 +166,7 @@ mod tests {
     }
 
     fn condition(load: u16, supply: Supply, waiting: Option<Waiting>) -> Condition {
-        Condition { load: Load(load), host_load: Load(0), supply, waiting }
+        Condition { load: Load(load), host_load: Load(0), host_busy: Load(0), supply, waiting }
     }
 
     /// A peer at this load, which uses 400 thousandths of a core.
@@ -273,18 +275,25 @@ mod tests {
     }
 
     #[test]
-    fn a_starved_server_whose_host_keeps_up_is_given_time_to_do_with_fewer_views() {
-        let after = |[load, host_load, withheld]: [u16; 3]| {
-            let waiting = Some(Waiting::Cpu(cpu(100, withheld)));
-            let own = Condition { host_load: Load(host_load), ..condition(load, AMPLE, waiting) };
+    fn a_robbed_server_whose_host_never_rests_is_slow_though_its_load_is_low() {
+        let own = Condition { host_busy: Load(99), ..condition(50, cpu(120, 93), None) };
+        let mut outlier = settled();
+        (0..20).for_each(|beat| outlier.review(Moment(beat * 100_000), own, [busy(30)].iter()));
+        assert!(outlier.is_slow());
+    }
+
+    #[test]
+    fn a_starved_server_is_given_time_to_do_with_fewer_views_if_its_peers_have_no_room_for_all() {
+        let after = |[load, host_load, peers_load]: [u16; 3]| {
+            let own = Condition { host_load: Load(host_load), ..condition(load, AMPLE, STARVED) };
             let mut outlier = settled();
             (0..50).find(|beat| {
-                outlier.review(Moment(beat * 100_000), own, [busy(30)].iter());
+                outlier.review(Moment(beat * 100_000), own, [busy(peers_load)].iter());
                 outlier.is_slow()
             })
         };
-        assert_eq!(after([300, 50, 60]), Some(15));
-        assert_eq!([[300, 200, 60], [600, 50, 60], [300, 50, 80]].map(after), [Some(2); 3]);
+        assert_eq!(after([300, 50, 70]), Some(15));
+        assert_eq!([[300, 200, 70], [600, 50, 70], [300, 50, 30]].map(after), [Some(2); 3]);
     }
 
     #[test]

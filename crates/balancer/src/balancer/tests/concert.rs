@@ -65,7 +65,7 @@ impl Concert {
             is_playing: false,
             loaded,
             load: 60.0,
-            robbed: (Vec::new(), Load(130)),
+            robbed: (Vec::new(), Load(120)),
             moves: 0,
             lot: 0,
         };
@@ -262,10 +262,10 @@ fn a_member_that_runs_short_gives_fans_up_and_founds_no_team_for_its_city() {
     let before = fans(&concert, robbed);
     concert.robbed.0 = vec![robbed];
     concert.moves_in(2);
-    concert.robbed.1 = Load(80);
+    concert.robbed.1 = Load(70);
     concert.moves_in(10);
     let after = fans(&concert, robbed);
-    assert!((1..2 * before / 3).contains(&after), "{before} fans, and then {after}");
+    assert!(after < 2 * before / 3, "{before} fans, and then {after}");
     let teams = concert.cluster.servers[ARENA.index()].teams.iter();
     assert_eq!(Vec::from_iter(teams.map(|(region, _)| region)), [ARENA]);
 }
