@@ -65,7 +65,7 @@ impl Concert {
             is_playing: false,
             loaded,
             load: 60.0,
-            robbed: (Vec::new(), Load(130)),
+            robbed: (Vec::new(), Load(120)),
             moves: 0,
             lot: 0,
         };
@@ -262,22 +262,23 @@ fn a_member_that_runs_short_gives_fans_up_and_founds_no_team_for_its_city() {
     let before = fans(&concert, robbed);
     concert.robbed.0 = vec![robbed];
     concert.moves_in(2);
-    concert.robbed.0.clear();
+    concert.robbed.1 = Load(70);
     concert.moves_in(10);
     let after = fans(&concert, robbed);
-    assert!((1..2 * before / 3).contains(&after), "{before} fans, and then {after}");
+    assert!(after < 2 * before / 3, "{before} fans, and then {after}");
     let teams = concert.cluster.servers[ARENA.index()].teams.iter();
     assert_eq!(Vec::from_iter(teams.map(|(region, _)| region)), [ARENA]);
 }
 
 #[test]
 fn members_that_are_robbed_and_keep_up_keep_their_fans() {
-    let mut concert = Concert::filled(28, 2800);
-    concert.moves_in(10);
-    concert.robbed = (concert.helpers()[..8].to_vec(), Load(80));
+    let mut concert = Concert::filled(16, 6000);
+    concert.load = 30.0;
+    concert.moves_in(25);
+    concert.robbed = (concert.helpers()[..3].to_vec(), Load(80));
     let moves = concert.moves_in(10);
     let seats = |it: &usize| concert.cluster.servers[*it].presence().occupancy.seats;
-    assert!(concert.robbed.0.iter().any(|it| seats(it) < 2800));
+    assert!(concert.robbed.0.iter().all(|it| seats(it) < 6000));
     assert!(moves < FANS / 100, "{moves} moves");
 }
 
