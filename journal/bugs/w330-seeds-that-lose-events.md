@@ -29,6 +29,8 @@ An object that enters a set brought no event that was over a tick old, lest the 
 | `941010708 --hostile` | An event had waited for a frame, so the view feared that it had sent a later state of the parent meanwhile. | It asks the list of what has left the set. |
 | W301's expected failure | A new view dropped the emitter on the last one's word, before its mirror had the event. | The last view passes such last words on. |
 | `9154039 --hostile` | A held child was between parents during the event, so no frame could have both it and that state of their ancestor. | As a last resort the emitter hangs from the ancestors that the client has. |
+| `9132438 --hostile` | A new view knew no version of a held child whose data the client lacked, so no event could prove that it still hung from its parent. | The last view passes on since when each such child had hung there (`handover.rs`). |
+| `2000022002747 --links internet` | The same, and the rider's settings changed as its view moved. No extra frame could then be seen from the avatar that the client had. | One may, if an event needs that. The main frame then names its settings, even if they are the default. |
 | `933100019 --hostile --economy --instances --journal` | Events that an extra frame passed over had been charged to the budget. | They are refunded. |
 
 The last resort draws the emitter up to a tick's motion of its parent from where it was, for one extra frame. The other ways out are a leave with no cause, and a child on a parent that it has left. Both break a promise that no fault excuses.
@@ -44,5 +46,5 @@ It now leaves, and enters again in the first frame of the run, as a new life doe
 `780301066 --tumble` is D1: the late change waits behind a queue of attachments, and commits after 275 ms. The fresh `--tumble` seeds 930001705, 930002228 and 930004128 are still up to 50 ms late, which looks the same and is not traced.
 
 - A mirror appends 64 bytes for each change of an object in a group, at most once a step. Objects on their own pay one test. CPU was not measured.
-- A viewer is 40 bytes larger. A held set grows by up to 16 kB of last words, and by 16 bytes for each ancestor of an emitter whose event is unsent.
+- A viewer is 40 bytes larger. A held set grows by up to 16 kB of last words, and by 16 bytes for each ancestor of an emitter whose event is unsent, or held child whose data is.
 - A player that has more than one extra frame may no longer hear an event from out of range for having moved. That is what the protocol says.

@@ -33,6 +33,7 @@ impl View {
         let mut parents: Vec<_> = admission.unnamed_parents().collect();
         let mut waits = Vec::from_iter(admission.waits(self.now));
         let (old_parents, oldest) = (self.groups.parents_at(*looked), viewer.ration.oldest());
+        let mut ties = Vec::new();
         let named =
             keys.iter().zip(are_owed).zip(self.objects.entries_with_lives(&keys, &self.index)).map(
                 #[inline(always)]
@@ -50,12 +51,16 @@ impl View {
                         viewer.reveals.current_at(key, oldest),
                         *looked,
                     );
-                    (entry.object.id, self.known((key, entry), [*looked, since], is_owed))
+                    let known = self.known((key, entry), [*looked, since], is_owed);
+                    if parent.is_some() && known.lacks_data() {
+                        ties.extend(self.tie_at(key, *looked).map(|it| (entry.object.id, it)));
+                    }
+                    (entry.object.id, known)
                 },
             );
         let objects = admission.unnamed().chain(named).collect();
         let is_replayable = admission.is_replayable();
-        let heard = Some(viewer.hearing.export(&self.events, Handover::of(self, viewer)));
+        let heard = Some(viewer.hearing.export(&self.events, Handover::of(self, viewer, ties)));
         let (trail, versions) = (viewer.trail, viewer.sent_versions.export());
         let avatar = viewer.looked().map_or_else(
             || viewer.brought_avatar.clone(),

@@ -24,10 +24,13 @@ pub(crate) struct Handover {
     last_words: Vec<(ObjectId, Emitted)>,
     /// In rising order of id: versions of the ancestors of emitters, beyond which the client has had none.
     ceilings: Vec<(ObjectId, Version)>,
+    /// In rising order of id: for each held child whose data the client lacks, a version since which it had hung from
+    /// the parent that the client has for it. The held set says nothing of those, since new data may be a new parent.
+    ties: Vec<(ObjectId, Version)>,
 }
 
 impl Handover {
-    pub fn of(view: &View, viewer: &Viewer) -> Self {
+    pub fn of(view: &View, viewer: &Viewer, mut ties: Vec<(ObjectId, Version)>) -> Self {
         let pending = || viewer.hearing.pending(&view.events);
         let mut ceilings = HashMap::default();
         for logged in pending().filter(|it| it.came > viewer.looked) {
@@ -41,7 +44,13 @@ impl Handover {
         }
         let mut ceilings = Vec::from_iter(ceilings);
         ceilings.sort_unstable();
-        Self { last_words: last_words(view, viewer, pending()), ceilings }
+        ties.sort_unstable();
+        Self { last_words: last_words(view, viewer, pending()), ceilings, ties }
+    }
+
+    /// A version since which a brought `child` had hung from the parent that the client has for it, if that is listed.
+    pub fn tie_of(&self, child: ObjectId) -> Option<Version> {
+        self.ties.binary_search_by_key(&child, |it| it.0).ok().map(|at| self.ties[at].1)
     }
 
     /// Whether the client is known to have brought no later `version` of an object.

@@ -195,6 +195,11 @@ impl Hearing {
         stamp > listened.max(dropped_until) || handover.has_none_after(state.id, state.version)
     }
 
+    /// What the last view has passed on.
+    pub fn handover(&self) -> &Handover {
+        &self.earlier.heard.handover
+    }
+
     /// No drop of a brought object, and no leave in an earlier view, has told the client anything of this one above that.
     pub fn gone_until(&self, id: ObjectId) -> Stamp {
         self.earlier.heard.departures.last_news_of(id)

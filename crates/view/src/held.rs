@@ -137,6 +137,12 @@ impl Known {
         }
     }
 
+    /// Whether the last view has said that the client lacks its data.
+    #[inline]
+    pub(crate) fn lacks_data(self) -> bool {
+        matches!(self, Self::Observed { lacks: Carry::StateAndData, .. })
+    }
+
     /// The life that the client has.
     #[inline]
     pub(crate) fn life(self) -> Life {

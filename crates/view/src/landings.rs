@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use meridian_feed::Observation;
 use meridian_world::{ObjectId, Version};
 
-use crate::{Key, Step, event_log::Logged};
+use crate::{Key, Step, View, event_log::Logged};
 
 #[derive(Debug, Default)]
 pub(crate) struct Landings {
@@ -18,6 +18,17 @@ pub(crate) struct Landings {
     exits: VecDeque<(Step, ObjectId, Observation)>,
     /// Each child that the mirror has had on another parent since, with a version from which it had hung on the one before.
     former_ties: VecDeque<(Step, Key, Version)>,
+}
+
+impl View {
+    /// A version since which a child had hung on the parent that it had in step `then`. A viewer that last looked
+    /// then has that parent, since a new one is always sent at once.
+    pub(crate) fn tie_at(&self, child: Key, then: Step) -> Option<Version> {
+        match self.objects.reparented(child) <= then {
+            true => Some(self.objects.attached(child)),
+            false => self.landings.former_tie(child, then),
+        }
+    }
 }
 
 impl Landings {
@@ -34,7 +45,7 @@ impl Landings {
     }
 
     /// A version from which a child had hung on the parent that it had in step `then`, if it has come off since.
-    pub fn former_tie(&self, child: Key, then: Step) -> Option<Version> {
+    fn former_tie(&self, child: Key, then: Step) -> Option<Version> {
         let mut later =
             self.former_ties.range(self.former_ties.partition_point(|it| it.0 <= then)..);
         later.find(|it| it.1 == child).map(|it| it.2)

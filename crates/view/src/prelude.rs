@@ -108,9 +108,7 @@ impl<'a> Prelude<'a> {
         let events = events.numbered(&view.events);
         let events = Vec::from_iter(events.filter(|(_, it)| !members.keeps_emitter_of(it)));
         let may_begin_earlier = from.area.is_none() && viewer.sent_versions.is_empty();
-        // A view's first main frame counts on the client's having no other settings than its own.
-        let settings = view.get(viewer.avatar).map(|it| &it.data.extras().settings);
-        let brought = viewer.brought_avatar.as_ref().filter(|it| Some(&it.settings) == settings);
+        let brought = viewer.brought_avatar.as_ref();
         let is_known = viewer.looked > 0 || brought.is_some() && members.has(viewer.avatar);
         let last_look = viewer.trail[0].filter(|_| may_begin_earlier && is_known);
         let layers = brought.map_or(&viewer.settings, |it| &it.settings).layers.clone();
@@ -121,8 +119,11 @@ impl<'a> Prelude<'a> {
             area: None,
         });
         // A new view knows the newest avatar best. But after a teleport, the first frame from that should be the main one.
-        let tries_newest =
-            viewer.looked == 0 && last_look.is_some_and(|it| it.is_a_walk_from(from.place));
+        // Nor should it go back to settings that have changed since, unless an event needs that.
+        let settings = view.get(viewer.avatar).map(|it| &it.data.extras().settings);
+        let tries_newest = viewer.looked == 0
+            && (last_look.is_some_and(|it| it.is_a_walk_from(from.place))
+                || brought.map(|it| &it.settings) != settings);
         let (then, last_view) = if tries_newest { (None, then) } else { (then, None) };
         let (settled, shown, left, parts) = Default::default();
         let mut prelude = Self {

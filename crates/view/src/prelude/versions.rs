@@ -48,14 +48,10 @@ impl Prelude<'_> {
 
     /// A version of a member since which it has had the parent that the client has for it.
     pub(super) fn version_on_parent(&self, id: ObjectId) -> Version {
-        let objects = &self.view.objects;
-        // A new parent is always sent at once.
         let mirrored = || match self.members.get(id)?.name {
-            Name::Handle(key) if objects.reparented(key) <= self.viewer.looked => {
-                Some(objects.attached(key))
-            }
-            Name::Handle(key) => self.view.landings.former_tie(key, self.viewer.looked),
-            Name::Position(_) => self.members.version_brought(id, Carry::State),
+            Name::Handle(key) => self.view.tie_at(key, self.viewer.looked),
+            Name::Position(_) => (self.members.version_brought(id, Carry::State))
+                .or_else(|| self.viewer.hearing.handover().tie_of(id)),
         };
         self.version_held(id).or_else(mirrored).unwrap_or_default()
     }

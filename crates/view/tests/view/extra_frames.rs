@@ -2,7 +2,7 @@
 
 use meridian_feed::{Observation, Scene};
 use meridian_region::Emitted;
-use meridian_world::{ObjectId, RegionId, Stamp, Version};
+use meridian_world::{Layer, ObjectId, RegionId, Stamp, Version};
 
 use crate::{
     events::hang,
@@ -108,6 +108,42 @@ fn a_new_view_shows_a_shot_on_a_state_of_the_bus_that_the_last_view_had_gone_pas
         }
         let told = frames(&mut stage, &mut client);
         assert!(told[0] == "=3v2 +2v1" && told[1].ends_with("!2"), "{told:?}");
+    }
+}
+
+#[test]
+fn a_new_view_shows_a_shot_from_a_bus_whose_crate_has_data_that_the_client_lacks() {
+    let (mut stage, mut client) = scene(false);
+    stage.put(BUS, east(1));
+    fire_from(&mut stage, BUS);
+    stage.put(BUS, east(2));
+    stage.edit(CRATE, |it| it.data.set_bytes(b"new"[..].into()));
+    move_view(&mut stage, &mut client);
+    let told = frames(&mut stage, &mut client);
+    assert!(told[0] == "=3v2 +2v1" && told[1].ends_with("!2"), "{told:?}");
+}
+
+#[test]
+fn a_rider_whose_settings_change_as_its_view_moves_hears_a_shot_from_its_bus_and_ends_with_the_new_ones()
+ {
+    for [before, after] in [[false, true], [true, false]] {
+        let (mut stage, mut client) = scene(false);
+        let grant = |stage: &mut Stage, is_granted| {
+            stage.edit(AVATAR, |it| {
+                it.data.edit_extras(|it| it.settings.layers.set(Layer(7), is_granted))
+            })
+        };
+        hang(&mut stage, AVATAR, BUS, 0);
+        grant(&mut stage, before);
+        frames(&mut stage, &mut client);
+        stage.put(BUS, east(1));
+        fire_from(&mut stage, BUS);
+        stage.put(BUS, east(2));
+        grant(&mut stage, after);
+        move_view(&mut stage, &mut client);
+        let told = frames(&mut stage, &mut client);
+        assert!(told[0].contains("+2v1") && told[1].contains("!2"), "{told:?}");
+        assert_eq!(client.set.settings().layers.contains(Layer(7)), after);
     }
 }
 
