@@ -146,9 +146,10 @@ impl Capacity {
         let supplied = self.speed.max(served).max(filled).min(1.0);
 
         let load = self.load.min(signs.load.0.into());
-        // One that fills its own cores, as a stand-in may, has only too much to do.
-        let is_robbed = withheld >= ROBBED && !signs.cpu.is_used_up;
-        let short_from = signs.peers.map(|it| it.short_from(is_robbed.then_some(signs.cpu)));
+        let is_robbed = withheld >= ROBBED;
+        // One that fills its own cores, as a stand-in may, has more to do than its peers, and not less CPU.
+        let supply = (is_robbed && !signs.cpu.is_used_up).then_some(signs.cpu);
+        let short_from = signs.peers.map(|it| it.short_from(supply));
         let part = if self.late_since.is_some() { CAUGHT_UP } else { 1.0 };
         let is_late = short_from.is_some_and(|it| load >= part * it);
         let is_shedding =
