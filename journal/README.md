@@ -98,6 +98,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Fewer instructions in a frame](fewer-instructions.md) | 3 to 7% comes off a frame, and a fifth with outfits. Narrower rows would gain only 7%. | measured, on a busy machine |
 | [The start of motion](the-start-of-motion.md) | The promise has a crowd sent every change until it has made 15,000. The rest of the leap is smaller. | measured, on a busy machine |
 | [The owner's thread](the-owners-thread.md) | Light records' moves are not appraised, and a move looks only at the mirrors near its cell. | measured |
+| [Runs of moves](runs-of-moves.md) | A run of plain moves finds each record once, and a large snapshot is restored in parts. | measured |
 | [The concert on separate machines](the-concert-on-separate-machines.md) | With two dozen helpers the run is valid, and the views never settle. | one run |
 | [A crowd of 50,000](fifty-thousand.md) | Dressed, it stalls at 17,000 logins, with the machine two thirds idle. | one run |
 | [Getting a dressed crowd in](dressed-crowds.md) | Eight kinds of work went by the attached objects, and now go by their wearers. | measured, mostly in single runs |
@@ -123,9 +124,11 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Cold memory](cold-memory.md) | Fetch ahead, and keep each cell on one thread. The tick stays at 100 ms. | measured |
 | [What one change costs](cost-of-a-change.md) | Regions and mirrors fetch their memory in bursts, and plain moves have short paths. | measured; four further options are noted |
 | [What a crowded viewer costs](crowded-viewers.md) | A held set crosses fronts packed, and a crowded cell is served in few steps. A move costs half as much, and a frame a sixth less. | measured; five rivals built |
+| [Reopening a fan](reopening-a-fan.md) | A floor says that its viewer was crowded, and arrivals share encoded states. Distant objects can't wait for their turn. | measured in single runs; the plan argued |
 | [The socket floor](socket-floor.md) | One thread on epoll, woken every 20 ms. | measured |
 | [Cheaper fronts and bots](cheaper-sockets.md) | A front with no slack shares short batches, and witnesses decode after the run. The kernel's part is at its floor. | measured |
 | [Threads wait while cores are idle](idle-cores.md) | The late concert waits on run queues. Choosing where a pool wakes its hands made it worse, and was removed. | measured |
+| [The steady concert](the-steady-concert.md) | Long frames are not copied, and rows share a rush's tracks. The steady cost is as it was, and huge pages failed again. | measured, mostly in single runs |
 | [A bot's TLS records](a-bots-records.md) | Bots take their keys from rustls, and servers don't. | measured |
 | [The fronts' CPU](the-fronts-cpu.md) | rustls seals the records, though our own code was 4% cheaper. jemalloc saves memory. | measured |
 | [Sockets](sockets.md) | The kernel gives up on a link after 800 ms. | measured for links, argued for clients |
@@ -193,6 +196,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The full size, again](the-full-size-again.md) | Where the time goes in three more runs. The city missed one deadline in 900, and then one in 14 on worse machines. Nine in ten misses go through machines that lose CPU. | measured |
 | [Evening a team out](evening-a-team-out.md) | Moves that aren't pressing are paced by the size of their sets, so a returning server makes nobody late. | measured |
 | [Views that settle](views-that-settle.md) | Only a wrong patch is put right, and a team evens itself out as fast as its slack allows. | measured |
+| [The line for first frames](the-line.md) | Displaced views go first, a move by choice waits for an invitation, a client dials one server, and answers wait for a late frame. | measured in single runs |
 | [A crowd's failover](a-crowds-failover.md) | A busy server no longer hastens its crowd after a failure. | measured in single runs |
 | [The packets that are left](packets-that-are-left.md) | Half of a server's packets with its peers are worth about 3% of a core, and stay. Heartbeats to idle peers are spread and bounded. | estimated, and simulated |
 | [Fewer packets between distant servers](distant-servers.md) | A teleport asks only the regions that it needs, and the addressee watches a sparse stream. | simulated |

@@ -1,7 +1,7 @@
 //! How long a step may go on with first frames, once its running views have had theirs.
 //!
 //! A first frame costs as much as dozens of others. A login gets only time that the running views don't need. A
-//! displaced viewer has no frames at all, so for its sake the others' come somewhat further apart.
+//! displaced viewer has no frames at all, so for its sake the others' come somewhat further apart. See journal/the-line.md.
 
 use std::time::Duration;
 
