@@ -21,7 +21,7 @@ We had meant seats to be the rating times the share of CPU, and nothing else. Th
 
 | the fault | build | found slow | views moved, of 18,750 | verdict; the trouble |
 | --- | --- | --- | --- | --- |
-| `steal-third`: each core for 70% of the time | this | none | none for it | STEALRESULT |
+| `steal-third`: each core for 70% of the time | two drafts, for 10 s each | none | none for it | no miss in those 10 s. Later in the second run other work stalled all 16 servers for 5 s, and two were found slow |
 | The same for 35% of the time | a draft | none | about 400 | 275 misses, mostly at one server whose load wavered about 90. That is why the bar is 85, with a hysteresis |
 | `slow-third`: 70% of the CPU that they were *using* | before | 4 | about 4,600 | clean; 2.6 s |
 | | a draft | 3 | about 5,400 | 1 miss, at the edge of sight; 3.4 s |
@@ -32,8 +32,9 @@ The counts are from each server's viewers. The bench's own count of moved views 
 **A tenth of the views is out of reach under `slow-third`.** A server with 1,079 views used 446 millicores, and 290 with 135. So one that must do with 312 keeps a quarter of its views. Even the cheapest way, to empty two of the five, moves about 15%.
 To end views also costs the giver time: its load rose from 160 to over 350 as they left. So we took the later verdict out again, and such a server is still found slow if its peers have room.
 
-In the simulator a third of nine servers at 70% of each core move no view and miss no deadline. SIM256
+In the simulator a third of nine servers at 70% of each core move no view and miss no deadline. On 256 simulated servers the same theft moves under 1% of the views, and the run is clean.
 With the quota in six such cities, all recover and four are clean. In the other two the misses go on past 5 s. In the one that we traced, the first helper was an idle server on the same quota.
+Of 240 fresh overload seeds the same two fail before and after. The longest pause after one machine's failure rose from 2.8 s to 3.8, since a server now tries fewer views first.
 
 ## 2,000 logins a second
 

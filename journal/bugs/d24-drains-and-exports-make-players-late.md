@@ -30,7 +30,7 @@ That run was on a quieter machine than those before the fix. Through the drain, 
 
 On 19 fresh cities, shares 500 ms apart took those that miss from 13 to 7, and the stale states from 1,848 to 1,300.
 
-**With invitations and [seats](../one-measure-of-capacity.md)** the story misses 6 deadlines in two cities, where it had missed 15 in three. All six are 2 to 17 ms late, and come 0.6 to 1.6 s after the two servers return.
+**With invitations and [seats](../one-measure-of-capacity.md)** the story misses 2 to 6 deadlines in one or two cities, by the build, where it had missed 15 in three. Those are 2 to 17 ms late, and come 0.6 to 1.6 s after the two servers return.
 In the city that we traced no server's load was over 45 then, and the two were still taking their copies and leads back. So what is left there is no want of capacity.
 
 **What is left.** One region's views still arrive together, and so do new copies. Once on real processes an attachment took 1.5 s, just as its service moved. That is `HANDOFF_PATIENCE`, but no seed showed it.
