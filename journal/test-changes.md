@@ -1574,3 +1574,5 @@ A model tester read these, and had written neither.
 | The tests of a stand-in's cap, of doubling for a line, and of `Room` are gone with those rules | `capacity.rs` and `admission.rs` have tests of the same cases |
 | The outlier's tests of lagging from a load of 100 ask for a verdict from 250, or from a late host | Below that, seats are cut |
 | A member takes fans a few at a time only if it is busy | An idle one now fills faster |
+
+The checker accepts one more place to go back to: where a player edited a thing after losing its earlier private layer, as the guide says. It also knows a player's release of a locked thing in a world without parcels. Each has a test whose control still fails. [The account](bugs/false-alarms-at-a-change-of-holder.md). No second reader has checked them yet.

@@ -570,7 +570,9 @@ impl Chain<'_> {
             track.losses.insert(version, distinct(losses));
         }
         guesses.iter().filter_map(|it| it.player).for_each(|it| track.note_session(it, version));
-        if self.others.is_parent(track.id) || self.others.rulings.has_parcels() {
+        // A lock on its place keeps it on its parent only through a player's change.
+        let is_locked = guesses.iter().any(Guess::is_place_locked);
+        if is_locked || self.others.is_parent(track.id) || self.others.rulings.has_parcels() {
             let asked = guesses.iter().filter(|it| !it.is_unasked);
             track.authors.extend(asked.filter_map(|it| Some((version, it.author?))));
         }

@@ -2,8 +2,8 @@
 
 use meridian_checker::{Player, Promise::*};
 use meridian_world::{
-    ControlChange, Edit, Emission, ExtrasPatch, ObjectId, Offset, Patch, Refusal, Rotation, Tenure,
-    Version,
+    ControlChange, Edit, Emission, ExtrasPatch, ObjectId, Offset, Patch, Refusal, Reserved,
+    Rotation, RulesPatch, Tenure, Version,
 };
 
 use crate::{
@@ -151,6 +151,22 @@ fn an_object_that_changes_hands_comes_off_the_parent_that_a_player_gave_it() {
     let bag = story.versions.get_mut(&BAG).unwrap()[2].1.as_mut().unwrap();
     (bag.pose, bag.data) = (at_x(101_000), bag.data.clone().with_parent(None));
     story.serve().check(&[]);
+}
+
+#[test]
+fn what_its_holder_releases_stays_in_the_hand_only_if_its_place_is_locked() {
+    for (place, broken) in [(true, &[][..]), (false, &[Exceeded])] {
+        let (mut story, holder) = (market(), Some(ObjectId(AVATAR)));
+        story.write(3000, BAG, control(ControlChange::Set { holder, is_claimable: false }));
+        let mut pick_up = Patch::attach(ObjectId(AVATAR));
+        pick_up.extras.as_mut().unwrap().control = Some(ControlChange::Use(in_term(2)));
+        story.write(3500, BAG, Edit::Update(pick_up)).session = AVATAR;
+        let reserved = Some(Reserved { place, ..Reserved::NONE });
+        let rules = RulesPatch { reserved, ..RulesPatch::default() };
+        story.write(4000, BAG, Edit::Update(ExtrasPatch { rules, ..Default::default() }.into()));
+        story.write(5000, BAG, control(ControlChange::Release(in_term(2)))).session = AVATAR;
+        story.serve().check(broken);
+    }
 }
 
 #[test]

@@ -5,7 +5,8 @@ use meridian_checker::{
     Promise::{self, *},
 };
 use meridian_world::{
-    Area, Edit, ExtrasPatch, Movement, ObjectId, Offset, Parcel, Patch, Refusal, RulesPatch, Ruling,
+    Access, Area, Edit, ExtrasPatch, Layer, Movement, ObjectId, Offset, Parcel, Patch, Refusal,
+    RulesPatch, Ruling,
 };
 
 use crate::{
@@ -75,6 +76,27 @@ fn only_a_service_that_slows_a_part_gives_its_pack_a_new_place_to_go_back_to() {
         story.write(2100, FLAG, first);
         story.write(3000, ADA, move_to(220_000));
         story.write(4000, FLAG, second);
+        story.write(5000, ADA, move_to(PARCEL_MM));
+        story.write(6000, ADA, Edit::Delete);
+        story.drop_at(6000, PACK, 221_000, 0);
+        story.check_with_commits(broken);
+    }
+}
+
+#[test]
+fn a_player_that_edits_its_pack_gives_that_a_new_place_to_go_back_to_only_if_it_has_lost_its_layer()
+{
+    let access = |it| Edit::Update(ExtrasPatch { access: Some(it), ..Default::default() }.into());
+    let paint = Edit::Update(Patch { data: Some(b"red"[..].into()), ..Patch::default() });
+    for (lost, broken) in [(7, &[][..]), (8, &[WrongState])] {
+        let mut story = with_a_pack();
+        story.write(1800, ADA, access(Access::Grant(Layer(7)))).session = 100;
+        story.write(1900, ADA, put_on(7));
+        story.write(2100, PACK, paint.clone()).session = ADA;
+        story.write(2300, ADA, put_on(0));
+        story.write(2500, ADA, access(Access::Revoke(Layer(lost)))).session = 100;
+        story.write(3000, ADA, move_to(220_000));
+        story.write(4000, PACK, paint.clone()).session = ADA;
         story.write(5000, ADA, move_to(PARCEL_MM));
         story.write(6000, ADA, Edit::Delete);
         story.drop_at(6000, PACK, 221_000, 0);

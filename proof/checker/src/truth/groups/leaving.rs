@@ -10,7 +10,11 @@ use crate::{
     Promise,
     findings::Findings,
     spans::{Span, Time},
-    truth::{Instant, State, Track, Truth, rights::CAMERA, rulings::Certainty},
+    truth::{
+        Instant, State, Track, Truth,
+        rights::{CAMERA, PUBLIC},
+        rulings::Certainty,
+    },
 };
 
 /// A remembered rotation is rounded, which swings a part that is 500 m out.
@@ -228,6 +232,23 @@ fn may_slow(truth: &Truth, part: &Track, version: u64) -> bool {
         })
 }
 
+/// Whether `version` is by a player that may no longer see a private layer on which the thing was taken along earlier.
+fn is_by_one_who_lost_its_layer(truth: &Truth, track: &Track, version: u64) -> bool {
+    let Some(player) = author(track, version).and_then(|it| truth.track(it)) else { return false };
+    let is_lost = |layer| {
+        ![PUBLIC, CAMERA].contains(&layer)
+            && may_hold(truth, track, [version, version], |at| {
+                at.group_layer(track.id) != Some(layer)
+                    && at.state(player.id, |it| player.settings.allows(it.settings, layer))
+                        != Some(true)
+            })
+    };
+    let was_on_a_lost_one = |at: &mut Instant| at.group_layer(track.id).is_some_and(is_lost);
+    (1..version).any(|then| {
+        [then - 1, then].into_iter().any(|it| may_hold(truth, track, [then, it], was_on_a_lost_one))
+    })
+}
+
 fn is_rehung(part: &Track, version: u64) -> bool {
     let parents = |version| part.possible(version).iter().map(|it| it.parent);
     part.may_be_absent(version - 1)
@@ -395,7 +416,9 @@ impl Search<'_> {
             let is_a_move = old.is_none_or(|it| {
                 (it.parent, it.place, it.rotation) != (new.parent, new.place, new.rotation)
             });
-            if (is_a_move || author(track, version).is_none())
+            if (is_a_move
+                || author(track, version).is_none()
+                || is_by_one_who_lost_its_layer(truth, track, version))
                 && self.was_clear(id, (track, version), is_it)
             {
                 return true;

@@ -63,6 +63,10 @@ impl Guess {
         Some(next)
     }
 
+    pub(in crate::truth) fn is_place_locked(&self) -> bool {
+        self.rules.reserved.place
+    }
+
     /// Its holder has just changed, by a change that names no parent. That may have detached it.
     pub(super) fn changed_hands(self, sets_layer: bool) -> Vec<Self> {
         if self.parent == 0 {
