@@ -73,9 +73,18 @@ Each is one run with a fresh seed, with light probes. The later ones have other 
 | all but the haste | 2.8; 2.8 | 0 | quiet |
 | all | 2.6; 2.6 | 0 | quiet |
 
-**So the run is clean on a quiet machine, and the goal of 2 s is missed by 0.6 s.** When the host withheld 2% of the CPU, the earlier builds were at a load of 80 to 130 before any kill, and never caught up after it. The last builds met no such hour.
+**So the run is clean on that machine while it is quiet, and the goal of 2 s is missed by 0.6 s.** When the host withheld 2% of the CPU, the earlier builds were at a load of 80 to 130 before any kill, and never caught up after it. The last builds met no such hour.
 
-In the last run, counted from the first kill:
+**On a second machine it is not clean.** That one also has 32 threads of an EPYC, and ran nothing else, but the servers needed 17 of its cores, and not 13.5. The two commits took turns, without probes.
+
+| commit | troubles, in s | misses | core-seconds withheld |
+| --- | --- | --- | --- |
+| 76d9467f | 8.4, 11.8; 11.0, 13.7; 9.8, 11.3 | 3.6, 5.3 and 3.4 million | 0.9; 3.4; 0.8 |
+| bd6572de | 6.1, 4.5; 6.3, 6.7; 6.6, 6.0 | 0.29, 1.3 and 0.63 million | 3.2; 6.5; 4.6 |
+
+Those runs were not traced. Nearly all of their misses are stale states. We take it that seven servers there have next to no slack, as in the runs above that lost CPU.
+
+In the first machine's last run, counted from the first kill:
 
 | s | what goes on |
 | --- | --- |
