@@ -110,6 +110,14 @@ struct Tenure {
     exposure: Exposure,
 }
 
+/// A key that may be freed [`LINGER`] steps after `since`, unless its object has come back after that removal.
+#[derive(Clone, Copy, Debug)]
+struct Lingering {
+    key: Key,
+    removed: Step,
+    since: Step,
+}
+
 /// A removal from the mirror that may have been for a deletion.
 #[derive(Clone, Copy, Debug)]
 struct Deletion {
@@ -170,11 +178,13 @@ pub(crate) struct Objects {
     keys: IdTable<Key>,
     /// By key, about what its data takes on the wire.
     data_bytes: Vec<u32>,
-    lingering: VecDeque<(Step, Key)>,
+    lingering: VecDeque<Lingering>,
     /// For each that lingers, the version at which it was deleted or out of reach.
     last_seen: HashMap<Key, Observation>,
     /// For each that has lingered and come back: its deletions in earlier steps, as one.
     deletions: HashMap<Key, Deletion>,
+    /// For some that linger: the last step that brought news of them, for which a frame may need their keys.
+    mentioned: HashMap<Key, Step>,
     free: Vec<Key>,
 }
 
@@ -418,6 +428,7 @@ impl Objects {
         }
         self.lives[key as usize].removed = None;
         self.last_seen.remove(&key);
+        self.mentioned.remove(&key);
         Some(key)
     }
 
@@ -565,7 +576,14 @@ impl Objects {
         let version = last.version.max(self.entry(key).object.version);
         self.last_seen.insert(key, Observation { version, ..last });
         self.lives[key as usize].removed = Some(now);
-        self.lingering.push_back((now, key));
+        self.lingering.push_back(Lingering { key, removed: now, since: now });
+    }
+
+    /// If an object lingers, it goes on doing so until every viewer has had a frame or is overdue.
+    pub fn note_mention(&mut self, id: ObjectId, now: Step) {
+        if let Some(key) = self.last_key(id).filter(|&key| self.is_removed(key)) {
+            self.mentioned.insert(key, now);
+        }
     }
 
     /// Takes later news of an object that lingers. Returns whether it is that.
@@ -582,16 +600,20 @@ impl Objects {
     pub fn free_old_keys(&mut self, now: Step) {
         self.ended_lives.forget_old(now);
         self.states.forget_old(now);
-        while let Some((then, key)) = self.lingering.pop_front_if(|(then, _)| now - *then >= LINGER)
-        {
-            let object = &mut self.entries[key as usize].object;
+        while let Some(due) = self.lingering.pop_front_if(|it| now - it.since >= LINGER) {
+            let key = due.key;
             // It may have been revived and removed again, even in the same step.
-            if self.lives[key as usize].removed == Some(then)
-                && self.keys.remove(object.id).is_some()
-            {
+            if self.lives[key as usize].removed != Some(due.removed) {
+                continue;
+            }
+            let object = &mut self.entries[key as usize].object;
+            if self.mentioned.get(&key).is_some_and(|&then| now <= then + LINGER / 2) {
+                self.lingering.push_back(Lingering { since: now, ..due });
+            } else if self.keys.remove(object.id).is_some() {
                 object.data = Data::default();
                 self.last_seen.remove(&key);
                 self.deletions.remove(&key);
+                self.mentioned.remove(&key);
                 self.free.push(key);
             }
         }

@@ -386,3 +386,44 @@ fn a_viewer_that_was_in_range_before_its_view_moved_is_no_latecomer() {
         assert_eq!(told.contains("!2"), was_in_range, "{is_subscriber} {is_gone}: {told}");
     }
 }
+
+/// Numbers of steps around that for which a removed object keeps its key.
+const GAPS: std::ops::Range<u32> = 245..260;
+
+#[test]
+fn a_passer_brings_its_event_however_long_ago_its_id_was_last_deleted() {
+    for (is_subscriber, gap) in [false, true].into_iter().flat_map(|it| GAPS.map(move |n| (it, n)))
+    {
+        let (mut stage, mut client) = scene(is_subscriber);
+        stage.put(SHOT, east(10));
+        frames(&mut stage, &mut client);
+        stage.remove(SHOT);
+        (0..gap).for_each(|_| drop(frames(&mut stage, &mut client)));
+        let mut region = stage.twin();
+        region.versions.insert(SHOT, stage.versions[&SHOT]);
+        region.put(SHOT, east(10));
+        stage.view.hear(ObjectId(SHOT), emission(&mut region, SHOT), false);
+        let last = Observation { version: region.versions[&SHOT].next(), ..Observation::of(None) };
+        assert!(stage.view.remove_again(ObjectId(SHOT), last, region.source.stamp));
+        (0..4).for_each(|_| stage.view.step(&mut []));
+        assert_eq!(frames(&mut stage, &mut client), ["+2v3", "-2 !2"], "after {gap} steps");
+    }
+}
+
+#[test]
+fn a_subscriber_has_or_is_told_of_an_event_that_comes_five_seconds_after_its_emitters_deletion() {
+    for gap in GAPS {
+        let (mut stage, mut client) = scene(true);
+        stage.put(SHOT, east(10));
+        let event = emission(&mut stage, SHOT);
+        stage.remove(SHOT);
+        let last = stage.view.observe(ObjectId(SHOT)).unwrap();
+        (0..gap).for_each(|_| drop(frames(&mut stage, &mut client)));
+        // A feed that was held up brings both.
+        stage.view.hear(ObjectId(SHOT), event, false);
+        stage.view.remove_again(ObjectId(SHOT), last, stage.source.stamp);
+        (0..4).for_each(|_| stage.view.step(&mut []));
+        let told = frames(&mut stage, &mut client).join(" ");
+        assert!(told.contains("!2") || told.contains("dropped 1"), "after {gap} steps: {told}");
+    }
+}
