@@ -21,12 +21,14 @@ We had meant seats to be the rating times the share of CPU, and nothing else. Th
 
 | the fault | build | found slow | views moved, of 18,750 | verdict; the trouble |
 | --- | --- | --- | --- | --- |
-| `steal-third`: each core for 70% of the time | two drafts, for 10 s each | none | none for it | no miss in those 10 s. Later in the second run other work stalled all 16 servers for 5 s, and two were found slow |
+| `steal-third`: each core for 70% of the time | this | none | 3 | **clean** |
+| | two drafts, for 10 s each | none | none for it | no miss in those 10 s. Later in the second run other work stalled all 16 servers for 5 s, and two were found slow |
 | The same for 35% of the time | a draft | none | about 400 | 275 misses, mostly at one server whose load wavered about 90. That is why the bar is 85, with a hysteresis |
 | `slow-third`: 70% of the CPU that they were *using* | before | 4 | about 4,600 | clean; 2.6 s |
 | | a draft | 3 | about 5,400 | 1 miss, at the edge of sight; 3.4 s |
 | | a draft with a later verdict | 3 | about 5,400 | clean; 4.8 s |
 
+**`slow-third` has no valid run on the last build.** Two tries of it, and two of `steal-third`, shared the machine with other work that kept it 88 to 99% busy. All four were late throughout, from before their faults, and moved at most 160 views.
 The counts are from each server's viewers. The bench's own count of moved views is far lower when a server is found slow.
 
 **A tenth of the views is out of reach under `slow-third`.** A server with 1,079 views used 446 millicores, and 290 with 135. So one that must do with 312 keeps a quarter of its views. Even the cheapest way, to empty two of the five, moves about 15%.
