@@ -18,13 +18,17 @@ const RETRY_IN_A_RUSH: Duration = Duration::from_millis(400);
 const RETRY_GAP: Duration = Duration::from_millis(5);
 /// but all within this time.
 const LATEST_RETRY: Duration = Duration::from_secs(2);
-/// Logins that come further apart than this are no rush.
+/// Logins that come this far apart on average are no rush.
 const TRICKLE: Duration = Duration::from_millis(25);
+/// That average is over this long, since a party logs in together, and strangers may by chance.
+const RUSH_MEMORY: Duration = Duration::from_secs(1);
 
 /// One server's door for new players.
 #[derive(Default)]
 pub(crate) struct Logins {
     admitted_at: Option<Moment>,
+    /// When a trickle would have brought all who have lately got in.
+    trickled_by: Moment,
     /// When the last player who was refused in a rush is to come back.
     booked_until: Moment,
 }
@@ -38,8 +42,9 @@ impl Logins {
     /// A server that has just let others in is in a rush, and will soon have room again.
     pub fn admit(&mut self, now: Moment, vacancy: Vacancy) -> Result<(), Farewell> {
         let quiet_for = self.admitted_at.map_or(Duration::MAX, |then| now - then);
-        if vacancy == Vacancy::Free || vacancy == Vacancy::Scarce && quiet_for >= TRICKLE {
-            self.admitted_at = Some(now);
+        let (trickled_by, latest) = (self.trickled_by.max(now) + TRICKLE, now + RUSH_MEMORY);
+        if vacancy == Vacancy::Free || vacancy == Vacancy::Scarce && trickled_by <= latest {
+            (self.admitted_at, self.trickled_by) = (Some(now), trickled_by.min(latest));
             return Ok(());
         } else if quiet_for >= timing::SETTLING_IN {
             return Err(Self::overloaded());
@@ -77,8 +82,16 @@ mod tests {
     #[test]
     fn a_team_that_has_no_time_for_a_rush_still_takes_a_trickle() {
         let logins = &mut Logins::default();
-        let waits = [0, 10, 30, 60].map(|ms| wait_ms(logins, ms, Vacancy::Scarce));
-        assert_eq!(waits, [None, Some(400), None, None]);
+        (0..1000).for_each(|_| assert_eq!(wait_ms(logins, 0, Vacancy::Free), None));
+        let waits = [10, 30, 40, 60].map(|ms| wait_ms(logins, ms, Vacancy::Scarce));
+        assert_eq!(waits, [Some(400), None, Some(400), None]);
+    }
+
+    #[test]
+    fn forty_who_log_in_together_are_no_rush() {
+        let logins = &mut Logins::default();
+        let got_in = (0..100).filter(|_| wait_ms(logins, 0, Vacancy::Scarce).is_none());
+        assert_eq!(got_in.count(), 40);
     }
 
     #[test]
