@@ -103,3 +103,9 @@ No writer asks for the version that an orphan takes, so the checker dates it by 
 **On real processes.** We recorded one run of each command, and judged it with both checkers. With seed 52 only the old one named object 21703. In `churn --scale 0.15 --servers 8 --faults kill-domain --links 40 --seed 34`, only the old one
 reported 46 stale states of an orphan, and in `--servers 6 --faults blackout --links 80 --seed 29`, five misses. Both runs also had misses by the new checker. The machine was very busy, and the worst were put down to stalls and a slow disk, or were under 20 ms.
 Objects 10841 and 10826, which were late in the first reports of seed 34, were not among the worst, and we haven't traced those two reports themselves.
+
+## Two seeds that are late again
+
+`400000635 --hostile --links internet` and `400030935 --tumble` passed on 0.3.0 and on 76d9467f, and fail since 2d91d01c. In both the commit is late, and not the frame.
+In the first, two objects are hung on each other from two sessions while one is deleted, and the answer takes 327 ms. In the second, one writer has five attachments queued, and the last answers take 240 to 350 ms.
+Both have passed and failed before as their timing shifted. We didn't find which change shifted it this time, and tried no fix.

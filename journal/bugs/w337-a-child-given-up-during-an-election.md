@@ -11,3 +11,5 @@
 **Test.** `a_region_whose_owner_has_just_resigned_may_have_news_that_is_only_late`, in `feed`.
 
 **Cost.** While one region has stopped, an election in another makes a lost child's parent wait up to half a second longer.
+
+**A lead.** `6007710052 --hostile` had a flicker on 76d9467f: a child on a private layer left after a cut. It has passed on every later build, also before this fix, and was not traced.
