@@ -18,3 +18,6 @@
 
 **A healthy client on 20 kbit/s** was closed behind 100 kB of messages, since the server guessed how long notices take. Taking the narrowest link to be 8 kbit/s mended that, but a frozen client then stayed for minutes after such a burst.
 Now a ping follows every 8 kB of notices, so a slow reader shows that it reads. It is given time only for the longest run between two pings, up to a minute, and a pong for the latest ping ends that. The tests are the last two in `talk_tests.rs`.
+
+**That fix brought the bug back**, as a second model tester found: a frozen player who was sent 2 kB of messages a second stayed. Each ping behind 8 kB put the next probe off, and only probes count as unanswered.
+Those pings now put nothing off, and a run of under 12 s earns no more time. It costs such a listener one more ping in 6 s. The test is `a_frozen_viewer_that_is_sent_a_steady_stream_of_messages_is_closed_as_soon_as_any`.

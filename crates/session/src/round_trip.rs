@@ -13,6 +13,8 @@ const PING_EVERY: Duration = Duration::from_secs(5);
 const WAIT_FOR_A_FRAME: Duration = Duration::from_secs(1);
 /// The last of so many is sent 18 s after the first.
 const MOST_UNANSWERED_PROBES: u8 = 4;
+/// A client that reads from one ping to the next within this time answers well within those 18 s.
+const BRIEF_READING: Duration = Duration::from_secs(12);
 /// No client is given longer for the notices between two pings.
 const LONGEST_READING: Duration = Duration::from_secs(60);
 /// These pings count from 1 to this. Higher ones are the pacer's.
@@ -71,6 +73,13 @@ impl RoundTrip {
         }
     }
 
+    /// Adds a ping whether or not one is due. It puts off no other, or a frozen client that is sent much would never be probed.
+    pub fn ping_besides(&mut self, now: Moment, notice: &mut Notice) {
+        let next_ping = std::mem::replace(&mut self.next_ping, now);
+        self.ping(now, notice);
+        self.next_ping = next_ping;
+    }
+
     /// Pings a client that gets no frames, and returns whether it has. A proxy's socket would stay open if that one vanished.
     pub fn probe(&mut self, now: Moment, notice: &mut Notice) -> bool {
         let is_due = now >= self.next_ping + WAIT_FOR_A_FRAME && notice.ping == 0;
@@ -94,6 +103,7 @@ impl RoundTrip {
 
     /// Whether it should answer pings, and doesn't, though it has had this much more time to read up to one.
     pub fn is_dead(&self, reading: Duration) -> bool {
+        let reading = if reading > BRIEF_READING { reading } else { Duration::ZERO };
         let more =
             reading.min(LONGEST_READING).as_secs() / (PING_EVERY + WAIT_FOR_A_FRAME).as_secs();
         self.unanswered_probes >= Some(MOST_UNANSWERED_PROBES + more as u8)

@@ -243,6 +243,20 @@ fn an_idle_viewer_is_closed_once_it_stops_answering_though_its_socket_stays_open
 }
 
 #[test]
+fn a_frozen_viewer_that_is_sent_a_steady_stream_of_messages_is_closed_as_soon_as_any() {
+    let (mut town, ada) = town_with_an_idle_player();
+    town.guests[ada].is_asleep = true;
+    let end = town.guests[ada].lines.values().last().unwrap().end;
+    for _ in 0..260 {
+        town.guests[SERVICE].session.send_message(ADA.into(), &[0; 200]).unwrap();
+        town.run(5);
+        // A proxy takes them all.
+        town.fronts[0].outlet_mut(end).into_iter().for_each(|pipe| _ = pipe.take());
+    }
+    assert!(!is_connected(&mut town, ada));
+}
+
+#[test]
 fn a_frozen_service_holds_up_no_drain() {
     let mut town = Town::quiet();
     let service = town.invite(Grant::new("shop", Role::Service));
