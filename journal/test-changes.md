@@ -1556,7 +1556,7 @@ A model tester read these, and had written neither.
 | A rider may shed its load if an ancestor is off the land, and not only if it is itself | So was `931000678` |
 | The simulator believes an `Unavailable` if a cut from clients began between that change and its writer's next to the same object, and outlasted the start of a forced recovery | So was `931002266` |
 | A vehicle may go back in the version of a service's change that makes it public, in a run that has pins | So was `950002236` |
-`deploy/alerts.test.yml`: three stories had no series of any running server, which `ClusterDown` now rightly takes for a cluster that has gone. Each got one. What they expect is unchanged.
+| In `deploy/alerts.test.yml`, three stories had no series of any running server, which `ClusterDown` now rightly takes for a cluster that has gone. Each got one. | What they expect is unchanged. |
 | The SDKs' tests of a broken or refused connection expect one dial at first, and the race 0.7 s later | That is the new behaviour. They still name each open connection |
 | The benchmarks' test of moving views tries an export, a `Watch` and a login | It tried only the first. As many views move as before |
 
@@ -1574,3 +1574,4 @@ A model tester read these, and had written neither.
 | The tests of a stand-in's cap, of doubling for a line, and of `Room` are gone with those rules | `capacity.rs` and `admission.rs` have tests of the same cases |
 | The outlier's tests of lagging from a load of 100 ask for a verdict from 250, or from a late host | Below that, seats are cut |
 | A member takes fans a few at a time only if it is busy | An idle one now fills faster |
+| The test of a delayed answer about a holder asks that one of under 2 s ends the term | Stricter, as a second reader asked |

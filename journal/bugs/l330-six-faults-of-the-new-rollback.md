@@ -46,3 +46,8 @@ No one region decides two parcels that overlap, so no proviso can cover a sale o
 
 - A file that 0.3.0 salvaged can't show that it lacks an object that is newer than all of its own. It has the very bytes of an export that was taken just before that object was created, and deleting what is newer than the file is what a rollback is for. The object is listed first, and the changelog says to make such files again.
 - 0.1.0's `export` sends a Hello with no features, and scans. So may a service that follows 0.3.0's guide to the protocol, and it must be answered. The server does send the gold, and that program drops it.
+
+## A repeat gave back a parcel that the game had freed
+
+A second model tester killed a rollback after it had set a parcel, freed that parcel, and ran the command again, which set it again. The ruling's proviso had the repeat's own reading of the world.
+It now has the first run's, from the saved plan, and the command names the parcel as skipped. That costs nothing. The test is `a_repeat_sets_a_missing_parcel_unless_the_game_has_freed_it_since_the_first_run_set_it`.

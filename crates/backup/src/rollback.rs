@@ -14,7 +14,7 @@ mod scope;
 use std::collections::BTreeMap;
 
 use meridian_client::Client;
-use meridian_world::{Area, HashMap, Land, ObjectId, Parcel, RegionId, Stamp};
+use meridian_world::{Area, Land, ObjectId, Parcel};
 
 pub(crate) use self::creations::Creations;
 use self::{demolition::demolish, scene::Scene};
@@ -55,7 +55,6 @@ pub struct Rollback {
     scope: Scope,
     /// The world's.
     rules: Rules,
-    ruled_until: HashMap<RegionId, Stamp>,
 }
 
 impl<'a> Target<'a> {
@@ -90,10 +89,10 @@ impl<'a> Target<'a> {
     ) -> Result<Rollback, ImportError> {
         let scene = Scene::read(self.area, [self.whole, &self.part, &world]).await?;
         let Export { rules, ruled_until, .. } = world;
-        let first_reading = || ruled_until.clone().into_iter().collect();
+        let first_reading = || ruled_until.into_iter().collect();
         let read_at = earlier.map_or_else(first_reading, |it| it.read_at.clone());
         let plan = Plan { read_at, ..planner::plan(&scene, &self.scope, earlier) };
-        Ok(Rollback { plan, scene, scope: self.scope.clone(), rules, ruled_until })
+        Ok(Rollback { plan, scene, scope: self.scope.clone(), rules })
     }
 
     /// Plans by an old `baseline`, and spares whatever has changed since. A file may take hours to come.
@@ -103,13 +102,12 @@ impl<'a> Target<'a> {
         baseline: Baseline,
         earlier: Option<&Plan>,
     ) -> Result<Rollback, ImportError> {
-        let ruled_until = baseline.0.ruled_until.clone();
         let plan = match earlier {
             Some(plan) => plan,
             // Nothing has been deleted yet.
             None => &Plan { owed: <_>::default(), ..self.plan(baseline, None).await?.plan },
         };
-        Ok(Rollback { ruled_until, ..self.plan(Baseline::read(client).await?, Some(plan)).await? })
+        self.plan(Baseline::read(client).await?, Some(plan)).await
     }
 }
 
@@ -126,8 +124,10 @@ impl Rollback {
         client: &Client,
         on_progress: impl Fn(u64),
     ) -> Result<RolledBack, ImportError> {
-        let Self { plan, scene, scope, rules, ruled_until } = self;
+        let Self { plan, scene, scope, rules } = self;
         let mut spared = demolish(client, &scene, &plan).await?;
+        // From the first reading, so that a repeat sets no parcel that has had any ruling since, if only the first run's.
+        let ruled_until = plan.read_at.clone().into_iter().collect();
         let world = Export { rules, ruled_until, ..Export::of_items([].iter())? };
         let (spared_parcels, skipped) =
             parcels::set(client, (&scene, &scope), &plan, world).await?;

@@ -265,7 +265,7 @@ fn control_does_not_end_once_its_holder_has_logged_in_again() {
         let is_in = bob_gets_in(regions);
         assert_eq!(is_in, delay_ms > 2500, "no region keeps a login waiting for long");
         hop(regions, answer);
-        assert!(bob_holds(regions) || !is_in, "{delay_ms}");
+        assert_eq!(bob_holds(regions), delay_ms > 2000, "only a fresh answer ends a term");
     }
 }
 

@@ -127,3 +127,25 @@ fn a_repeat_does_not_refill_what_the_game_has_deleted_before_or_after_the_first_
         });
     }
 }
+
+#[test]
+fn a_repeat_sets_a_missing_parcel_unless_the_game_has_freed_it_since_the_first_run_set_it() {
+    let adas = Parcel { area: PLOT, accounts: Some(vec!["ada".into()]), only_layer: None };
+    for was_set in [false, true] {
+        let (stage, client) = edited(async |_| ());
+        stage.runtime.block_on(async {
+            client.rule(Ruling::Parcel(adas.clone())).await.unwrap();
+            let file = Export::take(&client, |_| ()).await.unwrap();
+            client.free_parcel(PLOT).await.unwrap();
+            let first = plan(&client, &file, PLOT).await;
+            let saved = first.plan().clone();
+            if was_set {
+                carry_out(first, &client).await;
+                client.free_parcel(PLOT).await.unwrap();
+            }
+            let done = carry_out(repeat(&client, &file, &saved).await, &client).await;
+            assert_eq!(done.imported.skipped.len(), usize::from(was_set));
+        });
+        assert_eq!(export(&stage).rules.iter().count(), usize::from(!was_set));
+    }
+}
