@@ -243,14 +243,22 @@ impl Request<'_> {
     }
 
     /// Whether it is a creation, and its writer's last change to the id was one too, which was accepted in a life that
-    /// only a recovery has told of. Such a life may have no `commit` line.
+    /// only a recovery has told of. Such a life may have no `commit` line. No deletion may have been accepted between the two.
     fn follows_own_leapt_creation(&self) -> bool {
         let Submission { writer, sequence, verb, .. } = *self.change;
         let earlier =
             self.changes.iter().filter(|it| it.writer == writer && it.sequence < sequence);
         let last = earlier.max_by_key(|it| it.sequence);
-        verb == Verb::Create
-            && last.is_some_and(|it| it.verb == Verb::Create && it.answer == Answer::Leapt)
+        let is_deleted_after = |creation: &Submission| {
+            self.changes.iter().any(|it| {
+                it.verb == Verb::Delete
+                    && matches!(it.answer, Answer::Accepted(_) | Answer::Leapt)
+                    && creation.answered < it.scheduled
+                    && it.answered < self.change.scheduled
+            })
+        };
+        let creation = last.filter(|it| it.verb == Verb::Create && it.answer == Answer::Leapt);
+        verb == Verb::Create && creation.is_some_and(|it| !is_deleted_after(it))
     }
 
     /// A session may create a parent and then name it, without waiting for the answer.
