@@ -1556,7 +1556,7 @@ A model tester read these, and had written neither.
 | A rider may shed its load if an ancestor is off the land, and not only if it is itself | So was `931000678` |
 | The simulator believes an `Unavailable` if a cut from clients began between that change and its writer's next to the same object, and outlasted the start of a forced recovery | So was `931002266` |
 | A vehicle may go back in the version of a service's change that makes it public, in a run that has pins | So was `950002236` |
-`deploy/alerts.test.yml`: three stories had no series of any running server, which `ClusterDown` now rightly takes for a cluster that has gone. Each got one. What they expect is unchanged.
+| In `deploy/alerts.test.yml`, three stories had no series of any running server, which `ClusterDown` now rightly takes for a cluster that has gone. Each got one. | What they expect is unchanged. |
 | The SDKs' tests of a broken or refused connection expect one dial at first, and the race 0.7 s later | That is the new behaviour. They still name each open connection |
 | The benchmarks' test of moving views tries an export, a `Watch` and a login | It tried only the first. As many views move as before |
 
@@ -1583,3 +1583,12 @@ The checker accepts one more place to go back to: where a player edited a thing 
 | --- | --- |
 | The test of a trickle begins with a rush | Without one, its second login [is rightly let in](bugs/d340-two-logins-are-a-rush.md) |
 | `400000635` and `400030935` are known failures, under D2 | **That asks less.** [They are late again](bugs/d2-mutual-attachments.md#two-seeds-that-are-late-again), and are not fixed |
+| The test of a delayed answer about a holder asks that one of under 2 s ends the term | Stricter, as a second reader asked |
+| No `DuplicateId` is believed behind a leapt creation if a deletion was accepted between the two | Stricter, as a second reader asked. `931101702` still passes. The excuse still has no limit in time |
+
+That reader also found these too wide, and they are not yet narrowed:
+
+- The excuse for an overtaken change takes a cut of any server, and doesn't ask that the next change was made.
+- A recovery's vacancy lasts for 5 s, and not until its census. A vehicle's return takes any pin of the run, and a shed load any ancestor that is off the land.
+- A camera's pin is excused even if the change also names layer 0. To ask that it names no layer made `931002581` and `931003102` fail again, so that was taken back.
+- `random_rollbacks` doesn't check an object that is to be created and that the game deletes. No test has frozen stamps for control, or the second look at parcels.
