@@ -189,6 +189,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [W335](w335-a-read-that-never-catches-up.md) | A viewer kept an old version for 20 s, behind a read that never caught up. | fixed | `gateway` |
 | [W336](w336-a-version-from-before-a-deletion.md) | An extra frame had a version from before a deletion. | fixed | `view` |
 | [W337](w337-a-child-given-up-during-an-election.md) | A child was given up during an election. | fixed | `feed` |
+| [W338](w338-a-key-freed-under-an-event.md) | An event was silently lost if its emitter's id had been deleted 5 s earlier. | fixed | `view` |
 | [D335](d335-two-late-frames.md) | A frame was late after a change of owner, and another behind an attachment. | fixed | `feed`, `view` |
 | **Security** | | | |
 | [S1](s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed | `node`, `view`, `world` |

@@ -42,3 +42,18 @@ In `--tumble` seeds 930002433, 991000237 and 991000304, the second try shows tha
 - Over 32 objects have left since the event, as in a teleport.
 
 A short-lived child of the player's own group, at the destination of a teleport, still comes ahead of the nearest objects.
+
+## A drop at a subscriber's change of area, not traced
+
+In both runs of the outsider's `-seed 3573403047 -with all,reconnects,stacks,journal,gold,sparks,pins -churn 4 -side 4 -viewers 100 -objects 600 -ticks -subscribers 8`, with no fault, a subscriber is told of one dropped event at 24.48 s.
+That is the first frame of a new view, after its area has changed from region 9 to region 5, with 116 enters and 94 leaves.
+
+The first guess was that over 32 objects had left. Those 94 can't be the cause: `write_changes` notes a frame's leaves only after its prelude is planned.
+In virtual time, a passer in the new area from before the last view's last frame was heard in the first frame, with 1, 32, 33 or 94 leaves.
+
+Two guesses from `prelude/versions.rs` are untried:
+
+- The emitter had been in the old area too, and the client held a later version of it than the event's.
+- The new view got no list of departures, so that `gone_until` was the floor for every id.
+
+The trace doesn't say which event it was. A log of the hindrance at `Verdict::Drop` in that run would.
