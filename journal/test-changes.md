@@ -1561,16 +1561,25 @@ A model tester read these, and had written neither.
 | The benchmarks' test of moving views tries an export, a `Watch` and a login | It tried only the first. As many views move as before |
 
 `region/tests/short_moves.rs` also plays batches of moves and summonses, and compares whole transitions for those. The test of reading a batch in place, and the fuzzer of links' packets, call the functions' new forms, and expect the same.
+
 ## With one measure of capacity
+
+A model reader who wrote none of these changes read them, as of `2d91d01c`, and found several that asked less. Its report does not cover the outlier's tests.
+The rows say how the tests stand after what could be restored was. It has not read those repairs, nor the split of D27's story of CPU.
 
 | change | why |
 | --- | --- |
 | D27's story of helpers is a plain test, and so is the second city of its story of CPU | They pass, unchanged. The first city is still expected to fail |
-| The story in which all of a robbed server's work moves within 3 s keeps only its two deepest thefts | In the other four the server is now meant to keep some. They are held to the same promises in `a_server_with_a_part_of_the_cpu...` |
-| A helper that keeps 45% of its CPU must have given up a third of its views in 3 s, and not all | The same. Its promises are judged as before |
-| The balancer's tests expect larger teams, such as 15 helpers where there were 10 | That is the slack. A new test demands a seat for every fan after the largest member's death |
-| A hot spot that fills in 10 s must end with one helper, and may make 2,600 moves where it had 600 | **This asks less of the moves**, and more of the team. To let a rush's helpers go moves their views |
-| Luck 3's concert may have no slow server in its team | The smallest helpers now go once the rush is over. Lucks 0 to 2 still compare slow servers with fast ones |
-| The tests of a stand-in's cap, of doubling for a line, and of `Room` are gone with those rules | `capacity.rs` and `admission.rs` have tests of the same cases |
+| The story in which all of a robbed server's work moves within 3 s keeps only its two deepest thefts | **This asks less.** In the other four the server may keep some work. It must have caught up or been found slow within 4 s, and under 40% of the city's views may be shed (21 to 34% are). Their promises are judged as before. Relief within 3 s is expected to fail, as D27 |
+| A helper that keeps 45% of its CPU must have given up a third of its views in 3 s, and not all | **This asks less**, since it is now meant to keep those that it can serve. Its promises are judged as before |
+| The balancer's tests expect teams that are up to twice as large, such as 15 helpers where there were 10 | **This allows more servers**, which is the slack. The sizes in `teams/tests.rs` are still exact. A new test demands a seat for every fan after the largest member's death |
+| 12,000 fans may have 20 to 26 of 64 servers, where they had 12 to 20. 36,000 have all 64, where they had 36 to 60 | The same. Both must still stay put, and so must 25,000 |
+| A hot spot that fills in 10 s must end with one helper, and may make 2,000 moves where it had 600 | **This asks less of the moves**, and more of the team. The old bound is expected to fail, as D27. So is "no view moves thrice", which a test's name had claimed with no check: 167 move three times, and 55 four. None may move five times |
+| Luck 3's concert must end with no slow server in its team, so it compares no shares | The smallest helpers now go once the rush is over. Lucks 0 to 2 compare slow servers with fast ones, and fail if there is none to compare |
+| The tests of a stand-in's cap and of `Room` are gone with those rules | `capacity.rs` and `admission.rs` test the rules that replace them. A late stand-in must still found no team for its city, but is no longer said to give fans up |
+| Two tests of doubling a team for a line of logins are gone with that rule | **Nothing now asks that a team with seats and a stuck line gets help**, and it gets none. A member with a long line is sent no views. One member's line must still not grow a large team |
+| The test of a full cluster gives each server a load, where it gave shares for frames and arrivals | Arrivals no longer count apart, so "the rush will pass" is now just two servers with room. It still goes from `note_step` to `is_cluster_full`, and also tries busy fronts and a slow server |
+| Stand-ins for 2 slow servers of 48 need found no team while all servers are late | **This asks less**: an overload of all now moves nothing. With 8 slow they must still found none. Up to 16 robbed servers must get a helper each, and 17 none |
 | The outlier's tests of lagging from a load of 100 ask for a verdict from 250, or from a late host | Below that, seats are cut |
-| A member takes fans a few at a time only if it is busy | An idle one now fills faster |
+| A member takes fans a few at a time only if it is busy | **This asks less.** An idle one now fills faster. Invitations pace that, and the balancer's tests don't model them |
+| `client/tests/session/moving.rs` expects one dial at first and the race after 0.7 s, and `a` to be the one that greets after a token has expired | It names each open connection at both times. For a while it had named only the first two |

@@ -23,6 +23,6 @@ So logins were refused for as long as the servers really had no time. Nothing in
 ## Tests
 
 These are in `proof/simulator/src/simulation/stories/crowds.rs`, and all pass. `the_reference_concert_keeps_its_deadlines_on_eight_servers` has done so since [the views step when their feeds have come](../the-shell.md).
-`and_so_is_the_concert_of_luck_3` [had blamed a server that was not in the crowd's team](../patches.md#d6s-slow-server).
+The story of luck 3's concert [had blamed a server that was not in the crowd's team](../patches.md#d6s-slow-server).
 
 The real concert [still misses deadlines](../the-shell.md#runs). So the bug stays open, and only `meridian bench` shows it.

@@ -190,6 +190,36 @@ fn servers_that_were_drained_are_not_missed() {
 }
 
 #[test]
+fn a_cluster_is_full_once_no_healthy_server_has_room_and_steps_overrun_or_fronts_are_busy() {
+    // For each server: its load, how busy its front is, and the share of its steps that overrun.
+    let is_full_with = |views: f32, last: Health, servers: [[u16; 3]; 3]| {
+        let views = Seats::from_count(views);
+        let occupancy = Occupancy { rated: 1000, seats: 1000, views, ..Occupancy::default() };
+        let said = |(server, shares): (u32, [u16; 3])| {
+            let [load, front, overruns] = shares.map(Load);
+            let mut balancer =
+                Balancer::new(ServerId(server), placed([0, 1, 2]), Weights::default());
+            balancer.note_step(Moment(0), load, Busy { front, overruns, ..Busy::default() }, false);
+            let health = if server == 2 { last } else { Health::Healthy };
+            (ServerId(server), Presence { health, occupancy, ..balancer.presence().clone() })
+        };
+        let mut balancer = Balancer::new(ServerId(4), placed([0, 1, 2]), Weights::default());
+        balancer.set_peers((0..).zip(servers).map(said).collect());
+        balancer.is_cluster_full()
+    };
+    let is_full = |servers| is_full_with(1000.0, Health::Healthy, servers);
+    assert!(!is_full_with(3.0, Health::Healthy, [[150, 0, 60]; 3]), "they are all but idle");
+    assert!(is_full([[80, 0, 30], [80, 0, 30], [80, 0, 20]]));
+    assert!(is_full([[95, 0, 90], [55, 0, 0], [55, 0, 0]]), "nobody can relieve the slow one");
+    assert!(!is_full([[90, 0, 10]; 3]), "they are busy, and on time");
+    assert!(is_full([[90, 80, 10]; 3]), "their fronts could not catch up");
+    assert!(!is_full([[95, 0, 100], [30, 20, 0], [30, 20, 0]]), "two have room");
+    let one_has_room = [[95, 0, 100], [95, 0, 100], [30, 0, 0]];
+    assert!(!is_full(one_has_room));
+    assert!(is_full_with(1000.0, Health::Slow, one_has_room), "a slow server's room is of no use");
+}
+
+#[test]
 fn a_server_that_is_leaving_keeps_its_views_until_the_next_has_mirrored_their_region() {
     let mut cluster = Cluster::new(placed([0, 1, 2]));
     let mut map = Map::clone(&placed([1, 2, 0]));

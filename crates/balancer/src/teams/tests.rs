@@ -193,6 +193,17 @@ fn a_world_that_fills_all_at_once_is_no_rush_though_the_others_counts_come_late(
 }
 
 #[test]
+fn a_line_at_one_slow_member_does_not_grow_a_large_team() {
+    let mut stage = Stage::new(9000, 0);
+    let helpers = stage.review(20);
+    stage.set_views(9000 / (1 + helpers.len() as u32), 9000);
+    let own = stage.heard[&DECIDER].clone();
+    stage.heard.extend(helpers.iter().map(|it| (*it, own.clone())));
+    stage.heard.get_mut(&helpers[0]).unwrap().line = 300;
+    assert_eq!(stage.review(20), helpers);
+}
+
+#[test]
 fn views_that_come_back_after_their_server_has_died_are_no_rush() {
     let mut stage = Stage::new(3000, 0);
     for fans in [3000, 2000, 3000] {
@@ -209,6 +220,7 @@ fn a_server_that_is_late_or_short_of_cpu_gets_no_more_help_than_its_count_warran
         (own.load, own.host_busy) = (Load::FAR_BEHIND, Load::FULL);
         stage.review(100).len()
     });
+    assert_eq!(helpers, [0, 2]);
     assert_eq!(helpers, [900, 2000].map(|fans| Stage::new(fans, 0).review(100).len()));
 }
 

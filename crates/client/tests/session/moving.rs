@@ -25,11 +25,12 @@ fn check_stayed(mut stage: Stage) {
     assert_eq!(stage.events(), []);
 }
 
-/// The session finds `b` in the usual way, with only what `a` had shown it.
+/// The session finds `b` in the usual way, with only what `a` had shown it. These are open `at_once`.
 #[track_caller]
-fn check_starts_again(mut stage: Stage) {
+fn check_starts_again(mut stage: Stage, at_once: &[&str]) {
+    assert_eq!(stage.open(), at_once);
     stage.wait(700);
-    assert_eq!(stage.open()[..2], ["b", "c"]);
+    assert_eq!(stage.open(), ["b", "c", "a"]);
     assert_eq!(stage.greet("b").transfer, b"");
     let watch = stage.watch("b");
     assert_eq!((&watch.floor[..], watch.held_ids), (&b"early"[..], vec![1]));
@@ -176,7 +177,7 @@ fn a_session_that_has_moved_to_a_connection_that_broke_finds_a_server() {
     stage.show("d", floor(b"unread"), &[3]);
     stage.hang_up("d");
     stage.say("a", moved());
-    check_starts_again(stage);
+    check_starts_again(stage, &["b"]);
 }
 
 #[test]
@@ -184,7 +185,7 @@ fn if_the_old_connection_breaks_first_the_new_one_is_never_read() {
     let mut stage = transferring();
     stage.show("d", floor(b"unread"), &[3]);
     stage.hang_up("a");
-    check_starts_again(stage);
+    check_starts_again(stage, &["b"]);
 }
 
 #[test]
@@ -194,7 +195,7 @@ fn if_the_old_connection_falls_silent_first_the_new_one_is_never_read() {
     stage.wait(1500);
     assert_eq!(stage.open(), ["a", "b", "c"]);
     stage.hang_up("a");
-    check_starts_again(stage);
+    check_starts_again(stage, &["b", "c"]);
 }
 
 #[test]
@@ -203,6 +204,7 @@ fn a_close_that_was_kept_aside_is_obeyed_after_the_frames_before_it() {
     stage.show("d", floor(b"last"), &[3]);
     stage.say("d", close(CloseReason::Unavailable, 0));
     stage.say("a", moved());
+    assert_eq!(stage.open(), ["a"]);
     stage.wait(700);
     assert_eq!(stage.open(), ["a", "b", "c"]);
     stage.greet("b");

@@ -252,6 +252,19 @@ fn members_that_leave_a_large_team_and_come_back_move_few_views_but_their_own() 
 }
 
 #[test]
+fn a_late_stand_in_founds_no_team_for_its_city() {
+    let mut concert = Concert::filled(28, 2800);
+    concert.moves_in(5);
+    for slow in concert.helpers().into_iter().take(2) {
+        concert.cluster.servers[slow].set_slow(true);
+    }
+    concert.load = 110.0;
+    concert.moves_in(10);
+    let teams = concert.cluster.servers[ARENA.index()].teams.iter();
+    assert_eq!(Vec::from_iter(teams.map(|(region, _)| region)), [ARENA]);
+}
+
+#[test]
 fn a_member_that_runs_short_gives_fans_up_and_founds_no_team_for_its_city() {
     let mut concert = Concert::filled(28, 2800);
     concert.moves_in(5);
@@ -294,17 +307,37 @@ fn a_team_does_not_grow_because_all_servers_are_late_beside_a_slow_one() {
     assert!(size(&concert) <= before + 1, "{before} members, and then {}", size(&concert));
 }
 
+/// A city of 48 servers, each a quarter full.
+fn even_city() -> Concert {
+    let mut city = Concert::empty(48, 600);
+    for region in (0..48).flat_map(|it| [it; 150]) {
+        city.log_in([256.0 * region as f32 + 128.0, 128.0], false);
+    }
+    city.moves_in(3);
+    city
+}
+
+fn helpers_added(city: &Concert) -> u64 {
+    city.cluster.servers.iter().map(|it| it.team_counters().added).sum()
+}
+
 #[test]
-fn servers_that_run_short_found_teams_only_while_most_others_keep_up() {
-    let helpers = [4, 24].map(|late| {
-        let mut concert = Concert::empty(48, 600);
-        for region in (0..48).flat_map(|it| [it; 150]) {
-            concert.log_in([256.0 * region as f32 + 128.0, 128.0], false);
-        }
-        concert.moves_in(3);
-        concert.robbed.0 = (4..).take(late).collect();
-        concert.moves_in(3);
-        concert.cluster.servers.iter().map(|it| it.team_counters().added).sum::<u64>()
+fn servers_that_run_short_get_a_helper_each_unless_over_a_third_of_all_are_late() {
+    let helpers = [2, 4, 8, 16, 17, 24].map(|late| {
+        let mut city = even_city();
+        city.robbed.0 = (4..).take(late).collect();
+        city.moves_in(3);
+        helpers_added(&city)
     });
-    assert!(helpers[0] >= 4 && helpers[1] == 0, "{helpers:?}");
+    assert_eq!(helpers, [2, 4, 8, 16, 0, 0]);
+}
+
+#[test]
+fn stand_ins_for_many_slow_servers_found_no_teams_while_all_are_late() {
+    let mut city = even_city();
+    (4..48).step_by(5).take(8).for_each(|it| city.cluster.servers[it].set_slow(true));
+    city.moves_in(3);
+    city.load = 110.0;
+    city.moves_in(3);
+    assert_eq!(helpers_added(&city), 0);
 }

@@ -32,8 +32,8 @@ struct Town {
     behind: Option<(ServerId, Load)>,
     /// Whether sockets take time too, and the most while their frames are relayed.
     charges_fronts: bool,
-    /// When each view left a server.
-    departures: Vec<(Moment, ServerId)>,
+    /// When each view left a server, and which of the `viewers` had it.
+    departures: Vec<(Moment, ServerId, usize)>,
 }
 
 fn region_at(place: Place) -> RegionId {
@@ -113,7 +113,7 @@ impl Town {
 
     /// Does what the view servers do with their balancers' advice.
     fn move_views(&mut self) {
-        for (place, server) in &mut self.viewers {
+        for (viewer, (place, server)) in self.viewers.iter_mut().enumerate() {
             let (routes, lot) =
                 (&self.cluster.servers[server.0 as usize].routes, next(&mut self.lot));
             let to = match routes.judge(*place, lot) {
@@ -124,7 +124,7 @@ impl Town {
                 _ => None,
             };
             self.moves += usize::from(to.is_some());
-            self.departures.extend(to.map(|_| (self.cluster.now, *server)));
+            self.departures.extend(to.map(|_| (self.cluster.now, *server, viewer)));
             *server = to.unwrap_or(*server);
         }
     }
@@ -180,7 +180,7 @@ fn so_do_several_crowds_at_once() {
 
 #[test]
 fn a_team_grows_as_far_as_its_crowd_needs_and_then_stays_put() {
-    for (fans, sizes) in [(12_000, 20..=26), (25_000, 40..=58)] {
+    for (fans, sizes) in [(12_000, 20..=26), (25_000, 40..=58), (36_000, 64..=64)] {
         let mut town = Town::of(64);
         town.gather(&[(0, fans)]);
         town.moves = 0;
@@ -204,13 +204,41 @@ fn a_hot_spot_shares_its_views_with_one_helper_though_each_that_leaves_makes_its
     assert!(town.team(ARENA).len() == 2 && town.moves <= 1300 - kept, "{} moves", town.moves);
 }
 
-#[test]
-fn a_hot_spot_that_fills_in_ten_seconds_is_left_with_one_helper_and_no_view_moves_thrice() {
+/// A thousand fans have joined one region's residents in ten seconds, and have settled.
+fn sudden_hot_spot() -> Town {
     let mut town = Town { charges_fronts: true, ..Town::of(8) };
     town.gather(&[(3, 1000)]);
+    town
+}
+
+/// How often the view that has moved most has moved.
+fn most_moves(town: &Town) -> usize {
+    let mut moves = vec![0; town.viewers.len()];
+    town.departures.iter().for_each(|it| moves[it.2] += 1);
+    moves.into_iter().max().unwrap()
+}
+
+#[test]
+fn a_hot_spot_that_fills_in_ten_seconds_is_left_with_one_helper_and_no_view_moves_five_times() {
+    let town = sudden_hot_spot();
     let (held, size) = (held(&town), town.team(ARENA).len());
     assert!(size == 2 && held.iter().all(|it| (RESIDENTS..1000).contains(it)), "{held:?}");
-    assert!(town.moves < 2 * 1300, "{} moves, and {held:?}", town.moves);
+    assert!(town.moves < 2000, "{} moves, and {held:?}", town.moves);
+    assert!(most_moves(&town) < 5, "a view moved {} times", most_moves(&town));
+}
+
+#[test]
+#[should_panic(expected = "known issue D27")]
+fn a_hot_spot_that_fills_in_ten_seconds_is_shared_with_few_moves_too() {
+    let moves = sudden_hot_spot().moves;
+    assert!(moves < 600, "known issue D27: {moves} moves");
+}
+
+#[test]
+#[should_panic(expected = "known issue D27")]
+fn no_view_of_a_hot_spot_that_fills_in_ten_seconds_moves_thrice() {
+    let most = most_moves(&sudden_hot_spot());
+    assert!(most < 3, "known issue D27: a view moved {most} times");
 }
 
 /// How many viewers each server has.

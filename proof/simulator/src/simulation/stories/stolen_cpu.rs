@@ -1,6 +1,9 @@
 //! Machines of a city lose CPU. A server that falls behind gives up the views that it has no seat for, and all its work
 //! only if that can't be enough. If all lose it, nothing moves.
 
+use std::ops::Range;
+
+use meridian_checker::Promise;
 use meridian_world::Cause;
 use rayon::prelude::*;
 
@@ -11,10 +14,10 @@ const GLANCE: Duration = Duration::from_millis(100);
 
 /// Cities whose servers each use about a core, and have three times what they need but for the `fault`.
 fn cities(fault: &Fault) -> Vec<Scenario> {
-    cities_of(SERVERS, fault)
+    cities_of(SERVERS, fault, 0..2)
 }
 
-fn cities_of(servers: usize, fault: &Fault) -> Vec<Scenario> {
+fn cities_of(servers: usize, fault: &Fault, which: Range<usize>) -> Vec<Scenario> {
     let strike = |mut city: Scenario| {
         let from = city.faults[0].0.start;
         (city.healed, city.quiet) = (from + Duration::from_secs(7), from + Duration::from_secs(8));
@@ -25,7 +28,7 @@ fn cities_of(servers: usize, fault: &Fault) -> Vec<Scenario> {
         overload.half_speed = (0..servers).collect();
         city
     };
-    cities_of_size(servers, &[], 0).take(2).map(strike).collect()
+    cities_of_size(servers, &[], 0).take(which.end).skip(which.start).map(strike).collect()
 }
 
 /// Plays until so many seconds into the fault, and returns the servers that were ever found slow.
@@ -76,28 +79,76 @@ fn play(city: &Scenario) -> (u64, Vec<(usize, Cause)>) {
     (100 * shed / all, slow)
 }
 
-#[test]
-fn a_server_with_a_part_of_the_cpu_that_it_needs_keeps_its_deadlines_from_5_s_on() {
+/// Cities in which server 1 has a part of the CPU that it needs.
+fn cities_with_a_short_server() -> Vec<Scenario> {
     let steals = [35, 25].map(|percent| Fault::Steal { servers: vec![1], percent });
     let quotas = [70, 50].map(|percent| Fault::Throttle { servers: vec![1], percent });
-    let cities = Vec::from_iter(steals.iter().chain(&quotas).flat_map(cities));
-    cities.into_par_iter().for_each(|city| _ = play(&city));
+    Vec::from_iter(steals.iter().chain(&quotas).flat_map(cities))
+}
+
+#[test]
+fn a_server_with_a_part_of_the_cpu_that_it_needs_is_on_time_from_5_s_on_and_under_40_percent_of_views_move()
+ {
+    cities_with_a_short_server().into_par_iter().for_each(|city| {
+        let (moved_percent, slow) = play(&city);
+        assert!((1..40).contains(&moved_percent), "{moved_percent}% moved: {city}");
+        assert!(slow.iter().all(|it| *it == (1, Cause::Cpu)), "{slow:?}: {city}");
+    });
+}
+
+/// In how many of those cities it has neither caught up nor been found slow, so many seconds into the fault.
+fn unrelieved_after(seconds: u64) -> usize {
+    let is_unrelieved = |city: &Scenario| {
+        let mut simulation = Simulation::new(city);
+        found_slow(&mut simulation, seconds).is_empty() && simulation.counters(1).load.0 > 100
+    };
+    cities_with_a_short_server().into_par_iter().filter(is_unrelieved).count()
+}
+
+#[test]
+fn such_a_server_has_caught_up_or_been_found_slow_within_4_s() {
+    assert_eq!(unrelieved_after(4), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue D27")]
+fn such_a_server_has_caught_up_or_been_found_slow_within_3_s() {
+    let cities = unrelieved_after(3);
+    assert!(cities == 0, "known issue D27: it is still behind in {cities} cities");
 }
 
 #[test]
 fn a_city_in_which_a_third_of_the_machines_lose_30_percent_is_on_time_and_moves_no_view() {
-    let cities = cities_of(9, &Fault::Steal { servers: vec![1, 4, 7], percent: 70 });
+    let cities = cities_of(9, &Fault::Steal { servers: vec![1, 4, 7], percent: 70 }, 0..2);
     cities.into_par_iter().for_each(|city| assert_eq!(play(&city), (0, vec![]), "{city}"));
 }
 
 #[test]
 fn a_third_of_the_servers_that_lack_30_percent_of_what_they_need_give_up_views_and_keep_their_regions()
  {
-    let cities = cities_of(9, &Fault::Throttle { servers: vec![1, 4, 7], percent: 70 });
+    let cities = cities_of(9, &Fault::Throttle { servers: vec![1, 4, 7], percent: 70 }, 0..2);
     cities.into_par_iter().for_each(|city| {
         let (moved_percent, slow) = play(&city);
         assert!(moved_percent > 0 && slow.is_empty(), "{moved_percent}%, {slow:?}");
     });
+}
+
+#[test]
+#[should_panic(expected = "known issue D27")]
+fn two_more_cities_with_a_third_of_their_servers_on_that_quota_are_on_time_from_5_s_on() {
+    let cities = cities_of(9, &Fault::Throttle { servers: vec![1, 4, 7], percent: 70 }, 2..4);
+    let is_late = |city: &Scenario| {
+        let mut simulation = Simulation::new(city);
+        found_slow(&mut simulation, 7);
+        let verdict = simulation.finish();
+        assert!(verdict.complaints.is_empty(), "{:?}", verdict.complaints);
+        let report = judge(&verdict.history.unwrap());
+        let deadlines = [Promise::Late, Promise::Leaked, Promise::Stale];
+        assert!(report.broken().all(|it| deadlines.contains(&it)), "{city}{report}");
+        report.broken().next().is_some()
+    };
+    let late = cities.into_par_iter().filter(is_late).count();
+    assert!(late == 0, "known issue D27: {late} cities miss deadlines");
 }
 
 #[test]
