@@ -191,6 +191,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [W337](w337-a-child-given-up-during-an-election.md) | A child was given up during an election. | fixed | `feed` |
 | [W338](w338-a-key-freed-under-an-event.md) | An event was silently lost if its emitter's id had been deleted 5 s earlier. | fixed | `view` |
 | [D335](d335-two-late-frames.md) | A frame was late after a change of owner, and another behind an attachment. | fixed | `feed`, `view` |
+| | [Two false alarms at a change of holder](false-alarms-at-a-change-of-holder.md). | fixed | |
 | **Security** | | | |
 | [S1](s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed | `node`, `view`, `world` |
 | [S2](s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed | `node`, `view-server` |
@@ -302,6 +303,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [H308](h308-a-find-begins-again-for-ever.md) | A large find on a slow link began again for ever. | fixed | `session` |
 | [H310](h310-a-frozen-client-stays-for-good.md) | A frozen or vanished client stays for good. | fixed | `node` |
 | [H306](h306-kubernetes.md) | The Kubernetes manifests are not safe. | open | |
+| [H340](h340-changes-wait-after-a-lost-login.md) | A session's changes wait after a recovery has lost its login. | open | |
 | **Deadlines, and other promises** | | | |
 | [D1](d1-attachments-wait-a-step-at-each-hop.md) | Attachments missed the 250 ms on an idle cluster. | partly fixed | `gateway`, `host`, `simulator` |
 | [D2](d2-mutual-attachments.md) | Roots that attach to each other passed on the way. | partly fixed | `checker`, `region`, `simulator` |
@@ -342,6 +344,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [D203](d203-a-stand-in-gets-no-help.md) | A stand-in that had run out of time got no help. | fixed | `balancer` |
 | | [A teleport that closely followed another waited 100 ms more](dropped-question.md). | fixed | `feed` |
 | [D310](d310-a-backlog-counts-as-a-burst.md) | What a player queued in an outage counts as one burst. | open | `access` |
+| [D340](d340-two-logins-are-a-rush.md) | Two logins in a row were taken for a rush. | fixed | |
 | **Holes in the tests** | | | |
 | [T1](t1-failing-seeds-were-swapped.md) | Failing seeds were swapped, and not fixed. | partly fixed | `simulator` |
 | [T2](t2-checker-overlooks-a-lost-object.md) | The checker passed the loss of an object that it could not trace. | fixed | `checker` |
