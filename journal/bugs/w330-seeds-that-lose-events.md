@@ -32,6 +32,7 @@ An object that enters a set brought no event that was over a tick old, lest the 
 | `9132438 --hostile` | A new view knew no version of a held child whose data the client lacked, so no event could prove that it still hung from its parent. | The last view passes on since when each such child had hung there (`handover.rs`). |
 | `2000022002747 --links internet` | The same, and the rider's settings changed as its view moved. No extra frame could then be seen from the avatar that the client had. | One may, if an event needs that. The main frame then names its settings, even if they are the default. |
 | `933100019 --hostile --economy --instances --journal` | Events that an extra frame passed over had been charged to the budget. | They are refunded. |
+| `9260664 --hostile` | The viewer's vehicle was deleted, and the id's short next life emitted. The viewer had landed on a layer that it may not see, so the plan took that landing for a hidden one, and couldn't have the avatar leave. | No layer hides a moment of the viewer's own avatar (`Plan::is_hidden`). |
 
 The last resort draws the emitter up to a tick's motion of its parent from where it was, for one extra frame. The other ways out are a leave with no cause, and a child on a parent that it has left. Both break a promise that no fault excuses.
 

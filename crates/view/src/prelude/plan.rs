@@ -134,8 +134,9 @@ impl<'p, 'a> Plan<'p, 'a> {
         }
     }
 
-    fn is_hidden(&self, moment: Moment) -> bool {
-        !self.from.allows(moment.logged.event.layer)
+    /// No layer hides a moment of the viewer's own avatar, whose line has only that and what it rides.
+    fn is_hidden(&self, Moment { logged, .. }: Moment) -> bool {
+        logged.id != self.prelude.viewer.avatar && !self.from.allows(logged.event.layer)
     }
 
     /// Whether it sends anything from a layer that the viewer may not see, in its frame or in the main one. A viewer is

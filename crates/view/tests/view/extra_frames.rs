@@ -209,3 +209,21 @@ fn an_event_that_is_passed_over_takes_nothing_of_the_budget() {
     (0..2).for_each(|_| shout(&mut stage, BUS));
     assert_eq!(frames(&mut stage, &mut client), ["!3 !3"]);
 }
+
+#[test]
+fn a_rider_that_lands_on_a_layer_hidden_from_it_hears_the_short_next_life_of_its_vehicle() {
+    let (mut stage, mut client) = scene(false);
+    stage.put(OTHER, east(5));
+    stage.edit(AVATAR, |it| it.data.edit_extras(|it| it.layer = Layer(7)));
+    hang(&mut stage, AVATAR, OTHER, 0);
+    frames(&mut stage, &mut client);
+    stage.emits_on = Layer(7);
+    stage
+        .edit(AVATAR, |it| (it.pose.place, it.data) = (east(5), it.data.clone().with_parent(None)));
+    stage.emits_on = Layer::PUBLIC;
+    stage.remove(OTHER);
+    stage.put(OTHER, east(10));
+    emit(&mut stage, OTHER);
+    stage.remove(OTHER);
+    assert_eq!(frames(&mut stage, &mut client), ["", "-6 =1v4 +6v3", "-6 !6"]);
+}

@@ -40,6 +40,8 @@ pub struct Stage {
     hung_at: HashMap<u64, Version>,
     /// Children that have come off their parents, though the view has yet to be told of that.
     pub parted: BTreeSet<u64>,
+    /// The layer that events and landings name.
+    pub emits_on: Layer,
     /// That of the last event, which a landing follows.
     last_stamp: Cell<u64>,
     /// Shared by the mirrors of one world.
@@ -96,6 +98,7 @@ impl Stage {
             attached: BTreeSet::new(),
             hung_at: HashMap::default(),
             parted: BTreeSet::new(),
+            emits_on: Layer::PUBLIC,
             last_stamp: Cell::new(0),
             accepted: Rc::default(),
         }
@@ -242,7 +245,7 @@ impl Stage {
             stands_for: 0,
             order: EventOrder { stamp: Stamp(stamp), index: 0 },
             pose: pose_of(object),
-            layer: Layer::PUBLIC,
+            layer: self.emits_on,
             group: None,
             payload: [stamp as u8][..].into(),
             radius_mm,
