@@ -6,4 +6,4 @@
 
 **How it showed.** A forced recovery lost a login, and another session took the avatar. The first session's changes then waited for 7 s, and it was closed with `AVATAR_GONE` while they had no answer.
 
-That is from the trace. **No fix was tried.** The seed is in `known-failures.txt`.
+That is from the trace. **No fix was tried.** The seed still fails, and is in no list, since none may excuse an unanswered change.
