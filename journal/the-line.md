@@ -75,12 +75,14 @@ Each is one run with a fresh seed, with light probes. The later ones have other 
 
 **So the run is clean on that machine while it is quiet, and the goal of 2 s is missed by 0.6 s.** When the host withheld 2% of the CPU, the earlier builds were at a load of 80 to 130 before any kill, and never caught up after it. The last builds met no such hour.
 
-**On a second machine it is not clean.** That one also has 32 threads of an EPYC, and ran nothing else, but the servers needed 17 of its cores, and not 13.5. The two commits took turns, without probes.
+**On a second machine it is not clean.** That one also has 32 threads of an EPYC, and ran nothing else, but the servers needed 17 of its cores, and not 13.5. Each pair of commits took turns, without probes.
 
 | commit | troubles, in s | misses | core-seconds withheld |
 | --- | --- | --- | --- |
 | 76d9467f | 8.4, 11.8; 11.0, 13.7; 9.8, 11.3 | 3.6, 5.3 and 3.4 million | 0.9; 3.4; 0.8 |
 | bd6572de | 6.1, 4.5; 6.3, 6.7; 6.6, 6.0 | 0.29, 1.3 and 0.63 million | 3.2; 6.5; 4.6 |
+| f7cf9b1f | 10.0, 11.6; 9.7, 11.6; 11.4, 13.3 | 5.6, 3.7 and 5.5 million | 14; 7; 83, each over four runs |
+| dea432ca | 5.3, 5.8; 5.4, 5.8; 6.8, 5.2 | 0.26, 0.43 and 0.18 million | 4; 21; 2, each over four runs |
 
 Those runs were not traced. Nearly all of their misses are stale states. We take it that seven servers there have next to no slack, as in the runs above that lost CPU.
 
