@@ -168,6 +168,26 @@ fn a_region_whose_owner_has_just_resigned_may_have_news_that_is_only_late() {
     assert!(!stage.mirror.lacks_only_stopped_regions(stage.now));
 }
 
+/// Region 2 may have run on the other side until a moment ago, so a child's news in it need not be 3 s late.
+#[test]
+#[should_panic(expected = "known issue W340")]
+fn a_region_that_is_still_unheard_just_after_a_cut_may_have_news_that_is_only_late() {
+    let mut stage = Stage::new();
+    stage.mirror.set_publishers(at(1), &[0, 1, 2].map(ServerId));
+    stage.mirror.set_publishers(at(2), &[]);
+    stage.now = at(10_000);
+    stage.mirror.set_publishers(stage.now, &[0, 1].map(ServerId));
+    for (server, request) in stage.mirror.poll_requests(stage.now, SILENCE) {
+        if let ToPublisher::Subscribe { subscription, .. } = request {
+            stage.next[server.0 as usize] = Delivery::first(subscription, 0, 0);
+            stage.tell(server.0, page(server.0, 10_000, SNAPSHOT, &[]));
+        }
+    }
+    stage.mirror.set_publishers(stage.now, &[0, 1].map(ServerId));
+    assert_eq!(Vec::from_iter(stage.mirror.stopped_regions()), [RegionId(2)]);
+    assert!(!stage.mirror.lacks_only_stopped_regions(stage.now), "known issue W340");
+}
+
 #[test]
 fn a_deposed_owner_is_not_listened_to() {
     let mut stage = Stage::new();
