@@ -48,4 +48,4 @@ The whole world in slowed time, with the concert or with theft, on real processe
 
 ## Fresh seeds that are late, and not traced
 
-With `--tumble`: 930001705, 930002228, 930004128, 941020108, 950073193, 950088232 and 950111172. The last three are at most 50 ms late. `950105057 --hostile` drops an event with no budget behind that.
+With `--tumble`: 930001705, 930002228, 930004128, 941020108, 950073193, 950088232, 950111172, 950160177 and 950163159. With `--hostile`, 950105057 and 950165037 drop an event with no budget behind that.

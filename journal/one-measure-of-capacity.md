@@ -34,7 +34,7 @@ The counts are from each server's viewers. The bench's own count of moved views 
 **A tenth of the views is out of reach under `slow-third`.** A server with 1,079 views used 446 millicores, and 290 with 135. So one that must do with 312 keeps a quarter of its views. Even the cheapest way, to empty two of the five, moves about 15%.
 To end views also costs the giver time: its load rose from 160 to over 350 as they left. So we took the later verdict out again, and such a server is still found slow if its peers have room.
 
-In the simulator a third of nine servers at 70% of each core move no view and miss no deadline. On 256 simulated servers the same theft moves under 1% of the views, and the run is clean.
+In the simulator a third of nine servers at 70% of each core move no view and miss no deadline. On 256 simulated servers the same theft moves under 1% of the views, and the run is clean. [That story's servers have much room](test-changes.md#what-a-later-reader-found-without-a-row), so it shows little.
 With the quota in six such cities, all recover and four are clean. In the other two the misses go on past 5 s. In the one that we traced, the first helper was an idle server on the same quota.
 Of 240 fresh overload seeds the same two fail before and after. The longest pause after one machine's failure rose from 2.8 s to 3.8, since a server now tries fewer views first.
 

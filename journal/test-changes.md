@@ -1602,3 +1602,15 @@ That reader also found these too wide, and they are not yet narrowed:
 - `random_rollbacks` doesn't check an object that is to be created and that the game deletes. No test has frozen stamps for control, or the second look at parcels.
 | A member takes fans a few at a time only if it is busy | **This asks less.** An idle one now fills faster. Invitations pace that, and the balancer's tests don't model them |
 | `client/tests/session/moving.rs` expects one dial at first and the race after 0.7 s, and `a` to be the one that greets after a token has expired | It names each open connection at both times. For a while it had named only the first two |
+
+## What a later reader found without a row
+
+A model reader who wrote none of these read the changes from 2d91d01c to 5f340f9d. Each of these asks less, and none has been put right.
+
+| change | what it could hide |
+| --- | --- |
+| The city of which a third is robbed runs on servers that are twice as fast, with the same bound on moves | The theft may never make a server short, so it may pass with no balancer at all |
+| `a_member_that_runs_short...` has no lower bound | A member that gives up all of its fans |
+| `members_that_are_robbed_and_keep_up...` has 3 of 16 robbed at a load of 30, and not 8 of 28 at 60. A robbed load is 120, and not 130 | Moves in a busy team of which a third is robbed |
+| `23300087` and `23300195`, with `--overload`, are known failures under D3 | They were fresh seeds, and fail on 76d9467f too |
+| The checker lets a thing's place be renewed if it was ever on a private layer that the player can't see | A region that renews it at each edit. The guide allows that only if the thing would go back to that layer |

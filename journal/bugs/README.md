@@ -193,6 +193,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [W340](w340-a-child-given-up-after-a-cut.md) | A child is given up too soon after a cut. | open | `feed` |
 | [D335](d335-two-late-frames.md) | A frame was late after a change of owner, and another behind an attachment. | fixed | `feed`, `view` |
 | | [Two false alarms at a change of holder](false-alarms-at-a-change-of-holder.md). | fixed | |
+| [W341](w341-an-extra-frame-goes-back.md) | An extra frame shows an older version than the viewer has had. | open | |
 | **Security** | | | |
 | [S1](s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed | `node`, `view`, `world` |
 | [S2](s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed | `node`, `view-server` |
@@ -302,7 +303,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [H303](h303-bursts-of-deals.md) | A burst of deals stalls others, and a pledge outlasts an unrelated stop. | fixed | `region`, `session` |
 | [H307](h307-a-journals-reader-crashes.md) | The end of a session kills a journal's reader, and two small faults of the SDKs. | fixed | |
 | [H308](h308-a-find-begins-again-for-ever.md) | A large find on a slow link began again for ever. | fixed | `session` |
-| [H310](h310-a-frozen-client-stays-for-good.md) | A frozen or vanished client stays for good. | fixed | `node` |
+| [H310](h310-a-frozen-client-stays-for-good.md) | A frozen or vanished client stays for good. | open | `node` |
 | [H306](h306-kubernetes.md) | The Kubernetes manifests are not safe. | open | |
 | [H340](h340-changes-wait-after-a-lost-login.md) | A session's changes wait after a recovery has lost its login. | open | |
 | **Deadlines, and other promises** | | | |
