@@ -1614,3 +1614,11 @@ A model reader who wrote none of these read the changes from 2d91d01c to 5f340f9
 | `members_that_are_robbed_and_keep_up...` has 3 of 16 robbed at a load of 30, and not 8 of 28 at 60. A robbed load is 120, and not 130 | Moves in a busy team of which a third is robbed |
 | `23300087` and `23300195`, with `--overload`, are known failures under D3 | They were fresh seeds, and fail on 76d9467f too |
 | The checker lets a thing's place be renewed if it was ever on a private layer that the player can't see | A region that renews it at each edit. The guide allows that only if the thing would go back to that layer |
+
+## A host's turns
+
+| change | why it is as strict |
+| --- | --- |
+| `one_quicker_turn_does_not_clear_a_server_whose_heartbeats_are_late` is deleted with its rule | [The pacemaker](starved-hosts.md) finds such a host out, whatever its turns are. Three tests in `mesh` and one in `host` hold that |
+| Two of four servers at a fiftieth run on twelve cities, and not three. Two of six must keep the 5 s in twelve, where half of eight could stay stopped | Both ask more |
+| D202's expected failure is now two tests: that receipts are counted, which passes, and that they are capped, which is expected to fail | Either used to be enough |

@@ -38,6 +38,10 @@ pub(crate) struct Drafts {
     proposed: VecDeque<(usize, usize)>,
     /// How many commands those and the drafts have together.
     commands: usize,
+    /// How many it has ever taken.
+    last_number: u64,
+    /// The number of the last that a client waits for.
+    last_of_client: u64,
     /// All the work that has ever been taken on, and how much of that is done.
     taken: usize,
     done: usize,
@@ -124,6 +128,7 @@ impl Drafts {
         self.push(command, batch.work.max(heavy.len()));
         if batch.has_more_than_reads() {
             self.note_awaited();
+            self.last_of_client = self.last_number;
         }
         if is_dear {
             self.served_at.insert(gateway, self.taken);
@@ -171,6 +176,7 @@ impl Drafts {
         }
         self.size_bytes += command.len();
         self.commands += 1;
+        self.last_number += 1;
         self.taken += work;
     }
 
@@ -219,9 +225,24 @@ impl Drafts {
         self.commands
     }
 
+    /// That of the last command that it has taken. They count from 1.
+    pub fn last_number(&self) -> u64 {
+        self.last_number
+    }
+
+    /// Whether the command with this `number` has been applied.
+    pub fn have_applied(&self, number: u64) -> bool {
+        number <= self.last_number - self.commands as u64
+    }
+
     /// Whether a client is waiting for any of the drafts.
     pub fn is_awaited(&self) -> bool {
         self.entries.iter().any(|it| it.is_awaited)
+    }
+
+    /// Whether a client is waiting for any entry that has yet to be applied. After a recovery, mirrors wait in most regions.
+    pub fn has_client(&self) -> bool {
+        !self.have_applied(self.last_of_client)
     }
 
     /// The work that has been taken on, and is not done.

@@ -1,5 +1,6 @@
 //! The half of a server that keeps regions.
 
+mod agenda;
 #[cfg(test)]
 mod burst_tests;
 pub(crate) mod census_turns;
@@ -9,9 +10,13 @@ mod cuts;
 mod fault_tests;
 mod handoffs;
 mod log;
+#[cfg(test)]
+mod long_job_tests;
+mod long_jobs;
 mod membership;
 mod routes;
 pub(crate) mod search;
+mod starvation;
 mod subscriptions;
 mod takeovers;
 mod tallies;
@@ -25,7 +30,7 @@ use std::{
 
 use bytes::Bytes;
 use meridian_feed::{Bundle, Publisher, ToPublisher, Tree};
-use meridian_mesh::{Health, LinkEvent, Load, Mesh, Pacemaker, PacketCounts, Presence};
+use meridian_mesh::{Health, LinkEvent, Load, Mail, Mesh, PacketCounts, Presence};
 use meridian_placement::Map;
 use meridian_region::{Entry, Region, Restoration};
 use meridian_replication::{Event, ForceError, KeptCopy, Replicas, Saved, Stored, Write};
@@ -87,6 +92,7 @@ pub struct Host {
     timeouts: TimeoutClock,
     lateness: Lateness,
     verdict: Verdict,
+    intake: starvation::Intake,
     disk_watch: DiskWatch,
     /// The hybrid logical clock: at least every stamp heard of, and the time of day that most servers have.
     clock: Stamp,
@@ -143,8 +149,8 @@ pub struct Host {
     slots: Slots,
     /// What applying entries has taken since the last timeout.
     effort: usize,
-    /// What replication has said, and the last turn had no room to get ready for.
-    unfinished_event: Option<meridian_replication::Event>,
+    agenda: agenda::Agenda,
+    long_jobs: long_jobs::LongJobs,
     /// The work that all its regions have taken on, and have yet to do.
     backlog: usize,
     /// Whether much is waiting on the link to any server in reach.
@@ -210,6 +216,7 @@ impl Host {
             timeouts: TimeoutClock::new(now),
             lateness: Lateness::new(now, timing::STEP),
             verdict: Verdict::default(),
+            intake: Default::default(),
             disk_watch: DiskWatch::default(),
             clock: newest_stamp(&stored),
             stamp_clock: StampClock::default(),
@@ -252,7 +259,8 @@ impl Host {
             commit_times: Recent::default(),
             slots: Slots::new(now, settings.slot),
             effort: 0,
-            unfinished_event: None,
+            agenda: Default::default(),
+            long_jobs: Default::default(),
             backlog: 0,
             has_lagging_link: false,
             has_due_steps: false,
@@ -319,7 +327,12 @@ impl Host {
         if let Some((server, revision)) = self.mesh.take_unlisted() {
             self.replicas.handle_unlisted(server, revision);
         }
-        let Some((from, clock, mut messages)) = mail else { return };
+        if let Some(mail) = mail.and_then(|it| self.intake.admit(it)) {
+            self.read_mail(mail);
+        }
+    }
+
+    fn read_mail(&mut self, (from, clock, mut messages): Mail<Message>) {
         messages.retain(|message| self.may_exchange(from, message));
         self.clock = self.clock.max(clock);
         for message in messages {
@@ -339,11 +352,6 @@ impl Host {
         if self.mesh.has_silent() {
             self.next_tick = now;
         }
-    }
-
-    /// A turn has ended, and its packets have been sent. The `pacemaker` speaks if the next one is late.
-    pub fn reset_pacemaker(&self, now: Moment, pacemaker: &mut Pacemaker) {
-        self.mesh.reset_pacemaker(now, pacemaker);
     }
 
     /// This write and all earlier ones are safely on disk.
@@ -386,8 +394,7 @@ impl Host {
 
     /// When to call [`Host::handle_timeout`] next. It may be in the past.
     pub fn next_timeout(&self) -> Moment {
-        let has_long_job = !self.restorations.is_empty() || self.subscriptions.waiting() > 0;
-        if has_long_job || !self.has_effort_left() {
+        if self.has_long_job() || self.intake.is_due() || !self.has_effort_left() {
             return self.timeouts.real_now();
         }
         let is_cutting = self.cut_participant.is_paused() || self.cut_coordinator.has_schedule();
@@ -405,16 +412,14 @@ impl Host {
             self.clock = self.clock.max(self.stamp_clock.at(now));
         }
         self.wall_clocks.note_own(now, wall_clock);
-        self.effort = 0;
-        self.continue_restoration();
-        self.subscriptions.begin_turn();
-        self.serve_subscriptions();
+        self.renew_effort();
+        self.judge_starvation();
+        self.continue_long_jobs();
         if now >= self.next_tick {
             self.next_tick = now.next_beat(timing::STEP, timing::SLOT_PHASE + timing::SLOT);
             self.tick();
         }
-        // Each entry of a starved host has all that gathered during the last, and puts its verdict off for longer.
-        if self.slots.handle_timeout(now) && !self.verdict.is_delayed_by_work() {
+        if self.slots.handle_timeout(now) {
             self.close_slot();
         }
     }
@@ -613,6 +618,7 @@ impl Host {
             round_trip_ms: millis(self.verdict.round_trip()),
             sheds_copies: self.verdict.sheds_copies(),
             is_held_up: self.is_held_up(),
+            has_backlog: self.agenda.take_has_backlog(),
             wall_clock: self.wall_clocks.reading(self.timeouts.real_now()),
             ..self.presence.clone()
         };
@@ -712,12 +718,7 @@ impl Host {
     /// Acts on all that replication and the publisher have ready.
     fn catch_up(&mut self) {
         self.tend_cuts();
-        while self.cut_participant.may_apply(self.now)
-            && self.has_effort_left()
-            && let Some(event) = self.next_event()
-        {
-            self.handle_replication(event);
-        }
+        self.handle_events();
         self.follow();
         self.tend_successions();
         self.tend_routes();
@@ -773,10 +774,6 @@ impl Host {
                 self.to_front.push_back(ToFront { clock: self.clock, news });
             }
             Message::Host(ForHost::Replication(message)) => {
-                let now = self.timeouts.real_now();
-                if message.payload_bytes() > 0 && self.verdict.drops_entries(now, &self.lateness) {
-                    return;
-                }
                 if message.is_electoral() {
                     self.hurry();
                 }

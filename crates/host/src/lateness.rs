@@ -73,6 +73,12 @@ impl Lateness {
         }
     }
 
+    /// The pacemaker has found what the meters would take some more turns to show.
+    pub fn note_starvation(&mut self, now: Moment) {
+        self.host.raise_to(Load::FAR_BEHIND);
+        self.starved_until = now + timing::SETTLING_AFTER_OVERLOAD;
+    }
+
     pub fn note_turn(&mut self, took: Duration) {
         self.worked += took;
         self.cpu.note_wanted(took);
@@ -111,11 +117,6 @@ impl Lateness {
 
     pub fn cpu(&self) -> Supply {
         self.cpu.supply()
-    }
-
-    /// Whether a turn that begins `now` is a whole viewers' tick late.
-    pub fn has_missed_ticks(&self, now: Moment) -> bool {
-        now - self.last_tick >= self.tick + timing::TICK
     }
 
     /// Whether its threads have lately been behind for want of a CPU, and not for having too much to do.

@@ -20,7 +20,10 @@
 //!   of bytes at a time. If a link is congested all the same, heartbeats and votes take a connection of their
 //!   own. (`journal/bugs/h1-large-entry-sets-off-elections.md`)
 //! - **A server has one verdict on its health.** If its CPU, disk or network is far slower than its peers',
-//!   they take its work. (`verdict.rs`; `journal/one-verdict.md`)
+//!   they take its work. (`verdict.rs`; `journal/one-verdict.md`) A starved host is found out by its pacemaker.
+//!   (`host/starvation.rs`; `journal/starved-hosts.md`)
+//! - **A turn is bounded by a count of its work.** Entries that clients wait for go first, and a job that goes through a
+//!   whole region is done in parts. (`host/agenda.rs`, `host/long_jobs.rs`; `journal/a-hosts-turn.md`)
 //! - **A host measures the CPU that it is denied**, to tell a busy neighbour or hypervisor from its own work.
 //!   (`cpu_watch.rs`; `journal/stolen-cpu.md`)
 //! - **One module chooses a region's leader**, by how busy its replicas' hosts are. (`leaders.rs`)

@@ -7,8 +7,8 @@ use std::{
 
 use meridian_feed::Edition;
 use meridian_region::{
-    Admission, Affected, Answer, Command, Effects, Emitted, Emitter, PlainStep, Region, Transition,
-    WaitingTakeover,
+    Admission, Affected, Answer, Command, Effects, Emitted, Emitter, PlainStep, Region, Share,
+    Transition, WaitingTakeover,
 };
 use meridian_world::{
     Bounds, Moment, Object, ObjectId, RegionId, ServerId, Stamp, TimeoutClock, World,
@@ -56,8 +56,12 @@ pub(crate) struct Ownership {
     pub work: u64,
     report_at: Moment,
     /// By the steady clock, since the retry limit is promised in real time.
-    collect_at: Moment,
+    pub collect_at: Moment,
     collection_interval: Duration,
+    /// What is next, if a large region's collection is under way.
+    share_to_collect: Option<Share>,
+    /// The [number](Drafts::last_number) of the command for the share before.
+    last_share: u64,
 }
 
 impl Ownership {
@@ -90,6 +94,8 @@ impl Ownership {
             stopwatch: Stopwatch::after_outage(now),
             collect_at: real_now + collection_interval + turn,
             collection_interval,
+            share_to_collect: None,
+            last_share: 0,
         }
     }
 
@@ -104,6 +110,11 @@ impl Ownership {
         self.lineage = lineage;
         let commands = [Command::Recover { lineage }, Command::TakeOver { lot: self.lot }];
         self.drafts = Drafts::starting_with(&commands.map(|it| it.encode()).concat());
+    }
+
+    /// Whether a region that was running has stopped, until this owner's first entry.
+    pub fn is_taking_over(&self) -> bool {
+        !self.is_open && self.lineage == 0
     }
 
     /// Counts what it took to give `answers`.
@@ -136,11 +147,19 @@ impl Ownership {
                 self.drafts.add(&Command::Report.encode());
             }
         }
+        // One share at a time, or those of several ticks might come to lie in one entry.
+        if let Some(share) = self.share_to_collect
+            && self.drafts.have_applied(self.last_share)
+            && self.drafts.add(&Command::CollectShare(share).encode())
+        {
+            (self.share_to_collect, self.last_share) = (share.next(), self.drafts.last_number());
+        }
         if real_now >= self.collect_at && self.drafts.add(&Command::Collect.encode()) {
             self.collect_at = real_now + self.collection_interval;
             if let Some(clock) = day_clock.filter(|_| region.has_bans()) {
                 self.drafts.add(&Command::AgeBans(clock.at(real_now)).encode());
             }
+            self.share_to_collect = self.share_to_collect.or(region.first_share());
             self.tallies_due.extend(region.land().regions());
         }
     }

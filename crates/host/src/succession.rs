@@ -42,6 +42,11 @@ impl Successions {
         has_room
     }
 
+    /// Whether anything waits for the region's next owner.
+    pub fn has(&self, region: RegionId) -> bool {
+        self.kept.contains_key(&region)
+    }
+
     /// All that was kept for a region of which this server has become the owner.
     pub fn take(&mut self, region: RegionId) -> Option<Vec<u8>> {
         self.kept.remove(&region).map(|kept| [kept.inherited, kept.commands].concat())

@@ -27,8 +27,6 @@ const MOST_SLOW_ROUND_TRIPS: u32 = 3;
 const FAR_QUICKER: u32 = 4;
 /// For so long without a break, most peers must be slow to reach.
 const TIME_TO_CONFIRM: Duration = Duration::from_millis(800);
-/// Late turns drop entries for this long at most, unless the server has come to stand out.
-const LONGEST_DROPPING: Duration = Duration::from_secs(1);
 /// The copies come back so long before the rest of the work. All at once would overload the server.
 const HEAD_START: Duration = timing::RECOVERY;
 /// A host that works for more of its time than this keeps packets waiting, whatever its network.
@@ -39,11 +37,6 @@ pub(crate) struct Verdict {
     outlier: Outlier,
     /// Set while it is slow.
     cause: Option<Cause>,
-    /// As of the last heartbeat.
-    waits_for_cpu: bool,
-    do_most_keep_up: bool,
-    /// When a late turn last began to drop entries.
-    dropping_since: Option<Moment>,
     sheds_copies: bool,
     /// Until then it has only just been found slow, and puts off all the work that it can.
     handing_over_until: Moment,
@@ -80,9 +73,9 @@ impl Verdict {
             _ => None,
         };
         let waiting = lateness.waiting();
-        self.do_most_keep_up = mesh.median_load(Load(0)) < Load::BEHIND;
+        let do_most_keep_up = mesh.median_load(Load(0)) < Load::BEHIND;
         // Such a server still gets through its work, so that goes only to servers that have room for it.
-        let own = match defect.filter(|_| self.do_most_keep_up) {
+        let own = match defect.filter(|_| do_most_keep_up) {
             Some(waiting) => (load.max(Load::OVERLOADED), Some(waiting)),
             // It saves all the copies that come back at once, which keeps even a sound disk busy.
             None if self.outlier.is_just_back(now) => {
@@ -94,7 +87,6 @@ impl Verdict {
             (lateness.host_load(), lateness.busy(), lateness.cpu());
         let condition = Condition { load: own.0, host_load, host_busy, supply, waiting: own.1 };
         self.outlier.review(now, condition, mesh.heard());
-        self.waits_for_cpu = matches!(waiting, Some(Waiting::Cpu(_)));
         let cause = defect
             .map(Waiting::cause)
             .or(self.cause.filter(|it| *it != Cause::Directory))
@@ -111,6 +103,17 @@ impl Verdict {
             (true, false) => self.outlier.begin_return(),
             _ => {}
         }
+    }
+
+    /// Whether a host that is found starved just now may be found slow for that.
+    pub fn heeds_starvation(&self, now: Moment) -> bool {
+        self.outlier.is_settled(now)
+    }
+
+    /// Its host is starved, and most others are at ease.
+    pub fn find_starved(&mut self, now: Moment) {
+        self.outlier.begin_rest(now);
+        self.set_cause(now, Some(Cause::Cpu));
     }
 
     fn review_network(
@@ -154,27 +157,6 @@ impl Verdict {
     /// Whether this server's work is to go to the others.
     pub fn is_slow(&self) -> bool {
         self.cause.is_some()
-    }
-
-    /// Whether it is about to be found short of CPU, unless it recovers at once. Any work puts that off.
-    /// A slow disk or network delays no heartbeat.
-    pub fn is_delayed_by_work(&self) -> bool {
-        self.outlier.is_suspect() && self.waits_for_cpu
-    }
-
-    /// Whether to drop the entries that other leaders send, as if they were lost.
-    ///
-    /// A starved host would save in each turn all that came during the last, so that each took several times as long,
-    /// and its verdict needs three. Its first late turn comes before any meter has risen.
-    pub fn drops_entries(&mut self, now: Moment, lateness: &Lateness) -> bool {
-        if self.is_slow() || !self.do_most_keep_up || !lateness.cpu().is_meagre() {
-            return false;
-        }
-        // A host that is late at every turn, and is never found slow, must still get on.
-        self.dropping_since.take_if(|since| now - *since >= timing::RECOVERY);
-        self.is_delayed_by_work()
-            || lateness.has_missed_ticks(now)
-                && now - *self.dropping_since.get_or_insert(now) < LONGEST_DROPPING
     }
 
     pub fn cause(&self) -> Option<Cause> {

@@ -24,6 +24,7 @@ mod presence;
 mod round_trip;
 mod seating;
 mod server_set;
+mod starvation;
 mod stream;
 mod supply;
 
@@ -37,4 +38,5 @@ pub use pacemaker::Pacemaker;
 pub use packet::{Envelope, Packet, Payload};
 pub use presence::{Health, Presence, WallClock};
 pub use seating::{CrowdPart, Division, Occupancy, Piece, Seats, Share, Shortfall};
+pub use starvation::{CpuUse, Starvation};
 pub use supply::Supply;

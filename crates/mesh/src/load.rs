@@ -64,6 +64,11 @@ impl LoadMeter {
         self.percent += weight * (f32::from(Load::of(took, self.step).0) - self.percent);
     }
 
+    /// Its thread is known to have at least this `load`, though too few rounds have ended to show it.
+    pub fn raise_to(&mut self, load: Load) {
+        self.percent = self.percent.max(load.0.into());
+    }
+
     /// The load of late.
     pub fn load(&self) -> Load {
         Load(self.percent as u16)

@@ -31,6 +31,7 @@ use crate::{
     packet::Beat,
     peer::{Clocks, Peer},
     server_set::ServerSet,
+    starvation,
 };
 
 /// With each heartbeat, a server speaks to about so many peers that it has nothing else for.
@@ -48,6 +49,8 @@ const GONE_PEERS_A_BEAT: usize = 64;
 const MOST_GONE_BEATS: usize = 10;
 /// A server that has given all its work away goes on comparing itself with so many peers.
 const WITNESSES: usize = 5;
+/// A peer that has been found slow by its pulses counts as that for so long, whatever its host said before it knew.
+const TIME_TO_OWN_UP: Duration = Duration::from_secs(1);
 
 /// Messages that have arrived, with their sender and its clock.
 pub type Mail<M> = (ServerId, Stamp, Vec<M>);
@@ -135,9 +138,9 @@ impl<M: Payload> Mesh<M> {
         self.partners = partners.into_iter().filter(|it| self.peers.contains_key(it)).collect();
     }
 
-    /// The host has ended a turn, and has sent all its packets.
-    pub fn reset_pacemaker(&self, now: Moment, pacemaker: &mut Pacemaker) {
-        pacemaker.note_turn(now, &self.partners, self.stretch);
+    /// The host has ended a turn, and has sent all its packets. It `has_caught_up` unless it has left some input for the next.
+    pub fn reset_pacemaker(&self, now: Moment, has_caught_up: bool, pacemaker: &mut Pacemaker) {
+        pacemaker.note_turn((now, has_caught_up), &self.partners, self.stretch);
     }
 
     /// Gives the revision of the map that the members are from, which heartbeats pass on.
@@ -191,6 +194,7 @@ impl<M: Payload> Mesh<M> {
         }
         self.beat.presence = presence;
         self.renew_beat();
+        self.judge_starved_peers();
         let [idle_beats, gone_beats] =
             [(IDLE_PEERS_A_BEAT, MOST_IDLE_BEATS), (GONE_PEERS_A_BEAT, MOST_GONE_BEATS)]
                 .map(|(each, most)| (self.peers.len() / each).clamp(1, most) as u64);
@@ -366,10 +370,12 @@ impl<M: Payload> Mesh<M> {
             }
             return None;
         };
-        if let Packet::Pulse { stalled_ms } = packet
-            && Duration::from_millis(stalled_ms.into()) > longest_stall(self.stretch)
-        {
-            return None;
+        if let Packet::Pulse { stalled_ms, is_starved } = packet {
+            link.is_stalled |= stalled_ms > 0;
+            link.is_starved |= is_starved;
+            if Duration::from_millis(stalled_ms.into()) > longest_stall(self.stretch) {
+                return None;
+            }
         }
         link.round_trip.note_bytes(bytes.len());
         let is_copy = matches!(packet, Packet::Express(_));
@@ -431,7 +437,7 @@ impl<M: Payload> Mesh<M> {
                 Some(relay) => {
                     if envelope.beat.is_some() || self.peers[&to].detector.is_partner() {
                         // How we learn that the link is back.
-                        self.post(to, &Packet::Pulse { stalled_ms: 0 });
+                        self.post(to, &Packet::Pulse { stalled_ms: 0, is_starved: false });
                     }
                     self.post(relay, &Packet::Relay { to, envelope });
                 }
@@ -488,8 +494,34 @@ impl<M: Payload> Mesh<M> {
             self.doubt_if_lost_to_slowness(from, &mut beat.presence);
         }
         let peer = self.peers.get_mut(&from).expect("its envelope was opened");
+        if self.now.attentive < peer.slow_until {
+            beat.presence.count_as_starved();
+        }
         self.has_news |= beat.presence.is_news_after(&peer.beat.presence);
         peer.beat = beat;
+    }
+
+    /// Whether the others had better take the work of `server`, whose host is starved. It may be this one.
+    pub fn stands_out_as_starved(&self, server: ServerId) -> bool {
+        let has_say = |it: &Peer<M>| it.is_stalled || !(it.is_gone() || it.beat.presence.is_old);
+        let heard = self.peers.iter().filter(|(id, peer)| **id != server && has_say(peer));
+        let own = (server != self.me).then_some((&self.beat.presence, false));
+        starvation::stands_out(heard.map(|(_, it)| (&it.beat.presence, it.is_stalled)).chain(own))
+    }
+
+    /// A starved host would say that it is slow only once its next turn had ended.
+    pub fn judge_starved_peers(&mut self) {
+        let take = |(id, peer): (&ServerId, &mut Peer<M>)| {
+            (mem::take(&mut peer.is_starved) && !peer.is_gone()).then_some(*id)
+        };
+        for server in Vec::from_iter(self.peers.iter_mut().filter_map(take)) {
+            if self.stands_out_as_starved(server) {
+                let peer = self.peers.get_mut(&server).expect("it was just listed");
+                peer.slow_until = self.now.attentive + TIME_TO_OWN_UP;
+                self.has_news |= peer.beat.presence.health != Health::Slow;
+                peer.beat.presence.count_as_starved();
+            }
+        }
     }
 
     fn suspect_newly_silent(&mut self, from: ServerId, beat: &Beat) {

@@ -7,6 +7,8 @@
 //! heartbeats. One whose machine withholds far more CPU than most does so once it has *lagged* for longer: it stays
 //! overloaded, or its host has no time left. A smaller want of CPU is no matter for a verdict. Such a server has fewer
 //! seats, and gives up some views.
+//!
+//! A host with so little CPU that its heartbeats are late is [found out by its pacemaker](crate::starvation) instead.
 
 use std::time::Duration;
 
@@ -41,7 +43,6 @@ pub struct Outlier {
     lags_since: Option<Moment>,
     rest: Duration,
     returned_at: Option<Moment>,
-    reviewed_at: Option<Moment>,
     /// Until then the servers are still starting, or coming out of an overload at different speeds.
     /// To be the last of them is not to be slow.
     settles_at: Option<Moment>,
@@ -56,7 +57,6 @@ impl Default for Outlier {
             lags_since: None,
             rest: timing::FIRST_REST_WHEN_SLOW,
             returned_at: None,
-            reviewed_at: None,
             settles_at: None,
             is_returning: false,
         }
@@ -67,11 +67,6 @@ impl Outlier {
     /// Whether this server's work is to go to the others.
     pub fn is_slow(&self) -> bool {
         matches!(self.state, State::Resting { .. })
-    }
-
-    /// Whether it stood out at the last heartbeat, so that the next two will settle whether it is slow.
-    pub fn is_suspect(&self) -> bool {
-        matches!(self.state, State::Working { strikes: 1.. })
     }
 
     /// For how much longer it rests, unless it falls behind again.
@@ -105,14 +100,10 @@ impl Outlier {
         if peers.are_mostly_overloaded() {
             *settles_at = (now + timing::SETTLING_AFTER_OVERLOAD).max(*settles_at);
         }
-        // Where heartbeats are far apart, one quick turn must not start the count again.
-        let gap = now - self.reviewed_at.replace(now).unwrap_or(now);
-        let is_suspect = self.state != State::Working { strikes: 0 };
-        let is_still_late = is_suspect && gap >= 2 * timing::HEARTBEAT;
-        let is_starved = (own >= Load::OVERLOADED || is_still_late) && waiting.is_some();
+        let is_starved = own >= Load::OVERLOADED && waiting.is_some();
         let is_settled = now >= *settles_at;
         let is_worse_off = is_starved && is_settled && peers.are_better_off();
-        let is_host_behind = host_load >= Load::BEHIND || is_still_late;
+        let is_host_behind = host_load >= Load::BEHIND;
         // Peers that have no room for all of its work may have some for a part.
         let needs_only_seats = matches!(waiting, Some(Waiting::Cpu(_)))
             && own < Load::FAR_BEHIND
@@ -139,16 +130,24 @@ impl Outlier {
             State::Working { strikes } if !has_lagged && strikes + 1 < HEARTBEATS_TO_CONFIRM => {
                 State::Working { strikes: strikes + 1 }
             }
-            State::Working { .. } => {
-                let is_relapse = self.returned_at.is_some_and(|then| now - then < self.rest);
-                self.rest = if is_relapse {
-                    timing::LONGEST_REST_WHEN_SLOW.min(2 * self.rest)
-                } else {
-                    timing::FIRST_REST_WHEN_SLOW
-                };
-                State::Resting { until: now + self.rest }
-            }
+            State::Working { .. } => return self.begin_rest(now),
         };
+    }
+
+    /// Whether it may be found slow just now.
+    pub fn is_settled(&self, now: Moment) -> bool {
+        self.settles_at.is_some_and(|then| now >= then)
+    }
+
+    /// It has been found slow.
+    pub fn begin_rest(&mut self, now: Moment) {
+        let is_relapse = self.returned_at.is_some_and(|then| now - then < self.rest);
+        self.rest = if is_relapse {
+            timing::LONGEST_REST_WHEN_SLOW.min(2 * self.rest)
+        } else {
+            timing::FIRST_REST_WHEN_SLOW
+        };
+        self.state = State::Resting { until: now + self.rest };
     }
 }
 
@@ -304,22 +303,6 @@ mod tests {
         assert_eq!(after(robbed, [(100, 0), (40, 0), (40, 0)]), None, "another is full");
         let full = Supply { is_used_up: true, ..robbed };
         assert_eq!(after(full, [(40, 0); 3]), None, "its own threads fill its cores");
-    }
-
-    #[test]
-    fn one_quicker_turn_does_not_clear_a_server_whose_heartbeats_are_late() {
-        let is_slow_if_apart = |gap_ms: u64| {
-            let mut outlier = settled();
-            for (beat, load) in (0..).zip([900, 20, 900]) {
-                outlier.review(
-                    Moment(beat * gap_ms * 1000),
-                    condition(load, AMPLE, STARVED),
-                    [busy(30)].iter(),
-                );
-            }
-            outlier.is_slow()
-        };
-        assert_eq!([100, 500].map(is_slow_if_apart), [false, true]);
     }
 
     #[test]

@@ -47,8 +47,8 @@ pub enum Packet<M> {
     Relayed { from: ServerId, envelope: Envelope<M> },
     /// Copies of an envelope's urgent messages and of its heartbeat, sent past a congested link.
     Express(Envelope<M>),
-    /// Only a sign of life, from a process whose host has taken no turn for so long.
-    Pulse { stalled_ms: u16 },
+    /// Only a sign of life, from a process whose host has taken no turn for so long, and may be starved of CPU.
+    Pulse { stalled_ms: u16, is_starved: bool },
 }
 
 /// All that one server has for another at one moment.

@@ -52,6 +52,11 @@ pub(crate) struct Peer<M> {
     pub beat: Beat,
     /// Whether it has been gone, and has been overloaded ever since.
     pub was_lost: bool,
+    /// Whether its pacemaker has spoken since its host last did, and whether that has found the host starved.
+    pub is_stalled: bool,
+    pub is_starved: bool,
+    /// Until then it counts as slow, though its host has yet to say so.
+    pub slow_until: Moment,
     /// The search for a server that can pass envelopes on begins with this one.
     pub first_relay: ServerId,
     /// The process last heard from.
@@ -102,6 +107,9 @@ impl<M: Payload> Peer<M> {
             round_trip: RoundTrip::default(),
             beat: Beat::default(),
             was_lost: false,
+            is_stalled: false,
+            is_starved: false,
+            slow_until: Moment(0),
             first_relay: id,
             incarnation: None,
             backlog: Backlog::default(),
@@ -316,7 +324,7 @@ impl<M: Payload> Peer<M> {
     /// Notes that its host is at work too, and whether that waits for an answer.
     pub fn hear(&mut self, now: Moment, wants_answer: bool) {
         self.hear_pulse(now);
-        self.ignored_since = None;
+        (self.ignored_since, self.is_stalled) = (None, false);
         if wants_answer {
             self.owed_since.get_or_insert(now);
         }

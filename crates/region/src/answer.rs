@@ -66,6 +66,8 @@ pub enum Answer {
     FindAsked(Box<crate::FindStep>),
     /// That answer.
     Find(Box<FindAnswer>),
+    /// The region is too large to scan within an entry. Its host [does that in parts](crate::Region::begin_scan).
+    ScanAsked,
 }
 
 /// What a service's read has found.
@@ -157,7 +159,7 @@ impl Answer {
                 }
                 FindAnswer::Lost => true,
             },
-            Self::FindAsked(_) => true,
+            Self::FindAsked(_) | Self::ScanAsked => true,
             Self::Changed(_, region) | Self::Elsewhere(region) | Self::Forwarded(region) => {
                 land.has(*region)
             }

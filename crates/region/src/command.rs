@@ -121,6 +121,8 @@ pub enum Command {
     CheckDeal(crate::DealCheck),
     /// Go on bringing home the verdicts that format 13 left with an object.
     RetrieveVerdicts(crate::Retrieval),
+    /// Go on with a collection in a region that has too many records for one entry.
+    CollectShare(crate::Share),
 }
 
 impl Command {
@@ -186,7 +188,7 @@ impl Command {
             Self::PassRuling(copy) => copy.ruling.validate(land).is_ok(),
             Self::Recover { lineage } => *lineage < MAX_HANDOFFS,
             Self::CheckHolder(check) => land.has(check.origin()),
-            Self::Report | Self::Collect | Self::RollCall { .. } => true,
+            Self::Report | Self::Collect | Self::CollectShare(_) | Self::RollCall { .. } => true,
             Self::CheckDeal(check) => check.fits(land),
             Self::RetrieveVerdicts(retrieval) => retrieval.fits(),
             Self::CheckAbsence(_) | Self::AgeBans(_) => true,

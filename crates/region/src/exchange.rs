@@ -3,11 +3,11 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use meridian_world::{Ban, LOSSES_IN_LINEAGE, Land, Object, ObjectId, RegionId, Stamp, Version};
+use meridian_world::{Ban, LOSSES_IN_LINEAGE, Land, ObjectId, RegionId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Admission, Affected, Contents, Departure, Shipment, Tally, Transition,
+    Admission, Affected, Contents, Departure, Shipment, Tally,
     census::{Census, Claims, News, Origin},
     doubtful::Doubtful,
     forest::Forest,
@@ -18,6 +18,7 @@ use crate::{
     outbox::{Inbox, Outbox},
     record::Record,
     rulebook::Rulebook,
+    scan::PartialScan,
     whereabouts::{Hint, Whereabouts},
 };
 
@@ -231,37 +232,17 @@ impl Exchange {
         self.whereabouts.homes_to_tell().filter(|&home| !self.outbox.has_hints_for(home))
     }
 
-    /// All that the region holds, if it owns the records in `forest`.
-    pub fn contents_with(&self, forest: &Forest) -> Contents {
-        let mut contents = Contents::default();
-        let mut add = |Transition { id, version, after, departure, private, .. }: Transition| {
-            let Some((pose, data)) = after else { return };
-            let list =
-                if departure.is_some() { &mut contents.departed } else { &mut contents.owned };
-            let object = Object { id, version, pose, data: data.clone() };
-            list.push(match private {
-                Some(it) => object.with_private(&it.properties),
-                None => object,
-            });
-            contents.avatars.extend(data.extras().is_avatar.then_some(id));
-        };
-        // A crowd's records are far more than any cache holds, so they are gone through only once.
-        let mut roots = Vec::new();
-        for (id, record) in forest.iter() {
-            if record.is_root() {
-                roots.push(id);
-            } else if !record.is_in_group() {
-                add(record.arrival(id, None));
-            }
-            contents.revoked.extend(record.saved.layers().map(|it| (id, it.clone())));
-            contents.rules.extend(record.saved_rules(id));
+    /// Begins a scan of the region, which has the records in `forest` and this `rulebook`.
+    pub fn begin_scan(&self, forest: &Forest, rulebook: &Rulebook) -> PartialScan {
+        let rules = rulebook.listed(self.here, &self.land);
+        let away = self.whereabouts.ids().filter(|&id| self.land.home_of(id) == self.here);
+        let mut others = Contents { rules, away: away.collect(), ..Contents::default() };
+        for arrival in self.outbox.objects(self.land) {
+            let object = others.note_object(arrival);
+            others.departed.extend(object);
         }
-        let groups = roots.into_iter().flat_map(|id| forest.arrivals(id, None, self.land));
-        groups.chain(self.outbox.objects(self.land)).for_each(add);
-        contents
-            .away
-            .extend(self.whereabouts.ids().filter(|&id| self.land.home_of(id) == self.here));
-        contents
+        forest.table().effort().add_visits(others.items());
+        PartialScan::new(others, forest.records().len())
     }
 
     #[cfg(feature = "planted-bugs")]

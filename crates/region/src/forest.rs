@@ -612,9 +612,8 @@ impl Forest {
     ///
     /// A record with no object is always at its id's home. So is the next creation of that id, which
     /// the horizon's stamp keeps from being an old one, and its version from starting too low.
-    pub fn collect(&mut self, horizon: &mut Horizon, now: Stamp) {
-        horizon.advance(now);
-        self.0.retain(|id, record| {
+    pub fn collect(&mut self, share: crate::Share, horizon: &mut Horizon, now: Stamp) {
+        self.0.retain(share, |id, record| {
             let is_spent = record.forget_before(horizon.stamp(), now);
             if is_spent {
                 horizon.cover(record.progress());

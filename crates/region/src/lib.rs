@@ -134,7 +134,9 @@ mod rollback;
 mod rulebook;
 mod salvage;
 mod saved;
+mod scan;
 mod serving;
+mod share;
 mod short_move;
 mod snapshot;
 mod stints;
@@ -184,6 +186,7 @@ pub use request::{Asker, Lead, Operation, Player, Request, Submission, WriterId}
 pub use restoration::Restoration;
 pub use rulebook::{BanPage, Decision, RulingCopy, RulingStep, RulingSubject};
 pub use salvage::Gaps;
+pub use share::Share;
 pub use stints::{Stint, Stints, Trail};
 pub use stretch::Stretch;
 pub use survey::{Findings, Survey, Trace};

@@ -229,7 +229,6 @@ impl Receipts {
         self.kept.first_from(writer, 0).is_some()
     }
 
-    #[cfg(test)]
     pub fn len(&self) -> usize {
         self.kept.len()
     }

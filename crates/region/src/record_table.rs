@@ -10,13 +10,14 @@ use meridian_world::{CutId, CutPage, ObjectId};
 use smallvec::SmallVec;
 
 use crate::{
-    IdTable,
+    Contents, IdTable, Share,
     batch_reader::FEW,
     cut::Mark,
     effort::Effort,
     paged_list::PagedList,
     record::Record,
     record_notes::{RecordNotes, Sweep, Weight},
+    scan::PartialScan,
     snapshot::{PART_RECORDS, PartialSnapshot, Tail},
     touched::{Likeness, Touched},
 };
@@ -33,6 +34,7 @@ pub(crate) struct RecordTable {
     snapshot: Option<Box<PartialSnapshot>>,
     /// The same goes for these.
     marks: Vec<Mark>,
+    scan: Option<Box<PartialScan>>,
     /// Present while the region keeps a journal.
     touched: Option<Box<Touched>>,
     effort: Effort,
@@ -93,18 +95,24 @@ impl RecordTable {
         Some(record)
     }
 
-    /// This also gives back memory that is no longer needed. No journal hears of it and the notes stay, so it must change no
-    /// object, and bring no record into a [`Sweep`].
-    pub fn retain(&mut self, mut is_kept: impl FnMut(ObjectId, &mut Record) -> bool) {
-        self.effort.add_visits(self.records.len());
-        for at in (0..self.records.len()).rev() {
+    /// Judges the records of one `share`. The last share also gives back memory that is no longer needed. No journal hears of
+    /// it and the notes stay, so it must change no object, and bring no record into a [`Sweep`].
+    pub fn retain(&mut self, share: Share, mut is_kept: impl FnMut(ObjectId, &mut Record) -> bool) {
+        let positions = self.positions.iter().filter(|(id, _)| share.has(*id));
+        let mut positions = Vec::from_iter(positions.map(|(_, position)| position.index()));
+        positions.sort_unstable();
+        self.effort.add_visits(positions.len());
+        // A removal moves only the last record, which lies above all that are left.
+        for at in positions.into_iter().rev() {
             self.keep(at..at + 1);
             if !is_kept(self.records[at].0, &mut self.records[at].1) {
                 self.remove(self.records[at].0);
             }
         }
-        self.records.shrink();
-        self.positions.shrink();
+        if share.next().is_none() {
+            self.records.shrink();
+            self.positions.shrink();
+        }
     }
 
     pub fn effort(&self) -> &Effort {
@@ -134,6 +142,17 @@ impl RecordTable {
         self.effort
             .add_encodings(self.records.len().min(PART_RECORDS), snapshot.size_bytes() - before);
         self.snapshot.take_if(|_| is_whole).map(|it| it.into_bytes())
+    }
+
+    pub fn set_scan(&mut self, scan: Option<PartialScan>) {
+        self.scan = scan.map(Box::new);
+    }
+
+    /// Does a part of its scan, and returns that if it is now whole.
+    pub fn continue_scan(&mut self) -> Option<Contents> {
+        let (records, is_whole) = self.scan.as_mut()?.advance(&self.records);
+        self.effort.add_encodings(records, 0);
+        self.scan.take_if(|_| is_whole).map(|it| it.finish(&self.records))
     }
 
     /// Sets whether it notes which records are [`Touched`].
@@ -285,7 +304,10 @@ impl RecordTable {
             mark.keep(&self.records, positions.clone());
         }
         if let Some(snapshot) = &mut self.snapshot {
-            snapshot.keep(&self.records, positions);
+            snapshot.keep(&self.records, positions.clone());
+        }
+        if let Some(scan) = &mut self.scan {
+            scan.keep(&self.records, positions);
         }
     }
 
@@ -347,7 +369,7 @@ mod tests {
             let mut table = RecordTable::default();
             for (kind, id, is_avatar) in steps {
                 match kind {
-                    0 => table.retain(|it, _| it.0 % 7 != id.0),
+                    0 => table.retain(Share::WHOLE, |it, _| it.0 % 7 != id.0),
                     1..3 => _ = table.remove(id),
                     3..5 => *table.get_or_insert_with(id, Record::default) = record(is_avatar),
                     5..8 => table.insert(id, record(is_avatar)),
@@ -376,7 +398,7 @@ mod tests {
             for (kind, near, is_at_end) in steps {
                 let id = ObjectId(if is_at_end { (count + 5).saturating_sub(near) } else { near });
                 match kind {
-                    0 => table.retain(|_, it| !std::mem::take(&mut it.version).0.is_multiple_of(5)),
+                    0 => table.retain(Share::WHOLE, |_, it| !std::mem::take(&mut it.version).0.is_multiple_of(5)),
                     1 => (0..table.records.len()).for_each(|at| table.change(at).version.0 += 1),
                     2..5 => snapshot = snapshot.or(table.continue_snapshot()),
                     5..20 => _ = table.remove(id),
@@ -400,7 +422,7 @@ mod tests {
                 let (id, record) = (ObjectId(id), Record { version, ..Record::default() });
                 match kind {
                     0 => {
-                        table.retain(|_, it| !it.version.0.is_multiple_of(5));
+                        table.retain(Share::WHOLE, |_, it| !it.version.0.is_multiple_of(5));
                         tree.retain(|_, it: &mut Record| !it.version.0.is_multiple_of(5));
                     }
                     1..3 => table.focus_on(id),

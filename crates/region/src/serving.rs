@@ -14,6 +14,7 @@ use crate::{
     request::Attempt,
     rights,
     rulebook::steps,
+    snapshot::PART_RECORDS,
     trespass,
 };
 
@@ -140,7 +141,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             }
             hold::summon(self.commit, id, for_ms);
         }
-        let Commit { forest, exchange, land, rulebook, here, .. } = &*self.commit;
+        let Commit { forest, exchange, land, rulebook, .. } = &*self.commit;
         match &request.operation {
             Operation::Change(submission) => self.change_with_replaced(request, submission),
             Operation::Deal(step) => {
@@ -172,11 +173,11 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             Operation::Find(step) => Answer::FindAsked(step.clone()),
             Operation::ContinueScan(cursor) => Answer::ScanNotKept(*cursor),
             Operation::Cut(request) => Answer::CutAsked(Box::new(*request)),
+            Operation::Scan if forest.records().len() > PART_RECORDS => Answer::ScanAsked,
             Operation::Scan => {
-                let mut contents = exchange.contents_with(forest);
-                contents.rules.extend(rulebook.listed(*here, land));
-                forest.table().effort().add_visits(contents.items());
-                Answer::Scanned(Box::new(contents))
+                forest.table().effort().add_visits(forest.records().len());
+                let scan = exchange.begin_scan(forest, rulebook);
+                Answer::Scanned(Box::new(scan.finish(forest.records())))
             }
             Operation::Rule(copy) => {
                 steps::heeding_first_parcel(self.commit, |commit| steps::keep(commit, copy))

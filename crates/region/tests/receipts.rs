@@ -69,13 +69,15 @@ fn crossing_after(services: u64) -> (usize, usize) {
     (region.freight_for(B, 0).sum(), Command::Admit(region.ship(B, 0).unwrap()).encode().len())
 }
 
-/// Either a cap on the receipts or a count of them would do.
+#[test]
+fn a_handoff_that_services_receipts_have_made_large_counts_as_large() {
+    let (freight, bytes) = crossing_after(100);
+    assert!(16 * freight > bytes, "{bytes} bytes count as {freight}");
+}
+
 #[test]
 #[should_panic(expected = "known issue D202")]
-fn a_handoff_that_services_receipts_have_made_large_counts_as_large() {
-    let [(usual_freight, usual_bytes), (freight, bytes)] = [0, 100].map(crossing_after);
-    assert!(
-        freight > usual_freight || bytes <= 1000 * usual_bytes,
-        "known issue D202: {bytes} bytes count as {freight}, just as {usual_bytes} do"
-    );
+fn services_that_read_no_answers_leave_a_bounded_number_of_receipts() {
+    let [(_, usual_bytes), (_, bytes)] = [0, 100].map(crossing_after);
+    assert!(bytes <= 1000 * usual_bytes, "known issue D202: the handoff has {bytes} bytes");
 }

@@ -9,8 +9,9 @@ use meridian_world::{Moment, RegionId, ServerId};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 use crate::{
-    Config, Counters, Event, ForgottenRestart, Fork, Health, Message, Probe, Thrift,
-    kept::KeptCopies, parts::Uploads, replica::SlowTogether, roster::Roster, writes::Writes,
+    Config, Counters, ForgottenRestart, Fork, Health, Message, Probe, Thrift, catch_up::CatchUp,
+    events::Events, kept::KeptCopies, parts::Uploads, replica::SlowTogether, roster::Roster,
+    writes::Writes,
 };
 
 pub(crate) struct Context {
@@ -36,7 +37,8 @@ pub(crate) struct Context {
     pub counters: Counters,
     pub messages: VecDeque<Message>,
     pub uploads: Uploads,
-    pub events: VecDeque<Event>,
+    pub events: Events,
+    pub catch_up: CatchUp,
     pub writes: Writes,
     /// How much of them the volume has room for.
     pub backlog_room_bytes: usize,
@@ -67,7 +69,8 @@ impl Context {
             counters: Counters::default(),
             messages: VecDeque::new(),
             uploads: Uploads::new(config.part_bytes, config.seed),
-            events: VecDeque::new(),
+            events: Events::default(),
+            catch_up: CatchUp::default(),
             writes: Writes::new(config.max_write_bytes),
             backlog_room_bytes: usize::MAX,
             kept: KeptCopies::default(),

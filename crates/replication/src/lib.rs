@@ -36,6 +36,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod catch_up;
 mod config;
 mod context;
 mod counters;
@@ -43,6 +44,7 @@ mod counters;
 mod disk;
 mod domains;
 mod entry;
+mod events;
 mod health;
 mod kept;
 mod log;

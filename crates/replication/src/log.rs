@@ -6,6 +6,7 @@ use bytes::Bytes;
 use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 
 use crate::{
+    catch_up::Loan,
     entry::{Entry, Leap, Payload, Position, Snapshot},
     past::Past,
     voters::{ReplicaId, Voters},
@@ -20,6 +21,7 @@ pub(crate) struct Log {
     entries: VecDeque<Entry>,
     /// The entries after the snapshot that name voters, by index.
     changes: Vec<(u64, Voters)>,
+    pub loan: Loan,
 }
 
 impl Log {
@@ -171,10 +173,15 @@ impl raft::Storage for Log {
         low: u64,
         high: u64,
         max_bytes: impl Into<Option<u64>>,
-        _: GetEntriesContext,
+        purpose: GetEntriesContext,
     ) -> raft::Result<Vec<eraftpb::Entry>> {
         if low <= self.base.index {
             return Err(StorageError::Compacted.into());
+        }
+        // The library can wait only for entries that it would send.
+        let is_to_send = purpose.can_async();
+        if is_to_send && !self.loan.admits(low) {
+            return Err(StorageError::LogTemporarilyUnavailable.into());
         }
         let max_bytes = max_bytes.into().unwrap_or(u64::MAX);
         let mut total_bytes = 0;
@@ -182,7 +189,9 @@ impl raft::Storage for Log {
             total_bytes += entry.size_bytes() as u64;
             total_bytes <= max_bytes || entry.position.index == low
         });
-        Ok(fitting.cloned().map(Into::into).collect())
+        let count =
+            |it: &&Entry| self.loan.note_sent(low, usize::from(is_to_send) * it.size_bytes());
+        Ok(fitting.inspect(count).cloned().map(Into::into).collect())
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {

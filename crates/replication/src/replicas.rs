@@ -22,7 +22,7 @@ use crate::{
     voters::ReplicaId,
 };
 
-/// What happened to a region on this server. Events must be handled in order.
+/// What happened to a region on this server. Each region's events must be handled in order.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     /// Replace the region's state with this.
@@ -67,7 +67,7 @@ pub enum Event {
 }
 
 impl Event {
-    fn region(&self) -> RegionId {
+    pub(crate) fn region(&self) -> RegionId {
         let (Self::Restored { region, .. }
         | Self::Committed { region, .. }
         | Self::WantSnapshot { region }
@@ -391,6 +391,10 @@ impl Replicas {
         }
         self.context.uploads.handle_timeout(self.context.now);
         self.downloads.handle_timeout(self.context.now);
+        self.context.catch_up.handle_tick(self.context.now);
+        while let Some(region) = self.context.catch_up.poll_region() {
+            self.replicas.entry(region).and_modify(|it| it.continue_catch_up(&mut self.context));
+        }
         for replica in self.replicas.values_mut() {
             replica.handle_timeout(&mut self.context);
         }
@@ -410,9 +414,7 @@ impl Replicas {
     /// Answers [`Event::WantSnapshot`] with the state after the events before it.
     pub fn handle_snapshot(&mut self, region: RegionId, state: Bytes) {
         // A caller that is behind with its events may be answering a copy that has since been deleted.
-        let is_newer_want =
-            |event: &Event| matches!(event, Event::WantSnapshot { region: of } if *of == region);
-        if self.context.events.iter().any(is_newer_want) {
+        if self.context.events.of(region).any(|it| matches!(it, Event::WantSnapshot { .. })) {
             return;
         }
         if let Some(replica) = self.replicas.get_mut(&region) {
@@ -434,13 +436,18 @@ impl Replicas {
 
     /// The next event.
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.context.events.pop_front()
+        let region = self.regions_with_events().next()?;
+        self.poll_event_of(region)
     }
 
-    /// The next event of any region that isn't `held_up`. Only each region's own events need their order.
-    pub fn poll_event_unless(&mut self, held_up: impl Fn(RegionId) -> bool) -> Option<Event> {
-        let at = self.context.events.iter().position(|event| !held_up(event.region()))?;
-        self.context.events.remove(at)
+    /// The regions that have events, from the one that has waited longest.
+    pub fn regions_with_events(&self) -> impl Iterator<Item = RegionId> {
+        self.context.events.regions()
+    }
+
+    /// The next event of one region.
+    pub fn poll_event_of(&mut self, region: RegionId) -> Option<Event> {
+        self.context.events.pop(region)
     }
 
     /// Begins to make sure that this server leads the region, and that no other does just now.
@@ -466,7 +473,7 @@ impl Replicas {
     pub fn is_confirmed(&self, region: RegionId, probe: Probe) -> bool {
         // A caller that has yet to hear of an interruption lacks what was committed during it.
         self.replicas.get(&region).is_some_and(|replica| replica.is_confirmed(probe))
-            && !self.context.events.contains(&Event::Deposed { region })
+            && !self.context.events.of(region).any(|it| matches!(it, Event::Deposed { .. }))
     }
 
     /// Whether this server leads the region, and has lately heard from a majority. That proves nothing.

@@ -1,7 +1,9 @@
 //! The two clocks that logic is told about, and sleeping.
 
 use std::{
+    fs::File,
     io::{self, ErrorKind},
+    os::unix::fs::FileExt,
     time::{Duration, SystemTime},
 };
 
@@ -50,7 +52,25 @@ pub fn thread_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
-/// The same for all the threads together.
+/// One thread's CPU time, which any other can read.
+#[derive(Debug)]
+pub struct ThreadClock(File);
+
+impl ThreadClock {
+    /// The calling thread's, if the system has such a thing.
+    pub fn open() -> Option<Self> {
+        File::open("/proc/thread-self/schedstat").ok().map(Self)
+    }
+
+    pub fn read(&self) -> Option<Duration> {
+        let mut line = [0; 64];
+        let length = self.0.read_at(&mut line, 0).ok()?;
+        let nanoseconds = str::from_utf8(&line[..length]).ok()?.split(' ').next()?;
+        nanoseconds.parse().ok().map(Duration::from_nanos)
+    }
+}
+
+/// For how long all the threads together have had a CPU.
 pub fn process_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }

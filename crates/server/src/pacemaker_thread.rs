@@ -7,11 +7,11 @@ use std::{
 };
 
 use anyhow::Result;
-use meridian_node::Pacemaker;
+use meridian_node::{CpuUse, Pacemaker};
 use meridian_placement::Map;
 use mio::Registry;
 
-use crate::{peers::Peers, threads::Shared};
+use crate::{clock::process_time, peers::Peers, threads::Shared};
 
 /// The links between hosts. The host's thread holds them only to read and to write, and never while it works.
 pub struct HostLinks {
@@ -43,10 +43,14 @@ impl SharedLinks {
 
 pub fn run(links: &SharedLinks, shared: &Shared) -> Result<()> {
     while !shared.is_stopping.load(Relaxed) {
+        let used = CpuUse { process: process_time(), host: shared.host_time().unwrap_or_default() };
         let due = {
             let HostLinks { main, pacemaker, .. } = &mut *links.lock();
             let now = shared.clock.now();
-            for (to, pulse) in pacemaker.poll_pulses(now) {
+            if main.is_in_doubt() {
+                pacemaker.excuse_host();
+            }
+            for (to, pulse) in pacemaker.poll_pulses(now, used) {
                 main.send_at_once(to, pulse);
             }
             pacemaker.next_timeout()

@@ -170,14 +170,18 @@ fn report_long_jobs(world: &World, region: &mut Region, swept: &mut [u8]) {
         let subscribe = || _ = publisher.subscribe(HELPER, subscription, [&*region].into_iter());
         report(time_cold(swept, subscribe), job);
     }
-    let requests = vec![Request::new(WriterId::new(2, false), Operation::Scan)];
-    let scan = Command::Serve(Batch { gateway: HELPER, number: 0, sent: Stamp(0), requests });
-    let mut publisher = Publisher::new(world, meridian_feed::Config::default(), 0);
-    for (command, job) in [(scan, "a scan"), (Command::Collect, "a collection")] {
-        let entry = Entry::encode(Stamp(0), &command.encode());
-        let mut effects = Published(publisher.edition(REGION));
-        report(time_cold(swept, || region.apply(&entry, &mut effects)), job);
+    let (mut scan, mut longest) = (None, time_cold(swept, || _ = region.begin_scan()));
+    while scan.is_none() {
+        longest = longest.max(time_cold(swept, || scan = region.continue_scan()));
     }
+    report(longest, "the longest part of a scan");
+    let shares = std::iter::successors(region.first_share(), |it| it.next());
+    let commands = [Command::Collect].into_iter().chain(shares.map(Command::CollectShare));
+    let times = commands.map(|command| {
+        let entry = Entry::encode(Stamp(0), &command.encode());
+        time_cold(swept, || region.apply(&entry, &mut meridian_region::Unheard))
+    });
+    report(times.max().unwrap_or_default(), "the longest part of a collection");
 }
 
 fn add_audience(args: &Args, publisher: &mut Publisher, region: &Region) {

@@ -106,6 +106,14 @@ impl Town {
         self.run_until(|town| town.regions().any(|it| it.id() == to && it.has_object(id).is_some()))
     }
 
+    fn recover(&mut self, stopped: &[RegionId]) {
+        for (number, &region) in (1..).zip(stopped) {
+            let keeper =
+                self.running.clone().find(|it| (it + SERVERS - region.0 % SERVERS) % SERVERS < 3);
+            self.cluster.hosts[keeper.unwrap() as usize].0.force_recovery(region, number).unwrap();
+        }
+    }
+
     /// Pauses the last two servers. Returns the regions that still run, and those that have stopped.
     fn stop_some_regions(&mut self) -> (Vec<RegionId>, Vec<RegionId>) {
         self.running = 0..SERVERS - 2;
@@ -160,11 +168,7 @@ fn handoffs_that_wait_for_stopped_regions_cost_nothing_and_then_go_a_window_at_a
 fn regions_that_are_recovered_together_set_off_one_census_which_repeats_nothing() {
     let mut town = Town::new();
     let (_, stopped) = town.stop_some_regions();
-    for (number, &region) in (1..).zip(&stopped) {
-        let keeper =
-            town.running.clone().find(|it| (it + SERVERS - region.0 % SERVERS) % SERVERS < 3);
-        town.cluster.hosts[keeper.unwrap() as usize].0.force_recovery(region, number).unwrap();
-    }
+    town.recover(&stopped);
     let mut epochs = BTreeSet::new();
     town.run_until(|town| {
         epochs.extend(town.regions().map(|it| (it.id(), it.epoch())));
@@ -172,6 +176,20 @@ fn regions_that_are_recovered_together_set_off_one_census_which_repeats_nothing(
     });
     assert!(epochs.len() <= 2 * LAND.region_count() + stopped.len(), "{}", epochs.len());
     assert_eq!(town.count(|it| it.repeated_shipments), 0);
+}
+
+#[test]
+fn a_clients_change_passes_the_entries_of_a_census_that_are_waiting_to_be_applied() {
+    let (mut town, all) = (Town::new(), Vec::from_iter(LAND.regions()));
+    town.create(BUILDER, &all, &all);
+    town.run_until(|town| town.regions().map(Region::id_count).sum::<usize>() > 2 * 399 * 400);
+    let (running, stopped) = town.stop_some_regions();
+    let usual_steps = town.time_a_handoff(running[0], running[0]);
+    town.recover(&stopped);
+    while town.count(|it| it.censuses) < LAND.region_count() as u64 {
+        let steps = town.time_a_handoff(running[0], running[0]);
+        assert!(steps <= usual_steps + 2, "it took {steps} steps, and not {usual_steps}");
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Has a server's regions take turns at the dear steps of a census.
 //!
 //! Beginning one, ending it and restoring its records each look at all of a region's ids, and hundreds of regions come to
-//! each step together. Entries are applied in the order of their commits, so every client's would wait behind them all.
+//! each step together. A client's entry would wait behind them all.
 
 use meridian_world::{Moment, limits};
 
@@ -53,9 +53,8 @@ impl Host {
         }
         line.sort_by_key(|(since, ..)| *since);
         for (since, ids, ownership) in line {
-            // Until a new owner's first entry, a region that was running has stopped.
-            let is_taking_over = !ownership.is_open && ownership.lineage == 0;
-            let has_turn = taken < IDS_AT_ONCE || is_taking_over || ownership.drafts.is_awaited();
+            let has_turn =
+                taken < IDS_AT_ONCE || ownership.is_taking_over() || ownership.drafts.is_awaited();
             ownership.census_turn =
                 if has_turn { CensusTurn::Taken(ids) } else { CensusTurn::Awaited(since) };
             taken += if has_turn { ids } else { 0 };

@@ -9,6 +9,9 @@ use meridian_world::{RegionId, limits};
 use super::Host;
 use crate::follower::{Step, Unapplied};
 
+/// A record of about 100 bytes takes as long to decode as 32 bytes of moves take to apply.
+const RESTORED_BYTES_AN_EFFORT: usize = 3;
+
 impl Host {
     /// Takes the next part of the oldest snapshots that are under way, and looks for entries that have waited long.
     pub(super) fn tend_copies(&mut self) {
@@ -27,10 +30,16 @@ impl Host {
     }
 
     /// Restores the next part of a snapshot. Until it is whole, the region keeps any copy that it had, and its events wait.
-    pub(super) fn restore(&mut self, id: RegionId, snapshot: Bytes, mut restoration: Restoration) {
+    /// Returns the part's effort.
+    pub(super) fn restore(
+        &mut self,
+        id: RegionId,
+        snapshot: Bytes,
+        mut restoration: Restoration,
+    ) -> usize {
         let Some(region) = restoration.advance(&snapshot) else {
             self.restorations.insert(id, (snapshot, restoration));
-            return;
+            return limits::EFFORT_PER_TURN;
         };
         self.unapplied.remove(&id);
         self.snapshot_ids.insert(id, region.id_count());
@@ -40,13 +49,12 @@ impl Host {
         if let Some(bug) = self.settings.bug {
             self.regions.entry(id).and_modify(|it| it.plant(bug));
         }
+        limits::EFFORT_PER_TURN.min(snapshot.len() / RESTORED_BYTES_AN_EFFORT)
     }
 
-    /// Takes one part in each turn, besides whatever else that has to do.
-    pub(super) fn continue_restoration(&mut self) {
-        if let Some((id, (snapshot, restoration))) = self.restorations.pop_first() {
-            self.restore(id, snapshot, restoration);
-        }
+    pub(super) fn continue_restoration(&mut self) -> Option<usize> {
+        let (id, (snapshot, restoration)) = self.restorations.pop_first()?;
+        Some(self.restore(id, snapshot, restoration))
     }
 
     pub(super) fn release_batch(&mut self, region: RegionId) {

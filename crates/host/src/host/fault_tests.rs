@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use meridian_feed::{Interest, ToPublisher};
-use meridian_mesh::{Health, LinkEvent, Load, Presence};
+use meridian_mesh::{CpuUse, Health, LinkEvent, Load, Pacemaker, Presence};
 use meridian_placement::{Map, Member, Standing};
 use meridian_region::{
     Answer, Batch, Command, Entry, Operation, Region, Request, Submission, Unheard, WriterId,
@@ -55,11 +55,13 @@ pub(super) struct Cluster {
     narrow: BTreeMap<Link, VecDeque<Bytes>>,
     /// How many deliveries have had an echo.
     echoes: usize,
+    /// All the answers but quotes.
+    pub answers: Vec<Answer>,
 }
 
 impl Cluster {
     /// The region is on the first three servers.
-    fn running() -> Self {
+    pub fn running() -> Self {
         let mut cluster = Self::new(1);
         cluster.run(6000);
         cluster
@@ -84,7 +86,8 @@ impl Cluster {
             (Host::new(&config, map.clone(), disk.stored(), Moment(0)), disk)
         };
         let hosts = (0..SERVERS).map(start).collect();
-        Self { hosts, now: Moment(0), returned: Vec::new(), narrow: BTreeMap::new(), echoes: 0 }
+        let (returned, narrow, echoes, answers) = Default::default();
+        Self { hosts, now: Moment(0), returned, narrow, echoes, answers }
     }
 
     fn narrowed(is_narrow: fn(&Link) -> bool) -> Self {
@@ -133,6 +136,9 @@ impl Cluster {
                     if matches!(answers[..], [Answer::Quote(_), ..]) =>
                 {
                     self.returned.push(batch)
+                }
+                News::Message(_, _, ForFront::Answers { answers, .. }) => {
+                    self.answers.extend(answers)
                 }
                 _ => {}
             }
@@ -253,8 +259,25 @@ fn a_copy_that_is_far_behind_when_it_is_handed_the_lead_catches_up_in_short_turn
     assert_eq!(cluster.hosts[1].0.owned_regions().count(), 1);
 }
 
+#[test]
+fn a_starved_host_finds_itself_slow_as_its_next_turn_begins_and_proposes_nothing_in_it() {
+    let (mut cluster, mut pacemaker) = (Cluster::running(), Pacemaker::default());
+    cluster.hosts[0].0.reset_pacemaker(cluster.now, &mut pacemaker);
+    for step in 1..=25 {
+        cluster.now = cluster.now + timing::STEP;
+        let used = timing::STEP * step / 50;
+        pacemaker.poll_pulses(cluster.now, CpuUse { process: used, host: used });
+    }
+    let host = &mut cluster.hosts[0].0;
+    host.hear_pacemaker(&pacemaker);
+    host.enqueue(REGION, &[], false);
+    cluster.turn(0);
+    assert_eq!(cluster.causes()[0], Some(Cause::Cpu));
+    assert!(cluster.hosts[0].0.owned[&REGION].proposed_at.is_empty());
+}
+
 /// Creates an object for each of so many `ids` whose home it is.
-fn crowd(region: &mut Region, ids: u64) {
+pub(super) fn crowd(region: &mut Region, ids: u64) {
     let create = |id| {
         let edit = Edit::Create(Pose { size_mm: 1, ..Pose::default() }, Data::default());
         let change = Submission::new(Change { id: ObjectId(id), edit, expected: None }, id);

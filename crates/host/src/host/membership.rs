@@ -97,7 +97,8 @@ impl Host {
         };
         let healths = Vec::from_iter(all().map(|(id, said)| (id, doubted(said))));
         let has_moved = self.stand_ins.review(me, &healths, &those(|it| it.sheds_copies));
-        let mut unready = those(|it| it.health < Health::OnProbation || !it.loading.is_empty());
+        let mut unready =
+            those(|it| it.health < Health::OnProbation || !it.loading.is_empty() || it.has_backlog);
         unready.retain(|server| *server != me);
         self.replicas.set_health(meridian_replication::Health {
             unready,

@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 
 use meridian_feed::Interest;
-use meridian_world::{ServerId, limits};
+use meridian_world::ServerId;
 
 use super::{Host, open_regions};
 
@@ -16,17 +16,11 @@ type Subscription = (u64, u64, Interest);
 pub(super) struct Subscriptions {
     /// Each server's newest, in the order in which their first came.
     waiting: VecDeque<(ServerId, Subscription)>,
-    /// What they have taken in this turn. Entries have an allowance of their own, so neither can starve the other.
-    effort: usize,
 }
 
 impl Subscriptions {
     pub fn waiting(&self) -> usize {
         self.waiting.len()
-    }
-
-    pub fn begin_turn(&mut self) {
-        self.effort = 0;
     }
 }
 
@@ -36,19 +30,15 @@ impl Host {
             Some((_, earlier)) => *earlier = subscription,
             None => self.subscriptions.waiting.push_back((server, subscription)),
         }
-        self.serve_subscriptions();
+        self.continue_long_jobs();
     }
 
-    pub(super) fn serve_subscriptions(&mut self) {
-        while self.subscriptions.effort < limits::EFFORT_PER_TURN
-            && let Some((server, subscription)) = self.subscriptions.waiting.pop_front()
-        {
-            // Otherwise the mirror asks again, and by then there may be no region left to send it.
-            if self.would_feed(server) {
-                let regions = open_regions(&self.owned, &self.regions);
-                self.subscriptions.effort +=
-                    self.publisher.subscribe(server, subscription, regions);
-            }
-        }
+    /// Serves the oldest, if there is any, and returns its effort.
+    pub(super) fn serve_subscription(&mut self) -> Option<usize> {
+        let (server, subscription) = self.subscriptions.waiting.pop_front()?;
+        // Otherwise the mirror asks again, and by then there may be no region left to send it.
+        self.would_feed(server).then(|| {
+            self.publisher.subscribe(server, subscription, open_regions(&self.owned, &self.regions))
+        })
     }
 }

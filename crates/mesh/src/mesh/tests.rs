@@ -1,4 +1,5 @@
 use super::*;
+use crate::{CpuUse, Starvation};
 
 const STEP_MS: u64 = timing::STEP.as_millis() as u64;
 
@@ -24,6 +25,8 @@ struct Cluster {
     frozen: Option<u32>,
     /// Only its pacemaker runs.
     busy: Option<u32>,
+    /// The same for these, whose hosts creep on with a fiftieth of a core.
+    starved: Vec<u32>,
     /// All to and from this server takes so much longer.
     delay: Option<(u32, u64)>,
     sends_twice: bool,
@@ -68,8 +71,9 @@ impl Cluster {
         let server = &mut self.servers[id as usize];
         if self.frozen == Some(id) {
             return;
-        } else if self.busy == Some(id) {
-            let pulses = server.pacemaker.poll_pulses(now);
+        } else if self.busy == Some(id) || self.starved.contains(&id) {
+            let used = Duration::from_millis(now_ms / 50) * self.starved.contains(&id).into();
+            let pulses = server.pacemaker.poll_pulses(now, CpuUse { process: used, host: used });
             return pulses.into_iter().for_each(|(to, pulse)| self.carry(id, to, pulse));
         }
         server.timeouts.advance(now);
@@ -87,7 +91,7 @@ impl Cluster {
             }
             server.mesh.speak();
         }
-        server.mesh.reset_pacemaker(now, &mut server.pacemaker);
+        server.mesh.reset_pacemaker(now, true, &mut server.pacemaker);
         let packets = Vec::from_iter(std::iter::from_fn(|| server.mesh.poll_packet(Stamp(0))));
         packets.into_iter().for_each(|(to, packet)| self.carry(id, to, packet));
     }
@@ -469,4 +473,36 @@ fn a_message_waits_for_less_than_a_step_and_only_if_a_packet_is_likely_to_leave(
         mesh.poll_packet(Stamp(0)).is_some()
     });
     assert_eq!(Vec::from_iter(packets), [2, 10, 30, 60, 82]);
+}
+
+impl Cluster {
+    fn those_that_count_as_slow(&self, id: u32) -> Vec<u32> {
+        let is_slow = |it: &Presence| it.health == Health::Slow;
+        let counts = |it: &Server| it.mesh.heard_from(ServerId(id)).is_some_and(is_slow);
+        (0..).zip(&self.servers).filter(|(_, it)| counts(it)).map(|(id, _)| id).collect()
+    }
+}
+
+#[test]
+fn a_starved_host_is_found_slow_by_its_partners_before_its_turn_has_ended() {
+    let mut cluster = Cluster { starved: vec![0], ..Cluster::of(5) };
+    assert!(cluster.ms_until(|it| it.those_that_count_as_slow(0) == [1, 4]) <= 600);
+    assert!(cluster.servers[0].mesh.stands_out_as_starved(ServerId(0)));
+}
+
+#[test]
+fn a_host_that_stands_still_is_not_starved() {
+    let mut cluster = Cluster { busy: Some(0), ..Cluster::of(5) };
+    cluster.run(1000);
+    assert_ne!(cluster.servers[0].pacemaker.finding(), Starvation::Found);
+}
+
+#[test]
+fn a_starved_host_is_not_found_slow_while_most_others_are_starved_too() {
+    let mut cluster = Cluster { starved: vec![0, 2], ..Cluster::of(3) };
+    for _ in 0..20 {
+        cluster.run(100);
+        assert_eq!(cluster.those_that_count_as_slow(0), [0; 0]);
+    }
+    assert_eq!(cluster.servers[0].pacemaker.finding(), Starvation::Found);
 }

@@ -120,7 +120,7 @@ impl Replica {
         }
         leader_state.uncommitted_bytes += entry.len();
         if cx.config.has_bug(Bug::PublishBeforeCommit) {
-            cx.events.push_back(Event::Committed { region: self.region, entry: entry.clone() });
+            cx.events.push(Event::Committed { region: self.region, entry: entry.clone() });
         }
         self.append(Payload::Data(entry));
         self.advance(cx);
@@ -232,7 +232,7 @@ impl Replica {
             (leader_state.is_serving, leader_state.awaits_second_voter) = (true, None);
             let was_handed_over = self.summoned_for == self.raft.term;
             let (region, lineage) = (self.region, self.header.lineage);
-            cx.events.push_back(Event::Leading { region, was_handed_over, lineage });
+            cx.events.push(Event::Leading { region, was_handed_over, lineage });
         }
     }
 
@@ -254,7 +254,7 @@ impl Replica {
         self.drop_learners(|_, _| true);
         cx.uploads.cancel_unless(self.region, |_| false);
         if self.leader_state.take().is_some_and(|leader_state| leader_state.is_serving) {
-            cx.events.push_back(Event::Deposed { region: self.region });
+            cx.events.push(Event::Deposed { region: self.region });
         }
     }
 

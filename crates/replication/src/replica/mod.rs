@@ -166,6 +166,7 @@ impl Replica {
             cx.counters.appends_shed += 1;
             return;
         }
+        self.raft.mut_store().loan = cx.catch_up.lend(self.committed());
         let Message { from, to, body, .. } = message;
         match body {
             Body::Ask(report) => self.handle_ask(cx, report),
@@ -317,8 +318,8 @@ impl Replica {
         self.stop_leading(cx);
         if !self.log().is_blank() {
             let region = self.region;
-            cx.events.retain(|event| *event != Event::WantSnapshot { region });
-            cx.events.push_back(Event::Removed { region });
+            cx.events.withdraw(&Event::WantSnapshot { region });
+            cx.events.push(Event::Removed { region });
         }
         self.compaction = Compaction::default();
         self.forget_witnesses();

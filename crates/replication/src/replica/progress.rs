@@ -82,6 +82,19 @@ impl Replica {
         }
         self.transfer_in_lull(cx);
         self.send_raft_messages(cx);
+        let committed = self.committed();
+        cx.catch_up.settle(self.region, &mut self.raft.mut_store().loan, committed);
+    }
+
+    /// It is this region's turn to send more to the followers that are [behind](crate::catch_up).
+    pub fn continue_catch_up(&mut self, cx: &mut Context) {
+        let peers = self.leader_state.iter().flat_map(|leader_state| &leader_state.peers);
+        let is_behind =
+            |id: &u64| self.raft.prs().get(*id).is_some_and(|it| it.next_idx <= self.committed());
+        let behind = Vec::from_iter(peers.map(|peer| peer.id.0).filter(is_behind));
+        self.raft.mut_store().loan = cx.catch_up.lend(self.committed());
+        behind.into_iter().for_each(|id| self.raft.send_append(id));
+        self.advance(cx);
     }
 
     pub fn handle_saved(&mut self, cx: &mut Context, write: WriteId) {
@@ -130,7 +143,7 @@ impl Replica {
     fn want_snapshot(&mut self, cx: &mut Context) {
         if self.compaction.wanted_at.is_none() {
             self.compaction.wanted_at = Some(self.applied());
-            cx.events.push_back(Event::WantSnapshot { region: self.region });
+            cx.events.push(Event::WantSnapshot { region: self.region });
         }
     }
 
@@ -139,7 +152,7 @@ impl Replica {
         if let Some(Snapshot { position, state, .. }) = self.log().latest_snapshot().cloned() {
             self.raft.raft_log.applied = position.index;
             self.plan_snapshot(cx, state.len());
-            cx.events.push_back(Event::Restored { region: self.region, state });
+            cx.events.push(Event::Restored { region: self.region, state });
         }
     }
 
@@ -238,7 +251,7 @@ impl Replica {
                     self.leader_state
                         .iter_mut()
                         .for_each(|leader_state| leader_state.note_committed(data.len()));
-                    cx.events.push_back(Event::Committed { region, entry: data.clone() });
+                    cx.events.push(Event::Committed { region, entry: data.clone() });
                 }
                 Payload::Voters(voters) => new_voters = Some(voters.clone()),
             }

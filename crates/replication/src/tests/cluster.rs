@@ -55,6 +55,8 @@ pub struct Cluster {
     pub load: f64,
     /// How many bytes each snapshot has after its state.
     pub padding_bytes: usize,
+    /// The same for each entry.
+    pub entry_padding_bytes: usize,
     /// Whether to insist that each entry is on two disks when it is first committed.
     pub checks_disks: bool,
     /// Whether leaders keep probing, and must have all that was committed before each probe that they confirm.
@@ -185,6 +187,7 @@ impl Cluster {
             tree: None,
             load: 1.0,
             padding_bytes: 0,
+            entry_padding_bytes: 0,
             checks_disks: false,
             checks_probes: false,
             longest_pause_ms: 0,
@@ -457,6 +460,7 @@ impl Cluster {
         if !self.true_domains.is_empty() {
             entry.extend(lineage.to_le_bytes());
         }
+        entry.resize(entry.len() + self.entry_padding_bytes, 0);
         replicas.propose(region, entry.into()).ok();
     }
 

@@ -35,6 +35,25 @@ fn a_large_snapshot_is_sent_once_and_holds_up_no_other_region() {
 }
 
 #[test]
+fn a_follower_that_is_far_behind_in_many_regions_is_sent_a_few_megabytes_a_tick() {
+    let mut cluster = Cluster::found(1, 3, &[&[0, 1, 2][..]; 8], NO_SNAPSHOTS_UNASKED);
+    cluster.converge(200);
+    cluster.isolate(2);
+    (cluster.checks_disks, cluster.entry_padding_bytes) = (false, 200_000);
+    cluster.run(600);
+    (cluster.entry_padding_bytes, cluster.network.sent_payload_bytes) = (0, 0);
+    cluster.network.cuts.clear();
+    for _ in 0..50 {
+        let before = cluster.network.sent_payload_bytes;
+        cluster.run(20);
+        let sent = cluster.network.sent_payload_bytes - before;
+        assert!(sent < 4 * crate::catch_up::BYTES_A_ROUND, "{sent} bytes were sent in one tick");
+    }
+    assert!(cluster.network.sent_payload_bytes > 20 << 20);
+    cluster.converge(100);
+}
+
+#[test]
 fn it_arrives_whole_though_parts_are_lost_repeated_and_overtaken() {
     let mut cluster = copying();
     cluster.network.mishaps = 0.02;

@@ -65,16 +65,14 @@ fn nor_while_they_have_a_thirtieth() {
 }
 
 #[test]
-fn at_a_fiftieth_most_cities_get_away_from_them_before_they_recover() {
-    let cities = cities_of_size(6, &[0, 1], 2).take(8);
-    let pauses_ms = Vec::from_par_iter(Vec::from_iter(cities).into_par_iter().map(pause_ms));
-    let stopped = pauses_ms.iter().filter(|ms| **ms > (LENGTH.as_millis() - 500) as f64).count();
-    assert!(stopped <= 4, "near objects paused for {pauses_ms:?} ms");
+fn near_objects_keep_moving_while_two_of_six_servers_have_a_fiftieth_of_their_cpu() {
+    let pause_ms = longest_pause_ms(cities_of_size(6, &[0, 1], 2).take(12).collect());
+    assert!(pause_ms <= 5000.0, "near objects paused for {pause_ms} ms");
 }
 
 #[test]
 fn near_objects_keep_moving_while_two_servers_of_a_region_are_very_slow() {
-    let pause_ms = longest_pause_ms(throttled_cities(&[0, 1], 2));
+    let pause_ms = longest_pause_ms(cities_of_size(SERVERS, &[0, 1], 2).take(12).collect());
     assert!(pause_ms <= 5000.0, "near objects paused for {pause_ms} ms");
 }
 
