@@ -3,7 +3,10 @@
 mod aftermath;
 mod plan;
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, bail, ensure};
 use meridian_directory::{ORDERS_LAPSE_AFTER, Order, Phase, Recovery, Status};
@@ -124,9 +127,13 @@ fn carry_out(console: &Console, plan: &Plan, old_epoch: u64) -> Result<()> {
         Ok(status)
     };
     let problem = "some are still stopped, and the order has lapsed; see their servers' logs, and run the command again";
-    wait_for(console, problem, &|status| {
-        !stopped_regions(status).any(|region| plan.covers(region))
+    let lapses_at = Instant::now() + 2 * ORDERS_LAPSE_AFTER;
+    let is_meant = |region| plan.covers(region);
+    let status = wait_for(console, problem, &|status| {
+        !stopped_regions(status).any(is_meant)
+            || (Instant::now() >= lapses_at && offers_a_copy(status, is_meant))
     })?;
+    ensure!(!stopped_regions(&status).any(is_meant), "{problem}");
     let count = plan.orders().len();
     println!("Recovered {count} regions. Each has one copy until `meridian status` shows more.");
     if plan.leaves_some_stopped() {
@@ -137,6 +144,13 @@ fn carry_out(console: &Console, plan: &Plan, old_epoch: u64) -> Result<()> {
     let is_done = |status: &Status| status.epoch() > old_epoch && status.is_reconciled();
     aftermath::print(&wait_for(console, problem, &is_done)?);
     Ok(())
+}
+
+/// Whether a region that `is_meant` has no owner, and waits for an order. One that is being recovered does not.
+fn offers_a_copy(status: &Status, is_meant: impl Fn(RegionId) -> bool) -> bool {
+    let healths = status.servers.iter().filter_map(|server| server.health.as_ref());
+    let offered = BTreeSet::from_iter(healths.flat_map(|it| &it.stopped).map(|it| it.region));
+    stopped_regions(status).any(|region| is_meant(region) && offered.contains(&region))
 }
 
 /// A region that is out of step still holds elections, and an order is void once its copy has lost one.
@@ -170,13 +184,31 @@ fn drop_old_copies(console: &Console, status: &Status) -> Result<()> {
 
 /// Each status takes a second or so, which paces this.
 fn wait_for(console: &Console, problem: &str, is_done: impl Fn(&Status) -> bool) -> Result<Status> {
-    let deadline = Instant::now() + PATIENCE;
+    let mut patience = Patience::default();
     loop {
         let status = console.status()?;
         if is_done(&status) {
             return Ok(status);
         }
-        ensure!(Instant::now() < deadline, "{problem}");
+        ensure!(patience.lasts(Instant::now(), &status), "{problem}");
+    }
+}
+
+/// It begins again whenever a census gets further than it has been, since a large world's may take minutes.
+#[derive(Default)]
+struct Patience {
+    /// The newest epoch, how many regions are in it, and how many of those have settled their ids. And since when.
+    furthest: Option<((u64, usize, usize), Instant)>,
+}
+
+impl Patience {
+    fn lasts(&mut self, now: Instant, status: &Status) -> bool {
+        let epoch = status.epoch();
+        let in_epoch = || status.regions.iter().filter(|it| it.epoch == Some(epoch));
+        let progress =
+            (epoch, in_epoch().count(), in_epoch().filter(|it| !it.is_reconciling).count());
+        self.furthest.take_if(|(furthest, _)| progress > *furthest);
+        now < self.furthest.get_or_insert((progress, now)).1 + PATIENCE
     }
 }
 
@@ -219,6 +251,25 @@ mod tests {
             servers: vec![server],
             regions: vec![serde_json::from_value::<RegionStatus>(region).unwrap()],
         }
+    }
+
+    #[test]
+    fn the_command_waits_for_as_long_as_a_census_gets_further() {
+        let (mut patience, mut status) = (Patience::default(), status(Vec::new()));
+        let began = Instant::now();
+        let stages = [(None, false), (Some(7), true), (Some(7), false), (Some(7), false)];
+        let lasts = (0..).zip(stages).map(|(nth, stage)| {
+            (status.regions[0].epoch, status.regions[0].is_reconciling) = stage;
+            patience.lasts(began + PATIENCE * nth, &status)
+        });
+        assert_eq!(Vec::from_iter(lasts), [true, true, true, false]);
+    }
+
+    #[test]
+    fn a_region_with_no_owner_waits_for_an_order_only_if_a_server_offers_a_copy() {
+        let stopped = serde_json::json!({"region": 0, "last_entry": 9, "missing": []});
+        let offers = [Vec::new(), vec![serde_json::from_value(stopped).unwrap()]];
+        assert_eq!(offers.map(|it| offers_a_copy(&status(it), |_| true)), [false, true]);
     }
 
     #[test]
