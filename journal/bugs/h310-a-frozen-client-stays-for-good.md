@@ -22,9 +22,11 @@ Now a ping follows every 8 kB of notices, so a slow reader shows that it reads. 
 **That fix brought the bug back**, as a second model tester found: a frozen player who was sent 2 kB of messages a second stayed. Each ping behind 8 kB put the next probe off, and only probes count as unanswered.
 Those pings now put nothing off, and a run of under 12 s earns no more time. It costs such a listener one more ping in 6 s. The test is `a_frozen_viewer_that_is_sent_a_steady_stream_of_messages_is_closed_as_soon_as_any`.
 
-## Two more cases, which are open
+## Two more cases
 
-A third model tester found both on real processes, in a place where something moves. The causes are from reading. No fix was tried, and neither has a test.
+A third model tester found both on real processes, in a place where something moves.
 
-- **A frozen viewer that sends no reports stays**, for 100 s at least. After 10 s the pacer takes it for one that never answers. Frames then carry each ping that is due, and only probes count as unanswered.
-- **A healthy listener at 20 kbit/s is closed after 15 s**, behind 100 kB of messages, as on 0.3.0. `has_stopped_reading` counts neither its pongs nor the notices ahead of its frame.
+- **A frozen viewer that sends no reports stayed.** After 10 s the pacer took it for one that never answers. Frames then carried each ping that was due, and only probes counted as unanswered.
+  Now any ping that is owed counts, once in 6 s, so such a viewer goes after 28 s. The test is `a_silent_client_is_given_up_though_every_ping_rides_on_a_frame`.
+- **A healthy listener at 20 kbit/s was closed after 15 s**, behind 100 kB of messages, as on 0.3.0. Its frame waited behind them, and only reports counted as reading. A pong for the pings among the notices now does too.
+  The test is `a_viewer_whose_frames_wait_behind_messages_at_20_kbit_a_second_gets_them_all`. So a game that takes no frames stays for as long as it is sent 8 kB of notices in each 15 s, and reads those.

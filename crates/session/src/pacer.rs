@@ -17,7 +17,10 @@ use meridian_world::{Moment, timing};
 
 pub(crate) use self::throughput::Demand;
 use self::throughput::{Delivery, LEAST_BUDGET_BYTES_PER_S, Throughput};
-use crate::{farewell::Farewell, round_trip::LAST_PING};
+use crate::{
+    farewell::Farewell,
+    round_trip::{LAST_PING, time_for_reading},
+};
 
 // Each of these is counted on top of the round trip.
 
@@ -90,6 +93,8 @@ struct Paced {
     in_flight: VecDeque<Flight>,
     /// When the last flight was reported, or the first was sent.
     reported_at: Moment,
+    /// When it last showed that it is reading the notices which its frames wait behind.
+    read_at: Moment,
     /// When the last frame was sent, or pacing began.
     sent_at: Moment,
     throughput: Throughput,
@@ -154,12 +159,21 @@ impl Pacer {
         paced.throughput.budget_bytes_per_s()
     }
 
-    /// Whether it has reported nothing for so long that even the narrowest link would have carried it.
-    pub fn has_stopped_reading(&self, now: Moment) -> bool {
+    /// Whether it has reported nothing for so long that even the narrowest link would have carried it,
+    /// and the longest `run` of notices between two pings.
+    pub fn has_stopped_reading(&self, now: Moment, run: Duration) -> bool {
         let State::Paced(paced) = &self.state else { return false };
         let bytes = paced.in_flight.front().map_or(0, |it| it.bytes);
         let passage = Duration::from_secs_f32(bytes as f32 / LEAST_BUDGET_BYTES_PER_S);
-        paced.silence(now) > timing::MAX_BACKED_UP + passage
+        let silence = paced.silence(now).min(now - paced.read_at);
+        silence > timing::MAX_BACKED_UP + passage + time_for_reading(run)
+    }
+
+    /// It has answered a ping that was not the pacer's. While it owes a report, those follow only notices.
+    pub fn note_reading(&mut self, now: Moment) {
+        if let State::Paced(paced) = &mut self.state {
+            paced.read_at = now;
+        }
     }
 
     /// Counts a frame of so many `bytes` that is about to follow `notice`.
@@ -295,6 +309,7 @@ impl Pacer {
                     self.state = State::Paced(Box::new(Paced {
                         in_flight,
                         reported_at: timed.map_or(now, |it| it.sent_at),
+                        read_at: Moment(0),
                         sent_at: now,
                         throughput,
                     }));

@@ -11,14 +11,21 @@ const FIRST_PING_AFTER: Duration = Duration::from_secs(1);
 const PING_EVERY: Duration = Duration::from_secs(5);
 /// A ping that no frame has taken along for this long is sent by itself.
 const WAIT_FOR_A_FRAME: Duration = Duration::from_secs(1);
-/// The last of so many is sent 18 s after the first.
-const MOST_UNANSWERED_PROBES: u8 = 4;
+/// A client that owes a pong and says nothing gets a strike this often. Each comes with a ping, or after one.
+const STRIKE_EVERY: Duration = PING_EVERY.saturating_add(WAIT_FOR_A_FRAME);
+/// The last of so many comes 18 s after the first.
+const MOST_STRIKES: u8 = 4;
 /// A client that reads from one ping to the next within this time answers well within those 18 s.
 const BRIEF_READING: Duration = Duration::from_secs(12);
 /// No client is given longer for the notices between two pings.
 const LONGEST_READING: Duration = Duration::from_secs(60);
 /// These pings count from 1 to this. Higher ones are the pacer's.
 pub(crate) const LAST_PING: u32 = 127;
+
+/// How much more time a client gets for a `run` of notices between two pings.
+pub(crate) fn time_for_reading(run: Duration) -> Duration {
+    if run > BRIEF_READING { run.min(LONGEST_READING) } else { Duration::ZERO }
+}
 
 /// The lesser of the last two measurements, since waiting at either end only ever adds to one.
 pub(crate) struct RoundTrip {
@@ -29,8 +36,9 @@ pub(crate) struct RoundTrip {
     /// When the last ping was sent, until it is answered.
     sent_at: Option<Moment>,
     next_ping: Moment,
-    /// The pings that were sent by themselves since it last said anything. It is absent until it is known to answer.
-    unanswered_probes: Option<u8>,
+    /// Its strikes since it last said anything. They are absent until it is known to answer pings.
+    strikes: Option<u8>,
+    next_strike: Moment,
 }
 
 impl RoundTrip {
@@ -42,7 +50,8 @@ impl RoundTrip {
             last_ping: 0,
             sent_at: None,
             next_ping: now + FIRST_PING_AFTER,
-            unanswered_probes: None,
+            strikes: None,
+            next_strike: now,
         }
     }
 
@@ -81,32 +90,34 @@ impl RoundTrip {
     }
 
     /// Pings a client that gets no frames, and returns whether it has. A proxy's socket would stay open if that one vanished.
+    /// Call it whenever the client is able to answer, since a ping that rode on a frame counts against it too.
     pub fn probe(&mut self, now: Moment, notice: &mut Notice) -> bool {
         let is_due = now >= self.next_ping + WAIT_FOR_A_FRAME && notice.ping == 0;
         if is_due {
             self.ping(now, notice);
-            self.unanswered_probes.iter_mut().for_each(|it| *it = it.saturating_add(1));
+        }
+        if self.sent_at.is_some() && now >= self.next_strike {
+            self.strikes.iter_mut().for_each(|it| *it = it.saturating_add(1));
+            self.next_strike = now + STRIKE_EVERY;
         }
         is_due
     }
 
     /// The client is of a kind that answers pings.
     pub fn expect_answers(&mut self) {
-        self.unanswered_probes = Some(0);
+        self.strikes = Some(0);
     }
 
     /// The client has said something.
     #[inline]
     pub fn note_life(&mut self) {
-        self.unanswered_probes.iter_mut().for_each(|it| *it = 0);
+        self.strikes.iter_mut().for_each(|it| *it = 0);
     }
 
     /// Whether it should answer pings, and doesn't, though it has had this much more time to read up to one.
     pub fn is_dead(&self, reading: Duration) -> bool {
-        let reading = if reading > BRIEF_READING { reading } else { Duration::ZERO };
-        let more =
-            reading.min(LONGEST_READING).as_secs() / (PING_EVERY + WAIT_FOR_A_FRAME).as_secs();
-        self.unanswered_probes >= Some(MOST_UNANSWERED_PROBES + more as u8)
+        let more = time_for_reading(reading).as_secs() / STRIKE_EVERY.as_secs();
+        self.strikes >= Some(MOST_STRIKES + more as u8)
     }
 
     /// Whether that is the last ping that was sent.
@@ -133,6 +144,19 @@ impl RoundTrip {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_silent_client_is_given_up_though_every_ping_rides_on_a_frame() {
+        let mut round_trip = RoundTrip::new(Moment(0), Duration::ZERO);
+        round_trip.expect_answers();
+        let is_dead_by = |tenth: &u64| {
+            let now = Moment(tenth * 100_000);
+            round_trip.ping(now, &mut Notice::default());
+            assert!(!round_trip.probe(now, &mut Notice::default()));
+            round_trip.is_dead(Duration::ZERO)
+        };
+        assert_eq!((0..600).find(is_dead_by), Some(190));
+    }
 
     #[test]
     fn one_slow_answer_is_ignored_and_two_are_believed() {

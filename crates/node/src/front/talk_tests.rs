@@ -325,3 +325,36 @@ fn a_viewer_that_reads_its_messages_at_12_kbit_a_second_is_not_closed() {
 fn a_viewer_that_has_read_many_messages_and_then_freezes_is_closed_as_soon_as_any() {
     assert!(steps_connected(1 << 20, 100) < 100 + 1550);
 }
+
+#[test]
+fn a_viewer_whose_frames_wait_behind_messages_at_20_kbit_a_second_gets_them_all() {
+    let (mut town, ada) = town_with_an_idle_player();
+    let cart = ObjectId(900);
+    town.submit(SERVICE, cart, Edit::Create(pose(52, 50, 1000), Data::default()));
+    town.run(50);
+    town.guests[ada].is_deaf = true;
+    let (&number, line) = town.guests[ada].lines.last_key_value().unwrap();
+    let (id, end) = (meridian_client::ConnectionId(number), line.end);
+    let (mut proxy, mut credit) = (VecDeque::new(), 0);
+    for _ in 0..50 {
+        town.guests[SERVICE].session.send_message(ADA.into(), &[0; 2000]).unwrap();
+    }
+    for step in 0..3000 {
+        if step % 5 == 0 {
+            town.submit(SERVICE, cart, move_to(pose(52 + step % 2, 50, 1).place));
+        }
+        town.step();
+        let pipe = town.fronts[0].outlet_mut(end);
+        proxy.extend(pipe.unwrap_or_else(|| panic!("she was closed in step {step}")).take());
+        credit += 50;
+        while let Some(message) = proxy.pop_front_if(|it| it.len() <= credit) {
+            credit -= message.len();
+            let session = &mut town.guests[ada].session;
+            session
+                .handle_message(town.now, id, &message, |set, it| set.apply(it, |_| {}).map(drop));
+        }
+        credit *= usize::from(!proxy.is_empty());
+    }
+    let is_message = |it: &&Event| matches!(it, Event::Message(_));
+    assert_eq!(events(&mut town, ada).iter().filter(is_message).count(), 50);
+}

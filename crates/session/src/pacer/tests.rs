@@ -178,8 +178,8 @@ fn a_client_that_reports_nothing_still_has_a_small_frame_in_every_second_until_i
         let tally = scene.run(1);
         assert!((1..=2).contains(&tally.frames) && tally.bytes <= 4000, "{tally:?}");
     }
-    assert!(!scene.pacer.has_stopped_reading(Moment(scene.now_ms * 1000)));
-    assert!(scene.pacer.has_stopped_reading(Moment(30_000_000)));
+    assert!(!scene.pacer.has_stopped_reading(Moment(scene.now_ms * 1000), ms(0)));
+    assert!(scene.pacer.has_stopped_reading(Moment(30_000_000), ms(0)));
 }
 
 #[test]
