@@ -24,9 +24,10 @@ export class Sender {
   readonly merges = new Merges();
   window = LEAST_WINDOW;
   answersRead = 0;
-  /** Any amount may wait for a stopped region, with no answer to show that it has been read. */
-  hasMetAStop = false;
-  /** Present while a probe is out: a read whose answer shows just that. */
+  /**
+   * Present while a probe is out. Any amount may wait for a stopped region, with no answer to show
+   * that it has been read. So a full backlog is followed by a read, whose answer shows just that.
+   */
   #probed?: (() => void)[];
   #answersReported = 0;
   #lastChangeSent = 0;
@@ -88,7 +89,7 @@ export class Sender {
     for (const { encoded, isResent } of this.#queries.take(QUERY_WINDOW - Number(!!this.#probed))) {
       this.#connection.send(requests.withJournalAttempt(encoded, isResent));
     }
-    if (this.hasMetAStop && !this.#probed && this.#queries.inFlight < QUERY_WINDOW) this.#probe();
+    if (!this.#probed && this.#queries.inFlight < QUERY_WINDOW) this.#probe();
   }
 
   #probe(): void {

@@ -382,10 +382,7 @@ export class Session {
 
     const isServed = notice.welcome ? !isStale : wasSilent && !notice.close;
     if (isServed) this.#tellConnected(connection.url);
-    if (notice.stoppedRegions) {
-      sender.hasMetAStop = true;
-      this.listeners.tell("regionsStopped", notice.stoppedRegions);
-    }
+    if (notice.stoppedRegions) this.listeners.tell("regionsStopped", notice.stoppedRegions);
     this.#takeFlags(notice);
     if (notice.privateProperties && this.ownPrivate.take(notice.privateProperties)) {
       this.listeners.tell("privateProperties", this.ownPrivate.properties);

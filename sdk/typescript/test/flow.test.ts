@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate as flushed } from "node:timers/promises";
 
-import { answer, credit, entering, READING_0, REPORT, stage, STOPPED } from "./stage.js";
+import { answer, credit, entering, READING_0, REPORT, stage } from "./stage.js";
 
 const to = (x: number) => ({ place: { x, y: 0, z: 0 } });
 
@@ -56,13 +56,14 @@ test("only a megabyte is sent beyond what the server is known to have read", asy
   const patch = { data: new Uint8Array(1024), properties: { 0: new Uint8Array(4096) } };
   for (let id = 1; id <= 290; id++) void client.update(id, patch);
   await flushed();
-  const lastSent = () => Number(end("a").heard().at(-1)!.split(" ").at(-1));
-  assert.equal(lastSent(), 205);
+  const lastOf = (heard: string[]) => Number(heard.at(-1)!.split(" ").at(-1));
+  const lastSent = () => lastOf(end("a").heard());
+  const heard = end("a").heard();
+  assert.doesNotMatch(heard.pop()!, /submit/, "a read is to show what has been read");
+  assert.equal(lastOf(heard), 205);
   // The earlier ones may be waiting for another region.
   end("a").say(answer(50, 1));
   assert.equal(lastSent(), 255);
-  end("a").say(STOPPED);
-  assert.equal(end("a").heard().length, 1, "a read is to show what has been read");
   end("a").say(READING_0);
   assert.equal(lastSent(), 290);
 });

@@ -21,7 +21,6 @@ export const page = (away: number, moreFollow: boolean) =>
 /** An empty answer to a scan, or to a read of a journal. */
 export const scanned = (request: number) => field(8, number(1, request));
 export const READING_0 = field(7, []);
-export const STOPPED = field(10, [1]);
 export const UNKNOWN_KIND = field(6, [
   ...number(1, 1),
   ...field(2, [...Buffer.from("a request is empty, or of an unknown kind")]),

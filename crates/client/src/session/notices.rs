@@ -323,7 +323,6 @@ impl<S: Holder> Session<S> {
         }
         if !notice.stopped_regions.is_empty() {
             let regions = notice.stopped_regions.drain(..).map(RegionId).collect();
-            self.outbox.note_stopped_region();
             self.tell(Status::RegionsStopped(regions));
         }
         self.current.iter_mut().for_each(|it| it.pulse.allow_silence(notice.max_silence_ms));

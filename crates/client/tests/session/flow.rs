@@ -187,13 +187,13 @@ fn only_a_megabyte_is_sent_beyond_what_the_server_is_known_to_have_read() {
     patch.data = Some([7; 1024][..].into());
     submit(&mut stage, vec![Change { edit: Edit::Update(patch), ..step_to(0) }; 1000]);
     let is_a_megabyte = |sent: &[u64]| (250..270).contains(&sent.len());
-    let sent = stage.sequences("a");
+    let mut requests = stage.inbox("a");
+    assert!(matches!(requests.pop(), Some(Kind::Read(wire::Read { request: 0, .. }))));
+    let sent = sequences_in(requests);
     assert!(is_a_megabyte(&sent), "{}", sent.len());
     // The earlier ones may be waiting for another region.
     stage.say("a", answers(sent.last().copied()));
     assert!(is_a_megabyte(&stage.sequences("a")));
-    stage.say("a", Notice { stopped_regions: vec![1], ..Notice::default() });
-    assert!(matches!(stage.inbox("a")[..], [Kind::Read(wire::Read { request: 0, .. })]));
     let probe = || Notice { readings: vec![wire::Reading::default()], ..Notice::default() };
     stage.say("a", probe());
     assert!(is_a_megabyte(&stage.sequences("a")));

@@ -94,11 +94,7 @@ impl Stage {
 
     /// The sequence numbers that a server was sent since it last looked.
     pub fn sequences(&mut self, url: &str) -> Vec<u64> {
-        let changes = self.inbox(url).into_iter().flat_map(|kind| match kind {
-            Kind::Submit(submit) => submit.changes,
-            _ => Vec::new(),
-        });
-        changes.map(|change| change.sequence).collect()
+        sequences_in(self.inbox(url))
     }
 
     /// The Submits that a server was sent since it last looked, as in `[1, 2] at "a" resent`.
@@ -236,4 +232,13 @@ pub fn answers(sequences: impl IntoIterator<Item = u64>) -> Notice {
     let mut notice = Notice::default();
     sequences.into_iter().for_each(|it| notice.push_answer(it, Ok(Version(it))));
     notice
+}
+
+/// The numbers of the changes among some `requests`.
+pub fn sequences_in(requests: Vec<Kind>) -> Vec<u64> {
+    let changes = requests.into_iter().flat_map(|kind| match kind {
+        Kind::Submit(submit) => submit.changes,
+        _ => Vec::new(),
+    });
+    changes.map(|change| change.sequence).collect()
 }
