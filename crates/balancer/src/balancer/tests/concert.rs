@@ -65,7 +65,7 @@ impl Concert {
             is_playing: false,
             loaded,
             load: 60.0,
-            robbed: (Vec::new(), Load(120)),
+            robbed: (Vec::new(), Load(130)),
             moves: 0,
             lot: 0,
         };
@@ -274,11 +274,16 @@ fn a_member_that_runs_short_gives_fans_up_and_founds_no_team_for_its_city() {
     let robbed = concert.helpers()[0];
     let before = fans(&concert, robbed);
     concert.robbed.0 = vec![robbed];
-    concert.moves_in(2);
-    concert.robbed.1 = Load(70);
-    concert.moves_in(10);
+    // Its load follows the work that it keeps.
+    let taken = |it: &Concert| it.cluster.servers[robbed].presence().occupancy.taken();
+    let all_work = taken(&concert);
+    for _ in 0..120 {
+        concert.robbed.1 = Load((130.0 * taken(&concert) / all_work) as u16);
+        concert.review();
+    }
+    assert!(concert.robbed.1 <= Load(80), "its load stays at {:?}", concert.robbed.1);
     let after = fans(&concert, robbed);
-    assert!(after < 2 * before / 3, "{before} fans, and then {after}");
+    assert!((1..2 * before / 3).contains(&after), "{before} fans, and then {after}");
     let teams = concert.cluster.servers[ARENA.index()].teams.iter();
     assert_eq!(Vec::from_iter(teams.map(|(region, _)| region)), [ARENA]);
 }
@@ -340,4 +345,18 @@ fn stand_ins_for_many_slow_servers_found_no_teams_while_all_are_late() {
     city.load = 110.0;
     city.moves_in(3);
     assert_eq!(helpers_added(&city), 0);
+}
+
+/// Their empty seats were the team's room for a death, so it grows, and the newcomers draw fans.
+#[test]
+#[should_panic(expected = "known issue D27")]
+fn a_third_of_a_busy_team_keep_their_fans_if_they_are_robbed_and_keep_up() {
+    let mut concert = Concert::filled(28, 2800);
+    concert.moves_in(10);
+    concert.robbed = (concert.helpers()[..8].to_vec(), Load(80));
+    let moves = concert.moves_in(10);
+    let fans =
+        |at: &usize| concert.viewers.iter().filter(|it| it.is_fan && it.server == *at).count();
+    assert!(concert.robbed.0.iter().map(fans).sum::<usize>() > FANS / 4);
+    assert!(moves < FANS / 100, "known issue D27: {moves} moves");
 }
