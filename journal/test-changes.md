@@ -1614,3 +1614,11 @@ A model reader who wrote none of these read the changes from 2d91d01c to 5f340f9
 | `members_that_are_robbed_and_keep_up...` has 3 of 16 robbed at a load of 30, and not 8 of 28 at 60. A robbed load is 120, and not 130 | Moves in a busy team of which a third is robbed |
 | `23300087` and `23300195`, with `--overload`, are known failures under D3 | They were fresh seeds, and fail on 76d9467f too |
 | The checker lets a thing's place be renewed if it was ever on a private layer that the player can't see | A region that renews it at each edit. The guide allows that only if the thing would go back to that layer |
+
+## Demands that were put back, and two more changes
+
+| test | change |
+| --- | --- |
+| `a_member_that_runs_short_gives_fans_up…` | It must keep some fans again, from a load of 130. Its load now follows the work that it keeps, where it was set to 70 whatever it kept |
+| `a_third_of_a_busy_team_keep_their_fans…` | The setting that had been eased is back, as an expected failure: 2,949 moves where 200 are allowed |
+| "Only a megabyte is sent…", in both SDKs | The probe must come with no notice of a stop. The bounds are the same |

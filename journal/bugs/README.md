@@ -82,6 +82,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [L303](l303-the-examples-lose-and-mint-gold.md) | Our own examples lose and mint gold. | fixed | |
 | [L304](l304-late-keep-journal.md) | A late copy of `keepJournal(0)` empties every journal. | fixed | `region` |
 | | [A folder with old copies is called free, and a damaged copy whole](old-copies-and-damaged-copies.md). | fixed | |
+| [L340](l340-a-recovery-keeps-an-import-from-giving-gold-back.md) | After a recovery, an import refuses the gold of a player who had none. | fixed | `region` |
 | **Wrong answers** | | | |
 | [W1](w1-flipped-ledger-spreads.md) | One flipped bit in a ledger changes the world's threshold on every server. | fixed | `directory` |
 | [W2](w2-two-servers-one-id.md) | An old or stale directory gives two servers one id. | fixed | `directory` |
@@ -306,6 +307,8 @@ Before you change a crate, search this page for its name. The last column has th
 | [H310](h310-a-frozen-client-stays-for-good.md) | A frozen or vanished client stays for good. | open | `node` |
 | [H306](h306-kubernetes.md) | The Kubernetes manifests are not safe. | open | |
 | [H340](h340-changes-wait-after-a-lost-login.md) | A session's changes wait after a recovery has lost its login. | open | |
+| [H350](h350-overlapping-calls-hold-a-drain.md) | A player's overlapping slow calls keep a drain from ending. | fixed | |
+| [H351](h351-waiting-deals-block-all-deals.md) | Deals that wait for a stopped region block all of a service's deals. | fixed | |
 | **Deadlines, and other promises** | | | |
 | [D1](d1-attachments-wait-a-step-at-each-hop.md) | Attachments missed the 250 ms on an idle cluster. | partly fixed | `gateway`, `host`, `simulator` |
 | [D2](d2-mutual-attachments.md) | Roots that attach to each other passed on the way. | partly fixed | `checker`, `region`, `simulator` |

@@ -168,7 +168,9 @@ impl Saved {
     /// Edits its private properties, if it has ever had any or they `are_needed`.
     pub fn edit_private(&mut self, are_needed: bool, edit: impl FnOnce(&mut Private)) {
         if are_needed || self.private_if_any().is_some() {
-            edit(Arc::make_mut(self.0.get_or_insert_default().private.get_or_insert_default()));
+            let (unset, parts) = (self.unset(), self.0.get_or_insert_default());
+            parts.unset = unset;
+            edit(Arc::make_mut(parts.private.get_or_insert_default()));
         }
     }
 

@@ -450,3 +450,15 @@ fn a_part_may_have_an_empty_list_of_private_properties() {
         assert_eq!(part(SWORD, Edit::Update(patch)).validate(), Ok(()));
     }
 }
+
+#[test]
+fn a_recovery_leaves_a_player_who_has_never_had_gold_open_to_an_import() {
+    let mut town = Town::new();
+    recover(&mut town, RegionId(0), false);
+    town.stage.sequence += 1;
+    let (_, mut import) =
+        town.stage.request(ADA, Edit::Update(giving(5)), meridian_region::Lead::Unknown);
+    let Operation::Change(it) = &mut import else { unreachable!() };
+    it.proviso = Some(Proviso::NeverPrivate.into());
+    assert!(serve(&mut town.stage.regions, 0, import).outcome().unwrap().0.is_ok());
+}

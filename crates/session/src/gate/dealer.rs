@@ -76,7 +76,15 @@ struct UnderWay {
 enum Stage {
     Pledging { awaited: usize, proposal: Verdict, born: Stamp },
     Deciding,
-    Settling { awaited: usize, verdict: Verdict, lost: Option<ObjectId> },
+    Settling { awaited: usize, verdict: Verdict, lost: Option<ObjectId>, made: Made },
+}
+
+/// The steps that have made a deal's parts. While it waits for a stopped region, a forced recovery may undo those.
+#[derive(Default)]
+struct Made {
+    since_waiting: Vec<DealStep>,
+    /// These are taken once more before the deal is answered.
+    before_waiting: Vec<DealStep>,
 }
 
 impl Dealer {
@@ -212,26 +220,46 @@ impl Dealer {
             }
             (Stage::Deciding, _, Some(DealAnswer::Decided(verdict))) => {
                 let steps = DealStep::settling(&verdict, &deal.pledges);
-                deal.stage = Stage::Settling { awaited: steps.len(), verdict, lost: None };
+                let (awaited, made) = (steps.len(), Made::default());
+                deal.stage = Stage::Settling { awaited, verdict, lost: None, made };
                 self.questions.extend(steps.into_iter().map(|step| (number, step)));
             }
             (Stage::Settling { awaited, lost, .. }, step, Some(DealAnswer::Lost)) => {
                 (*awaited, *lost) = (*awaited - 1, Some(step.subject()));
             }
             // A pledge that is only to be dropped can wait for its region's own sweep.
-            (Stage::Settling { awaited, .. }, _, Some(DealAnswer::Done))
-            | (Stage::Settling { awaited, .. }, DealStep::Drop(..), _) => *awaited -= 1,
-            (_, step, _) => {
+            (Stage::Settling { awaited, .. }, DealStep::Drop(..), _) => *awaited -= 1,
+            (Stage::Settling { awaited, made, .. }, step, Some(DealAnswer::Done)) => {
+                *awaited -= 1;
+                made.since_waiting.push(step);
+            }
+            (stage, step, answer) => {
+                if let (Stage::Settling { made, .. }, None) = (stage, answer) {
+                    made.before_waiting.append(&mut made.since_waiting);
+                }
                 self.put_off.push_back((now + PAUSE, number, step));
                 self.free_room(number);
             }
         }
+        self.check_what_was_made(number);
         self.end_if_settled(number)
+    }
+
+    fn check_what_was_made(&mut self, number: u64) {
+        if let Some(Stage::Settling { awaited: awaited @ 0, lost: None, made, .. }) =
+            self.under_way.get_mut(&number).map(|it| &mut it.stage)
+        {
+            *awaited = made.before_waiting.len();
+            self.questions.extend(made.before_waiting.drain(..).map(|step| (number, step)));
+        }
     }
 
     fn end_if_settled(&mut self, number: u64) -> Option<Ended> {
         let UnderWay {
-            asker, parties, stage: Stage::Settling { awaited: 0, verdict, lost }, ..
+            asker,
+            parties,
+            stage: Stage::Settling { awaited: 0, verdict, lost, .. },
+            ..
         } = self.under_way.get(&number)?
         else {
             return None;
@@ -246,5 +274,63 @@ impl Dealer {
         self.questions.extend(is_open.then(|| (number, DealStep::Close(verdict.clone(), *lost))));
         self.end(number);
         Some((asker, outcome))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_world::{DealPart, Expected, Patch};
+
+    use super::*;
+
+    /// Plays a deal of two parts. Each step is answered as in a sound world, unless `answer` knows better.
+    fn play(
+        mut answer: impl FnMut(&DealStep) -> Option<Option<DealAnswer>>,
+    ) -> Result<(), DealRefusal> {
+        let part = |id| DealPart {
+            id: ObjectId(id),
+            expected: Expected::default(),
+            patch: Patch::default(),
+        };
+        let (mut dealer, mut now) = (Dealer::default(), Moment(0));
+        dealer.push(
+            (ConnectionId::SERVER, 1),
+            Errand::Make(Deal { id: "sale".into(), parts: vec![part(1), part(2)] }, Stamp(0)),
+        );
+        let (asker, errand) = dealer.lines.poll().unwrap();
+        dealer.begin(asker, errand);
+        loop {
+            for (number, step) in mem::take(&mut dealer.questions) {
+                let answer = answer(&step).unwrap_or(Some(match &step {
+                    DealStep::Pledge(..) => DealAnswer::Pledged(Ok(Stamp(1))),
+                    DealStep::Decide(verdict, _) => DealAnswer::Decided(verdict.clone()),
+                    _ => DealAnswer::Done,
+                }));
+                if let Some((_, outcome)) = dealer.handle_answer(now, (number, step), answer) {
+                    return outcome;
+                }
+            }
+            now = now + PAUSE;
+            dealer.retry(now, |_| true);
+        }
+    }
+
+    /// The first part is made at once, and the second's region is stopped for a while.
+    fn outcome_after_a_stop(is_first_part_lost: bool) -> Result<(), DealRefusal> {
+        let mut tries = 0;
+        play(|step| match step {
+            DealStep::Honour(_, ObjectId(2), _) => {
+                tries += 1;
+                (tries < 5).then_some(None)
+            }
+            DealStep::Honour(..) if tries > 0 && is_first_part_lost => Some(Some(DealAnswer::Lost)),
+            _ => None,
+        })
+    }
+
+    #[test]
+    fn a_deal_is_in_doubt_if_a_part_that_was_made_is_lost_while_it_waits_for_another() {
+        assert_eq!(outcome_after_a_stop(true), Err(DealStep::in_doubt(ObjectId(1))));
+        assert_eq!(outcome_after_a_stop(false), Ok(()));
     }
 }
