@@ -210,16 +210,19 @@ fn exit_with_stdin() -> Result<()> {
 }
 
 fn wait_for_map(membership: &Membership) -> Result<(ServerId, Arc<Map>), Error> {
-    let mut wait = Duration::from_secs(2);
+    let (began, mut tell_after) = (Instant::now(), Duration::from_secs(2));
     loop {
+        let wait = tell_after.saturating_sub(began.elapsed());
         if let Some(first) = membership.next_map(wait)? {
             return Ok(first);
+        } else if began.elapsed() < tell_after {
+            continue;
         }
         tracing::info!(
             "waiting to be admitted; if there is no world yet, run `meridian create`, and \
              otherwise see `meridian status`"
         );
-        wait = Duration::from_secs(60);
+        tell_after = began.elapsed() + Duration::from_secs(60);
     }
 }
 

@@ -33,6 +33,8 @@ const MAX_STRANGERS: usize = 256;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(4);
 /// The store ends a connection that has been idle for this long, since a machine that loses power closes nothing.
 const IDLE_TIME: Duration = Duration::from_secs(60);
+/// A store that is only short of CPU is given up to this long.
+const MOST_PATIENCE: Duration = PATIENCE.saturating_mul(8);
 const CHECK_DISK: &str = "it runs, but can't save; make room on its disk, or mend that";
 
 #[derive(Serialize, Deserialize)]
@@ -201,12 +203,15 @@ pub(crate) struct Remote {
     tls: Option<ClientTls>,
     /// Each with the time of its last use.
     idle: Mutex<Vec<(Connection, Instant)>>,
+    /// How long an answer may take. A request that is given up costs the store a new connection, and then the whole
+    /// ledger. So if this didn't stretch, hundreds of servers could keep a slow store from ever answering in time.
+    patience: Mutex<Duration>,
 }
 
 impl Remote {
     pub fn new(address: &str, secret: Option<&[u8; 32]>) -> Self {
         let tls = secret.map(|secret| tls_for(secret).1);
-        Self { address: address.to_owned(), tls, idle: Mutex::default() }
+        Self { address: address.to_owned(), tls, idle: Mutex::default(), patience: PATIENCE.into() }
     }
 
     fn connect(&self) -> io::Result<Connection> {
@@ -227,19 +232,29 @@ impl Remote {
     }
 
     fn ask<T: DeserializeOwned>(&self, request: &Request) -> Result<T, Error> {
-        let exchange = || {
+        let (asked_at, patience) = (Instant::now(), *self.patience.lock());
+        let exchange = || -> io::Result<_> {
             let mut connection = self.take_idle().map_or_else(|| self.connect(), Ok)?;
             let waits = matches!(request, Request::Wait(..));
-            let timeout = if waits { WAIT + PATIENCE } else { PATIENCE };
+            let timeout = if waits { WAIT + patience } else { patience };
             connection.tcp().set_read_timeout(Some(timeout))?;
             connection.send(request)?;
             let answer: Result<T, String> = connection.receive()?;
             self.idle.lock().push((connection, Instant::now()));
+            if 4 * asked_at.elapsed() < patience {
+                *self.patience.lock() = PATIENCE.max(patience / 2);
+            }
             Ok(answer)
         };
         let (problem, advice) = match exchange() {
             Ok(Ok(answer)) => return Ok(answer),
             Ok(Err(refusal)) => (refusal, CHECK_DISK),
+            // That is how a read's timeout shows.
+            Err(problem) if problem.kind() == io::ErrorKind::WouldBlock => {
+                self.idle.lock().clear();
+                *self.patience.lock() = MOST_PATIENCE.min(2 * patience);
+                (format!("no answer came in {patience:?}"), crate::error::IS_IT_RUNNING)
+            }
             Err(problem) => {
                 self.idle.lock().clear();
                 let advice = self.advice(&problem);
@@ -306,6 +321,25 @@ mod tests {
         drop(service);
         let _service = start(address);
         member.read("").unwrap();
+    }
+
+    #[test]
+    fn a_store_that_is_slow_to_answer_every_request_is_soon_waited_for() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let member = Remote::new(&listener.local_addr().unwrap().to_string(), None);
+        let answer_slowly = |tcp| {
+            let mut connection = Connection(BufReader::new(Channel::Plain(tcp)));
+            connection.receive::<Request>()?;
+            thread::sleep(PATIENCE + PATIENCE / 4);
+            connection.send(&Ok::<_, String>(Vec::<Entry>::new()))
+        };
+        thread::spawn(move || {
+            listener
+                .incoming()
+                .flatten()
+                .for_each(|tcp| drop(thread::spawn(move || answer_slowly(tcp))))
+        });
+        assert!((0..4).any(|_| member.read("").is_ok()));
     }
 
     #[test]
