@@ -32,11 +32,20 @@ In `--tumble` seeds 930002433, 991000237 and 991000304, the second try shows tha
 
 **Cost.** Up to 512 bytes for each viewer, twice more after its view has moved, and a look at the record of each object that leaves. CPU was not measured.
 
+## Events that were never due
+
+In `950105057` and `950165037`, both `--hostile`, a viewer jumped twice within 100 ms. The view in between dropped the emitter, and dated that by a floor from after the event. So the third view, which was back in range, could not show the emitter, and counted the event as dropped.
+
+But that count was false. An event is due only to a viewer that stays in range, and the frame in between was seen from out of it. A view still tries to show such an event, and now passes over it if that fails (`Prelude::has_been_away_from`).
+The checker owes events as before. The test is the last in `view/tests/view/late_events.rs`.
+
 ## What is left
 
 [W330](w330-seeds-that-lose-events.md) removed most of the cases that were left. These events are still counted as dropped.
 
 - No frame fits the moment, and the emitter would be out of sight on the ancestors that the client has. A test of this is expected to fail.
+  No view can fix that. The emitter must be in the set, so its parent must be too. On the parent's state of that moment, a held child would either stay where it is not listed, or leave for no cause. On any other state the emitter is out of sight. Each of the three breaks a promise that no fault excuses.
+  It takes a change of the protocol, such as an event with no object, or a region that keeps a group still while a child is on its way.
 - No frame fits it in a new view, which doesn't know where the client has those ancestors.
 - The client has a later state of an ancestor, which another region's feed has brought ahead of the event.
 - Over 32 objects have left since the event, as in a teleport.

@@ -11,6 +11,11 @@ use serde::{Deserialize, Serialize};
 /// So many are listed by id. A late event is a few ticks old, and most viewers lose fewer objects in that time.
 const LISTED: usize = 32;
 
+/// Objects that have left in one frame, each with the stamp of the newest news that it may have left for.
+pub(crate) trait Leavers: ExactSizeIterator<Item = (ObjectId, Stamp)> + Clone {}
+
+impl<T: ExactSizeIterator<Item = (ObjectId, Stamp)> + Clone> Leavers for T {}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Departures {
     /// Each with the stamp of the news that it left for, in the order in which they left.
@@ -27,7 +32,7 @@ impl Departures {
 
     /// Notes those that have `left` in one frame, which had no news above the `horizon`.
     #[inline]
-    pub fn note(&mut self, left: impl ExactSizeIterator<Item = (ObjectId, Stamp)>, horizon: Stamp) {
+    pub fn note(&mut self, left: impl Leavers, horizon: Stamp) {
         if left.len() > LISTED {
             self.until = self.until.max(horizon);
             return;
@@ -51,6 +56,11 @@ impl Departures {
 
     /// The client has had no news above this of an object that it doesn't hold.
     pub fn last_news_of(&self, id: ObjectId) -> Stamp {
-        self.listed.iter().filter(|it| it.0 == id).map(|it| it.1).fold(self.until, Stamp::max)
+        self.listed(id).max(self.until)
+    }
+
+    /// The stamp with which it is listed, or 0.
+    pub fn listed(&self, id: ObjectId) -> Stamp {
+        self.listed.iter().filter(|it| it.0 == id).map(|it| it.1).max().unwrap_or_default()
     }
 }

@@ -308,7 +308,7 @@ impl<'a> Earshot<'a> {
 }
 
 impl Standpoint {
-    fn has_in_range(self, event: &Emitted) -> bool {
+    pub(crate) fn has_in_range(self, event: &Emitted) -> bool {
         match self.area {
             Some(area) => area.contains(event.pose.place),
             None => {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Step, Viewer,
-    departures::Departures,
+    departures::{Departures, Leavers},
     event_log::{EventLog, Logged},
     handover::Handover,
 };
@@ -29,8 +29,6 @@ pub struct Heard {
     /// How far the last view's mirror had come when that view last listened. A view may end some time
     /// after that, with a higher floor.
     listened: Stamp,
-    /// As in [`Hearing::dropped_until`]. It may be above `listened`, for news from a read.
-    dropped_until: Stamp,
     departures: Departures,
     pub(crate) handover: Handover,
 }
@@ -39,7 +37,7 @@ impl Heard {
     /// For a client of which only its floor is known.
     pub(crate) fn below(floor: Stamp) -> Self {
         let departures = Departures::below(floor);
-        Self { until: floor, listened: floor, dropped_until: floor, departures, ..Self::default() }
+        Self { until: floor, listened: floor, departures, ..Self::default() }
     }
 
     fn has(&self, &Logged { id, ref event, .. }: &Logged) -> bool {
@@ -59,8 +57,6 @@ pub(crate) struct Hearing {
     credit_bytes: (f32, Step),
     /// How far the mirror had come at the viewer's last look.
     pub listened: Stamp,
-    /// A frame may have dropped a brought object for a deletion up to this stamp, of which the mirror has yet to hear.
-    dropped_until: Stamp,
     /// From this view and the earlier ones.
     pub departures: Departures,
     /// How often its [preludes](crate::prelude) have looked at an object.
@@ -174,15 +170,13 @@ impl Audible {
 
 impl Hearing {
     pub fn new(heard: Heard, passed_by: Step) -> Self {
-        let Heard { listened, dropped_until, .. } = heard;
-        let departures = heard.departures.clone();
+        let (listened, departures) = (heard.listened, heard.departures.clone());
         let earlier = Earlier { heard, passed_by }.into();
         Self {
             next: 0,
             waiting: Vec::new(),
             credit_bytes: (f32::MAX, 0),
             listened,
-            dropped_until,
             departures,
             visits: 0,
             earlier,
@@ -191,8 +185,8 @@ impl Hearing {
 
     /// Whether the client has brought no later state of an object than this one, which it had at `stamp`.
     pub fn has_brought_none_after(&self, state: &Object, stamp: Stamp) -> bool {
-        let Heard { listened, dropped_until, ref handover, .. } = self.earlier.heard;
-        stamp > listened.max(dropped_until) || handover.has_none_after(state.id, state.version)
+        let Heard { listened, ref handover, .. } = self.earlier.heard;
+        stamp > listened || handover.has_none_after(state.id, state.version)
     }
 
     /// What the last view has passed on.
@@ -200,17 +194,28 @@ impl Hearing {
         &self.earlier.heard.handover
     }
 
-    /// No drop of a brought object, and no leave in an earlier view, has told the client anything of this one above that.
-    pub fn gone_until(&self, id: ObjectId) -> Stamp {
-        self.earlier.heard.departures.last_news_of(id)
+    /// Whether an object may have left the set for news from `stamp` on, though the mirror says that an event had its newest state
+    /// as that came. The mirror knows nothing of other views, of drops, or of the frames for which the event has waited.
+    pub fn may_have_lost_unnoticed(&self, id: ObjectId, stamp: Stamp) -> bool {
+        stamp <= self.earlier.heard.departures.last_news_of(id).max(self.departures.listed(id))
     }
 
-    /// A frame has dropped these brought objects, for news up to the `floor`.
-    pub fn note_drops(&mut self, ids: &[ObjectId], floor: Stamp) {
-        self.dropped_until = self.dropped_until.max(floor);
-        for departures in [&mut self.departures, &mut self.earlier.heard.departures] {
-            departures.note(ids.iter().map(|&id| (id, floor)), floor);
+    /// A frame has dropped these brought objects, each for news up to its stamp, and none above the `horizon`.
+    pub fn note_drops(&mut self, dropped: impl Leavers, horizon: Stamp) {
+        self.departures.note(dropped.clone(), horizon);
+        self.earlier.heard.departures.note(dropped, horizon);
+    }
+
+    /// The same of those that have left under their handles.
+    #[inline]
+    pub fn note_leaves(&mut self, left: impl Leavers, horizon: Stamp, log: &EventLog) {
+        if !self.waiting.is_empty() && left.len() > 0 {
+            let waiting = self.waiting.iter().filter_map(|&it| log.kept(it));
+            let emitters = HashSet::from_iter(waiting.map(|it| it.id));
+            let early = Vec::from_iter(left.clone().filter(|it| emitters.contains(&it.0)));
+            self.earlier.heard.departures.note(early.into_iter(), horizon);
         }
+        self.departures.note(left, horizon);
     }
 
     /// Considers the events that have come since the last call, and those that wait.
@@ -327,9 +332,8 @@ impl Hearing {
         let mut newest = Vec::from_iter(all.filter(|(_, order)| order.stamp > until));
         newest.sort_unstable_by_key(|&(id, order)| (id, std::cmp::Reverse(order)));
         newest.dedup_by_key(|(id, _)| *id);
-        let Self { listened, dropped_until, .. } = *self;
-        let departures = self.departures.clone();
-        Heard { until, newest, listened, dropped_until, departures, handover }
+        let (listened, departures) = (self.listened, self.departures.clone());
+        Heard { until, newest, listened, departures, handover }
     }
 }
 

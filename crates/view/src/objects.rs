@@ -186,6 +186,8 @@ pub(crate) struct Objects {
     /// For some that linger: the last step that brought news of them, for which a frame may need their keys.
     mentioned: HashMap<Key, Step>,
     free: Vec<Key>,
+    /// No object whose key has been freed had any news above this.
+    forgotten_until: Stamp,
 }
 
 impl Objects {
@@ -597,6 +599,11 @@ impl Objects {
         true
     }
 
+    /// A state from up to this stamp may be older than one that the mirror has had, and forgotten.
+    pub fn forgotten_until(&self) -> Stamp {
+        self.forgotten_until
+    }
+
     pub fn free_old_keys(&mut self, now: Step) {
         self.ended_lives.forget_old(now);
         self.states.forget_old(now);
@@ -606,11 +613,12 @@ impl Objects {
             if self.lives[key as usize].removed != Some(due.removed) {
                 continue;
             }
-            let object = &mut self.entries[key as usize].object;
+            let Entry { object, source, .. } = &mut self.entries[key as usize];
             if self.mentioned.get(&key).is_some_and(|&then| now <= then + LINGER / 2) {
                 self.lingering.push_back(Lingering { since: now, ..due });
             } else if self.keys.remove(object.id).is_some() {
                 object.data = Data::default();
+                self.forgotten_until = self.forgotten_until.max(source.stamp);
                 self.last_seen.remove(&key);
                 self.deletions.remove(&key);
                 self.mentioned.remove(&key);

@@ -62,8 +62,7 @@ pub(crate) struct Prelude<'a> {
     /// The events that are not for this viewer after all, and those that have been sent.
     settled: HashSet<(ObjectId, EventOrder)>,
     shown: HashMap<ObjectId, Held<'a>>,
-    /// For each object that it has had leave, the oldest version that may follow.
-    left: HashMap<ObjectId, Version>,
+    left: HashMap<ObjectId, Left>,
     parts: Vec<Part<'a>>,
 }
 
@@ -81,6 +80,15 @@ struct Held<'a> {
     state: &'a Object,
     /// Otherwise it had that before the prelude.
     was_sent: bool,
+}
+
+/// An object that a prelude has had leave.
+#[derive(Clone, Copy)]
+struct Left {
+    /// No older version may follow.
+    least: Version,
+    /// What the client called it, if the version that it had is not known. No older one may follow that either.
+    unknown_as: Option<Name>,
 }
 
 /// One frame of a prelude.
@@ -193,9 +201,17 @@ impl<'a> Prelude<'a> {
             Verdict::Wait
         } else if self.members.keeps_emitter_of(logged) {
             Verdict::Send
+        } else if self.has_been_away_from(logged) {
+            Verdict::PassOver
         } else {
             Verdict::Drop
         }
+    }
+
+    /// Whether the last frame came after an event, and was seen from out of its range. The viewer was then never due it.
+    fn has_been_away_from(&self, Logged { event, .. }: &Logged) -> bool {
+        event.order.stamp <= self.viewer.hearing.listened
+            && self.viewer.trail[0].is_some_and(|last| !last.has_in_range(event))
     }
 
     /// Whether the client has an event's emitter, and if it is a subscriber that very state or a later one.
@@ -357,10 +373,12 @@ impl<'a> Prelude<'a> {
     /// Has an object leave with its events, if it is a member.
     fn remove(&mut self, id: ObjectId, cause: Version) {
         self.send_events_of(&[id]);
+        let held = self.version_held(id);
         let Some(member) = self.members.remove(id) else { return };
         let digest_key = self.view.digest_key;
         self.last_part().frame.remove(id, member, digest_key);
-        self.left.insert(id, cause);
+        let least = cause.max(held.unwrap_or_default());
+        self.left.insert(id, Left { least, unknown_as: held.is_none().then_some(member.name) });
     }
 
     fn version_sent(&self, id: ObjectId) -> Option<Version> {

@@ -100,15 +100,19 @@ impl<'a> Members<'a> {
     /// The last view's newest version of a member that no frame has named, if the client lacks `at_most` so much of that.
     pub fn version_brought(&self, id: ObjectId, at_most: Carry) -> Option<Version> {
         let Name::Position(position) = self.listed.get(&id)?.as_ref()?.name else { return None };
+        self.version_at(position, at_most)
+    }
+
+    fn version_at(&self, position: u32, at_most: Carry) -> Option<Version> {
         match self.brought.known(position as usize) {
             Known::Observed { last, lacks, .. } if lacks <= at_most => Some(last.version),
             _ => None,
         }
     }
 
-    /// The last view's newest news of one. The client has no later version.
-    pub fn newest_brought(&self, id: ObjectId) -> Option<Version> {
-        self.version_brought(id, Carry::StateAndData)
+    /// The last view's newest news of the one at this `position`. The client has had no later version.
+    pub fn newest_brought(&self, position: u32) -> Option<Version> {
+        self.version_at(position, Carry::StateAndData)
     }
 
     fn mirrored(&self, key: Key) -> Member {

@@ -73,8 +73,11 @@ impl Prelude<'_> {
         let key = objects.last_key(id).ok_or(Hindrance::Passing)?;
         let entry = objects.entry(key);
         let is_mirrored = entry.object.version == state.version;
-        let name = self.members.get(id).map(|it| it.name);
+        let member = self.members.get(id);
+        let left = self.left.get(&id).filter(|_| member.is_none());
+        let name = member.map(|it| it.name).or(left.and_then(|it| it.unknown_as));
         let is_news = match (held, name, origin) {
+            _ if left.is_some_and(|it| it.least > state.version) => false,
             (Some(held), ..) => held < state.version,
             (None, Some(Name::Handle(_)), _) => {
                 let made = match origin.map(|(it, level)| (it.logged, it.logged.precedence(level)))
@@ -85,18 +88,18 @@ impl Prelude<'_> {
                     }
                     _ => return Err(Hindrance::Lasting),
                 };
-                match self.has_had(id, made).ok_or(Hindrance::Lasting)? {
-                    true => return Ok(Standing::Holds),
-                    false => true,
+                if left.is_none() && self.has_had(id, made).ok_or(Hindrance::Lasting)? {
+                    return Ok(Standing::Holds);
                 }
+                true
             }
-            (None, None, _) if self.left.contains_key(&id) => self.left[&id] <= state.version,
+            (None, None, _) if left.is_some() => true,
             _ if is_mirrored && self.members.stays(id) => true,
             (None, _, None) => false,
-            (None, Some(Name::Position(_)), Some((moment, _))) => {
+            (None, Some(Name::Position(position)), Some((moment, _))) => {
                 // The client makes nothing of a brought object's being rebound at the version that it has.
                 self.viewer.hearing.has_brought_none_after(state, moment.logged.event.order.stamp)
-                    || self.members.newest_brought(id).is_some_and(|it| it <= state.version)
+                    || self.members.newest_brought(position).is_some_and(|it| it <= state.version)
             }
             (None, None, Some((moment, level))) => self.has_had_none_later(key, moment, level),
         };
@@ -120,19 +123,21 @@ impl Prelude<'_> {
 
     /// Whether the client has never had a later version of an object that it doesn't hold, nor seen it deleted since.
     fn has_had_none_later(&self, key: Key, Moment { logged, .. }: Moment, level: usize) -> bool {
-        let (hearing, looked) = (&self.viewer.hearing, self.viewer.looked);
-        let (stamp, is_new) = (logged.event.order.stamp, self.view.objects.born(key) > looked);
-        let precedence = logged.precedence(level);
-        // An earlier view's mirror may have heard of a deletion, and not yet of what came before it.
-        let id = self.view.objects.entry(key).object.id;
-        if stamp <= hearing.gone_until(id) {
+        let (hearing, looked, objects) =
+            (&self.viewer.hearing, self.viewer.looked, &self.view.objects);
+        let (id, stamp) = (objects.entry(key).object.id, logged.event.order.stamp);
+        if stamp > hearing.departures.last_news_of(id) {
+            return true;
+        } else if hearing.may_have_lost_unnoticed(id, stamp) || stamp <= objects.forgotten_until() {
             return false;
         }
-        // A mirror has each event no later than its emitter's next states, and a view sends it with those at the latest.
-        if level == 0 && logged.is_emitted {
-            return is_new || precedence != Precedence::Overtaken;
-        }
-        let is_fresh = matches!(precedence, Precedence::NewestSince(_)) && logged.came > looked;
-        is_new || is_fresh || stamp > hearing.listened.min(hearing.departures.last_news_of(id))
+        // Too many have left since to be listed, so it takes the mirror to tell that this was not among them.
+        let is_emitter = level == 0 && logged.is_emitted;
+        let is_vouched_for = match logged.precedence(level) {
+            Precedence::NewestSince(_) => is_emitter || logged.came > looked,
+            Precedence::JustOvertaken => is_emitter,
+            Precedence::Overtaken => false,
+        };
+        is_vouched_for || objects.born(key) > looked
     }
 }

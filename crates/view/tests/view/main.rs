@@ -9,6 +9,7 @@ mod exactness;
 mod extra_frames;
 mod hidden_motion;
 mod late_children;
+mod late_events;
 mod lives;
 mod lost_children;
 mod moves;
