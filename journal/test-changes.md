@@ -1614,3 +1614,18 @@ A model reader who wrote none of these read the changes from 2d91d01c to 5f340f9
 | `members_that_are_robbed_and_keep_up...` has 3 of 16 robbed at a load of 30, and not 8 of 28 at 60. A robbed load is 120, and not 130 | Moves in a busy team of which a third is robbed |
 | `23300087` and `23300195`, with `--overload`, are known failures under D3 | They were fresh seeds, and fail on 76d9467f too |
 | The checker lets a thing's place be renewed if it was ever on a private layer that the player can't see | A region that renews it at each edit. The guide allows that only if the thing would go back to that layer |
+
+## Five allowances are narrowed, and one is added
+
+Each has a test whose wrong history the checker passed, or misjudged, before. No second reader has checked them yet.
+
+| change | why |
+| --- | --- |
+| After a forced recovery, a child may be lost on its way to any parent that a change names | **This asks less**, and as much as in any other run. `950093043` was [a false alarm](bugs/w340-a-child-given-up-after-a-cut.md#the-false-alarm) |
+| A `DuplicateId` behind a leapt creation must have been sent before that one's answer, and before the recovery | Stricter. Nothing can then have come wholly between the two, so the search for a deletion is gone |
+| An `Unavailable` is put down to overtaking only if the cut was of the server that the client had, and the next change was not refused so too | Stricter. The protocol now names that cause |
+| A service's change to public may put a vehicle back only if an avatar that rode it had a pin just then | Stricter. Any pin in the run would do |
+| A rider may shed its load only if what is off the land comes off in that commit too | Stricter. Without the rule, the test of a slow load fails, so it can't just go |
+| An edit renews a thing's place only for a layer that the thing may still have had to go back to | Stricter. The old test's right history was a wrong one, since its pack was picked up in public. It is now among the wrong ones |
+| W340's expected failure is a plain test, and asks too that the region is overdue 3 s later | It passes |
+| The tests of `History` expect a close if the newest entry is lost and no server vouches for it | Stricter about undone states. [It costs a login](floors-name-their-history.md#a-lost-entry-needs-a-witness) |

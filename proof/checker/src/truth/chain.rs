@@ -338,11 +338,13 @@ impl Chain<'_> {
     /// So may a service that makes it public, if the driver is pinned.
     /// If that is on a parcel, the vehicle goes back in the same version. Returns whether that fits what was reported.
     fn goes_back_with(&mut self, change: &Submission) -> bool {
-        let reveals_beside_pins =
-            change.asked().layer() == Some(super::rights::PUBLIC) && !self.others.pinned.is_empty();
+        let reveals_a_pinned_rider = || {
+            change.asked().layer() == Some(super::rights::PUBLIC)
+                && self.others.may_carry_a_pin(self.track.id, change.scheduled..change.answered + 1)
+        };
         let may_do_so = self.others.rulings.has_parcels()
             && (change.verb, change.place, change.rotation) == (Verb::Update, None, None)
-            && (change.player.is_some() || reveals_beside_pins)
+            && (change.player.is_some() || reveals_a_pinned_rider())
             && (change.asked().layer().is_some() || change.more().hanging.parent == Some(0));
         let guesses = self.guesses.iter().filter(|it| may_do_so && it.step.is_none());
         let mut back = Vec::from_iter(guesses.filter_map(Guess::put_back));

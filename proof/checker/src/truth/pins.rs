@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use meridian_world::ObjectId;
+
 use super::{
-    Track, Truth,
+    State, Track, Truth,
     ledger::{Submission, Verb},
     rights::PUBLIC,
     rollbacks::may_have_lost_an_attempt,
@@ -26,6 +28,24 @@ pub(super) fn note_in_creations(changes: &mut [Submission], others: &Truth, term
             _ => others.pinned[&avatar.id].iter().copied().chain([PUBLIC]).collect(),
         };
         change.pins = pins.iter().any(|&it| it != PUBLIC).then(|| Box::new(pins));
+    }
+}
+
+impl Truth {
+    /// Whether an avatar that had a pin may have ridden a `vehicle` at some time in `span`. Only the avatars need have been traced.
+    pub(super) fn may_carry_a_pin(&self, vehicle: ObjectId, span: Span) -> bool {
+        let parts = self.ids_ever_below(vehicle);
+        let mut riders = parts.iter().filter(|it| self.pinned.contains_key(it));
+        riders.any(|&rider| {
+            let Some(track) = self.track(rider) else { return true };
+            let is_aboard =
+                |it: &State| it.parent == vehicle.0 || parts.contains(&ObjectId(it.parent));
+            let mut versions = track.versions_in(&span, self.clock_error);
+            versions.end >= track.untraced_from
+                || versions.any(|it| {
+                    track.possible(it).iter().any(is_aboard) && track.pins_at(it) != [PUBLIC].into()
+                })
+        })
     }
 }
 

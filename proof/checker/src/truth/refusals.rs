@@ -242,23 +242,19 @@ impl Request<'_> {
             || refusal == Refusal::Forbidden && may_hold(&|at| case.may_send_anothers_group(at))
     }
 
-    /// Whether it is a creation, and its writer's last change to the id was one too, which was accepted in a life that
-    /// only a recovery has told of. Such a life may have no `commit` line. No deletion may have been accepted between the two.
+    /// Whether it is a creation from before a recovery, and its writer's last change to the id was one too, which was
+    /// accepted in a life that only the recovery has told of. Such a life has no `commit` line if it was over by then.
     fn follows_own_leapt_creation(&self) -> bool {
-        let Submission { writer, sequence, verb, .. } = *self.change;
+        let Submission { writer, sequence, verb, scheduled, .. } = *self.change;
         let earlier =
             self.changes.iter().filter(|it| it.writer == writer && it.sequence < sequence);
         let last = earlier.max_by_key(|it| it.sequence);
-        let is_deleted_after = |creation: &Submission| {
-            self.changes.iter().any(|it| {
-                it.verb == Verb::Delete
-                    && matches!(it.answer, Answer::Accepted(_) | Answer::Leapt)
-                    && creation.answered < it.scheduled
-                    && it.answered < self.change.scheduled
-            })
+        let is_under_way = |it: &Submission| {
+            (it.verb, it.answer) == (Verb::Create, Answer::Leapt) && scheduled < it.answered
         };
-        let creation = last.filter(|it| it.verb == Verb::Create && it.answer == Answer::Leapt);
-        verb == Verb::Create && creation.is_some_and(|it| !is_deleted_after(it))
+        verb == Verb::Create
+            && self.terms.forced.as_ref().is_some_and(|it| scheduled < it.end)
+            && last.is_some_and(is_under_way)
     }
 
     /// A session may create a parent and then name it, without waiting for the answer.

@@ -4,8 +4,8 @@ use meridian_checker::Promise::*;
 use meridian_world::{Access, Area, Edit, ExtrasPatch, Layer, Parcel, Patch, Refusal, Ruling};
 
 use crate::{
-    groups::put_on,
-    rules::{ADA, PACK, with_a_pack},
+    groups::{attach, put_on},
+    rules::{ADA, PACK, PARCEL_MM, with_a_pack},
     story::*,
 };
 
@@ -92,5 +92,28 @@ fn a_parcel_on_one_layer_binds_there_and_nowhere_else() {
         refused.check_with_commits(if is_closed { &[] } else { &[Refused] });
         story.build(3000, 0);
         story.check_with_commits(if is_closed { &[Exceeded] } else { &[] });
+    }
+}
+
+/// She has driven her pack onto the parcel, on her own layer. A service makes the pack public, and it goes back in that version.
+#[test]
+fn a_services_change_of_layer_puts_a_vehicle_back_only_if_its_own_driver_has_a_pin_just_then() {
+    for (is_pinned, broken) in [(true, &[][..]), (false, &[Lost, WrongState, Exceeded])] {
+        let mut story = with_a_pack();
+        story.pin(1750, HOME);
+        story.write(1800, PACK, Edit::Update(Patch::detach())).session = ADA;
+        let (_, pack) = story.versions.get_mut(&PACK).unwrap().last_mut().unwrap();
+        pack.as_mut().unwrap().data.edit_extras(|it| it.layer = Layer(HOME));
+        story.write(1900, ADA, attach(PACK));
+        story.write(3000, PACK, move_to(PARCEL_MM)).session = ADA;
+        if is_pinned {
+            story.drop_at(5000, ADA, PARCEL_MM - 1000, HOME);
+        } else {
+            story.pin(4000, 0);
+        }
+        story.write(5000, PACK, put_on(0));
+        let (_, pack) = story.versions.get_mut(&PACK).unwrap().last_mut().unwrap();
+        pack.as_mut().unwrap().pose.place.x = 201_000;
+        story.check_with_commits(broken);
     }
 }

@@ -3,11 +3,11 @@
 use meridian_checker::{
     Excuse, Fault, Player,
     Promise::{self, *},
-    Scope,
+    Scope, Vacancy,
 };
 use meridian_world::{
     Access, ControlChange, Edit, Emission, ExtrasPatch, Layer, Movement, Object, ObjectId, Offset,
-    Patch, Pose, Refusal, RulesPatch, Version,
+    Patch, Pose, Refusal, RegionId, RulesPatch, Version,
 };
 
 use crate::story::*;
@@ -599,5 +599,62 @@ fn a_parcel_lets_no_object_end_at_a_later_version_for_nothing() {
         let (_, far) = story.stored.iter_mut().find(|it| it.1.id.0 == FAR_CRATE).unwrap();
         (far.version, far.pose) = (Version(version), at_x(181_000));
         check(&story, &[Lost]);
+    }
+}
+
+/// The first creation's life has no `commit` line. It may have met the second only if that was sent before the recovery.
+#[test]
+fn a_creation_that_has_leapt_makes_no_id_a_duplicate_after_the_recovery() {
+    const BOX: u64 = 5;
+    for (sent_ms, broken) in [(3100, &[][..]), (7000, &[Refused])] {
+        let mut story = street();
+        story.submit(3000, BOX, create(250_000), None).answer = Some((4200, Ok(Version(LEAP + 1))));
+        story.submit(sent_ms, BOX, create(250_000), None).answer =
+            Some((sent_ms.max(4200) + 30, Err(Refusal::DuplicateId)));
+        let (id, deleted) = (ObjectId(BOX), Version(LEAP + 2));
+        let deletion = story.submit(3500, BOX, Edit::Delete, None);
+        (deletion.session, deletion.answer) = (100, Some((4200, Ok(deleted))));
+        story.rollbacks.push((4100, id, Some(deleted)));
+        story.commits.push((4100, id, deleted, None));
+        let (from, until) = (ms(1900), ms(4200));
+        story.run.excuses.push(Excuse { from, until, scope: Scope::Everything });
+        check(&story.serve(), broken);
+    }
+}
+
+/// The bulb comes off its stand at 1.5 s, and that is deleted. It leaves the set 3.2 s later, and the recovery restores it.
+#[test]
+fn a_child_may_be_lost_on_its_way_to_a_parent_that_it_never_reaches_only_if_that_ones_home_has_stopped()
+ {
+    use crate::groups::{attach, child_of};
+    let land = Story::new().run.world.land;
+    let at_home = |region| (10..).filter(move |&it| land.home_of(ObjectId(it)) == RegionId(region));
+    let [stand, bulb, near] = [0, 1, 2].map(|it| at_home(0).nth(it).unwrap());
+    for (target, broken) in [(at_home(1).next().unwrap(), &[][..]), (near, &[Flicker])] {
+        let mut story = Story::new();
+        story.write(500, stand, create(110_000));
+        story.write(600, bulb, child_of(stand, 1000));
+        story.write(600, target, create(120_000));
+        story.submit(1500, bulb, attach(target), None);
+        story.quits.push((bulb, 2000));
+        story.write(1600, stand, Edit::Delete);
+        let mut story = story.serve();
+        let restored = Object {
+            id: ObjectId(bulb),
+            version: Version(LEAP + 2),
+            pose: at_x(111_000),
+            data: Default::default(),
+        };
+        story.frames.iter_mut().filter(|it| it.at_ms > 1500).for_each(|it| it.events.clear());
+        story.frame(4700).events.extend([bulb, stand].map(|it| Event::Leave(ObjectId(it))));
+        story.frame(6000).events.push(Event::Enter(restored.clone()));
+        story.rollbacks.push((5500, restored.id, Some(Version(LEAP + 1))));
+        story.commits.push((5500, restored.id, restored.version, Some(restored.clone())));
+        story.stored.retain(|(_, it)| it.id != restored.id);
+        story.stored.push((RegionId(0), restored));
+        let (from, until) = (ms(1500), ms(5500));
+        story.run.excuses.push(Excuse { from, until, scope: Scope::Everything });
+        story.run.vacancies = Some(vec![Vacancy { region: RegionId(1), from, until }]);
+        check_two(&story, [5400, 5400], broken);
     }
 }

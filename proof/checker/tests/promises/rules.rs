@@ -52,7 +52,7 @@ fn sell_to(account: &str) -> Edit {
 
 impl Story {
     /// An object comes off its parent by no change of its own, and is found there.
-    fn drop_at(&mut self, at_ms: u64, id: u64, x_mm: u32, layer: u32) {
+    pub fn drop_at(&mut self, at_ms: u64, id: u64, x_mm: u32, layer: u32) {
         let mut patch = Patch { place: Some(at_x(x_mm).place), ..Patch::detach() };
         patch.extras.as_mut().unwrap().layer = put_on(layer).layer();
         let version = self.happen(at_ms, id, &Edit::Update(patch));
@@ -88,18 +88,39 @@ fn a_player_that_edits_its_pack_gives_that_a_new_place_to_go_back_to_only_if_it_
 {
     let access = |it| Edit::Update(ExtrasPatch { access: Some(it), ..Default::default() }.into());
     let paint = Edit::Update(Patch { data: Some(b"red"[..].into()), ..Patch::default() });
-    for (lost, broken) in [(7, &[][..]), (8, &[WrongState])] {
+    // She shifts it in her hand at these times. She is on the private layer from 1.9 s to 2.3 s.
+    for (lost, shifts_ms, broken) in [
+        (7, &[2000][..], &[][..]),
+        (8, &[2000], &[WrongState]),
+        (7, &[], &[WrongState]),
+        (7, &[2000, 2400], &[WrongState]),
+    ] {
         let mut story = with_a_pack();
+        let shift = |story: &mut Story, at_ms| {
+            if shifts_ms.contains(&at_ms) {
+                let offset = Offset::new(at_ms as i32, 0, 0);
+                story
+                    .write(
+                        at_ms,
+                        PACK,
+                        Edit::Update(Patch::attach_at(ObjectId(ADA), offset, Default::default())),
+                    )
+                    .session = ADA;
+            }
+        };
         story.write(1800, ADA, access(Access::Grant(Layer(7)))).session = 100;
         story.write(1900, ADA, put_on(7));
+        shift(&mut story, 2000);
         story.write(2100, PACK, paint.clone()).session = ADA;
         story.write(2300, ADA, put_on(0));
+        shift(&mut story, 2400);
         story.write(2500, ADA, access(Access::Revoke(Layer(lost)))).session = 100;
         story.write(3000, ADA, move_to(220_000));
         story.write(4000, PACK, paint.clone()).session = ADA;
         story.write(5000, ADA, move_to(PARCEL_MM));
         story.write(6000, ADA, Edit::Delete);
-        story.drop_at(6000, PACK, 221_000, 0);
+        let offset_mm = story.versions[&PACK].last().unwrap().1.as_ref().unwrap().pose.place.x;
+        story.drop_at(6000, PACK, 220_000 + offset_mm, 0);
         story.check_with_commits(broken);
     }
 }
@@ -292,5 +313,53 @@ fn an_id_is_an_avatars_only_while_a_value_is_saved_for_that() {
         refused.check_with_commits(if is_saved { &[] } else { &[Refused] });
         story.write(4000, ADA, create(200_000));
         story.check_with_commits(if is_saved { &[TwoOwners] } else { &[] });
+    }
+}
+
+const BUS: u64 = 40;
+const SEAT: u64 = 41;
+
+/// Ada's own layer is 7. She stands on the land, rides a public seat that is beyond its edge, and holds a service's flag.
+fn on_a_seat_off_the_land() -> Story {
+    let mut story = with_a_pack();
+    let grant = ExtrasPatch { access: Some(Access::Grant(Layer(7))), ..Default::default() };
+    story.write(1800, PACK, Edit::Delete);
+    story.write(1800, ADA, Edit::Update(grant.into())).session = 100;
+    story.write(1900, ADA, put_on(7));
+    story.write(2000, BUS, create(510_000));
+    story.write(2100, SEAT, child_of(BUS, 5000));
+    story.write(2200, ADA, move_to(509_000));
+    story.write(2800, ADA, attach(SEAT));
+    story.write(2900, FLAG, child_of(ADA, 0));
+    story
+}
+
+#[test]
+fn a_rider_sheds_a_slow_load_and_goes_back_to_its_layer_as_its_seat_is_put_at_the_edge() {
+    let mut story = on_a_seat_off_the_land();
+    story.write(3000, FLAG, slow());
+    story.drop_at(5000, FLAG, 509_000, 0);
+    story.drop_at(5000, ADA, 509_000, 7);
+    story.drop_at(5000, SEAT, 511_999, 0);
+    story.write(5000, BUS, Edit::Delete);
+    story.check_with_commits(&[]);
+}
+
+/// Eve hides the bus, and a service takes the flag just then. If Ada was left behind for the flag, she still had that.
+#[test]
+fn a_rider_sheds_nothing_from_a_seat_that_stays_off_the_land() {
+    const EVE: u64 = 30;
+    for (layer, broken) in [(0, &[][..]), (7, &[WrongState])] {
+        let mut story = on_a_seat_off_the_land();
+        let (avatar, layers, account) = (ObjectId(EVE), [8].into(), "eve".into());
+        let eve = Player { avatar, objects: None, may_be_camera: false, layers, account };
+        story.players.insert(EVE, eve);
+        story.write(1500, EVE, login(220_000));
+        story.write(4000, BUS, sell_to("eve"));
+        story.write(4000, SEAT, sell_to("eve"));
+        story.write(5000, FLAG, Edit::Update(Patch::detach()));
+        story.drop_at(5000, ADA, 509_000, layer);
+        story.write(5000, BUS, put_on(8)).session = EVE;
+        story.check_with_commits(broken);
     }
 }

@@ -229,7 +229,8 @@ impl<'a> Clients<'a> {
             let claimed =
                 matches!(change.edit.control(), Some(ControlChange::Claim(_))).then_some(change.id);
             let is_player = client.role.is_some_and(|role| role.grant.is_some());
-            self.outages.note_change(index, sequence, now, change);
+            let url = client.session.as_ref().and_then(Session::url);
+            self.outages.note_change((index, sequence), (now, url), change);
             client.needs.extend(
                 claimed.or(change.edit.parent()).filter(|_| is_player).map(|id| (sequence, id)),
             );
@@ -581,7 +582,8 @@ impl Simulation<'_> {
         self.clients.log.answer(index as u64, sequence, self.agenda.now, outcome);
         self.clients.authors.note_answer((index, sequence), id, outcome);
         self.judge_meddling((index, sequence), outcome);
-        self.clients.outages.note_answer(index, sequence, self.agenda.now, outcome);
+        let complaint = self.clients.outages.note_answer(index, sequence, self.agenda.now, outcome);
+        self.complaints.extend(complaint);
         self.clients.terms.note_answer((index, sequence), id, outcome);
         let client = &mut self.clients.all[index];
         client.needs.retain(|(waiting, _)| *waiting != sequence);

@@ -5,7 +5,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     iter::successors,
-    ops::RangeInclusive,
+    ops::{Range, RangeInclusive},
     time::Duration,
 };
 
@@ -16,7 +16,7 @@ use meridian_world::{
 };
 
 use super::{Simulation, contacts::GLANCE};
-use crate::scenario::faults::Fault;
+use crate::scenario::{faults::Fault, url};
 
 /// A region that runs again may hand an object off before every server has heard that it does. So a
 /// change may need the region that its object left this long before.
@@ -39,12 +39,16 @@ pub(super) struct Outages {
     last_stopped: HashMap<(usize, RegionId), Moment>,
     /// Each client's changes, in order.
     submitted: HashMap<usize, Vec<Submitted>>,
+    /// By client and sequence number: complaints that stand unless that change was judged, and so may have overtaken another.
+    unless_judged: HashMap<(usize, u64), String>,
 }
 
 struct Submitted {
     sequence: u64,
     change: Change,
     at: Moment,
+    /// The server that its session had just then.
+    url: Option<String>,
     answered_at: Option<Moment>,
     was_unavailable: bool,
 }
@@ -68,20 +72,49 @@ fn silences(fault: &Fault, server: usize) -> bool {
 }
 
 impl Outages {
-    pub fn note_change(&mut self, client: usize, sequence: u64, at: Moment, change: &Change) {
-        let change = change.clone();
+    pub fn note_change(
+        &mut self,
+        (client, sequence): (usize, u64),
+        (at, url): (Moment, Option<&str>),
+        change: &Change,
+    ) {
+        let (change, url) = (change.clone(), url.map(Into::into));
         let submitted =
-            Submitted { sequence, change, at, answered_at: None, was_unavailable: false };
+            Submitted { sequence, change, at, url, answered_at: None, was_unavailable: false };
         self.submitted.entry(client).or_default().push(submitted);
     }
 
-    pub fn note_answer(&mut self, client: usize, sequence: u64, now: Moment, outcome: Outcome) {
+    /// Returns a complaint about an earlier refusal, if this `outcome` leaves that with no cause.
+    pub fn note_answer(
+        &mut self,
+        client: usize,
+        sequence: u64,
+        now: Moment,
+        outcome: Outcome,
+    ) -> Option<String> {
+        let is_unavailable = outcome == Err(Refusal::Unavailable);
         let mut own = self.submitted.get_mut(&client).into_iter().flatten();
         if let Some(it) = own.rfind(|it| it.sequence == sequence) {
-            (it.answered_at, it.was_unavailable) =
-                (Some(now), outcome == Err(Refusal::Unavailable));
+            (it.answered_at, it.was_unavailable) = (Some(now), is_unavailable);
         }
+        self.unless_judged.remove(&(client, sequence)).filter(|_| is_unavailable)
     }
+}
+
+/// A recovery may undo a change whose answer never came. If the connection that its client had left then delivers the
+/// `next` change to that object, the first can no longer be made in its order.
+fn may_have_overtaken(
+    [refused, next]: [&Submitted; 2],
+    faults: &[(Range<Moment>, Fault)],
+    recovered: Moment,
+) -> bool {
+    let holds_it_up = |(span, fault): &(Range<Moment>, Fault)| {
+        let Fault::CutFromClients { servers } = fault else { return false };
+        servers.iter().any(|&it| next.url == Some(url(it)))
+            && (refused.at..=next.at).contains(&span.start)
+            && span.end > recovered
+    };
+    next.at < recovered && faults.iter().any(holds_it_up)
 }
 
 /// Such a change from a player is also refused if no view says in time what the player sees.
@@ -198,7 +231,6 @@ impl Simulation<'_> {
         };
         if is_player && (may_wait_for_a_view(&refused.change) || next.is_some_and(is_merged))
             || names_a_refused_creation(refused, own)
-            || self.may_have_been_overtaken(refused, next)
         {
             return;
         }
@@ -211,22 +243,14 @@ impl Simulation<'_> {
             return;
         }
         let what = format!("change {sequence} of client {client} to {}", refused.change.id);
-        self.complaints.extend(self.find_fault_with(client, refused, own, &what));
-    }
-
-    /// A recovery may undo a change whose answer never came. If the connection that its client had left then delivers the
-    /// `next` change to that object, the first can no longer be made in its order.
-    fn may_have_been_overtaken(&self, refused: &Submitted, next: Option<&Submitted>) -> bool {
-        let is_cut_off = |next: &Submitted, recovered: Moment| {
-            self.scenario.faults.iter().any(|(span, fault)| {
-                matches!(fault, Fault::CutFromClients { .. })
-                    && (refused.at..=next.at).contains(&span.start)
-                    && span.end > recovered
-            })
-        };
-        let forced = self.operator.forced.as_ref();
-        next.zip(forced)
-            .is_some_and(|(next, it)| next.at < *it.start() && is_cut_off(next, *it.start()))
+        let Some(complaint) = self.find_fault_with(client, refused, own, &what) else { return };
+        let recovered = self.operator.forced.as_ref().map(|it| *it.start());
+        match next.zip(recovered) {
+            Some((next, at)) if may_have_overtaken([refused, next], &self.scenario.faults, at) => {
+                self.clients.outages.unless_judged.insert((client, next.sequence), complaint);
+            }
+            _ => self.complaints.push(complaint),
+        }
     }
 
     /// A read needs what an empty update would. But a player's may also have waited for its view.
@@ -236,7 +260,8 @@ impl Simulation<'_> {
         }
         self.note_outages();
         let change = Change { id, edit: Edit::Update(Default::default()), expected: None };
-        let read = Submitted { sequence: 0, change, at, answered_at: None, was_unavailable: true };
+        let (url, answered_at) = (None, None);
+        let read = Submitted { sequence: 0, change, at, url, answered_at, was_unavailable: true };
         let own = self.clients.outages.submitted.get(&client).map_or(&[][..], Vec::as_slice);
         let what = format!("a read of {id} by client {client}");
         self.complaints.extend(self.find_fault_with(client, &read, own, &what));
@@ -265,7 +290,7 @@ impl Simulation<'_> {
         // A change needs word that the session still has its avatar, as a change to that would bring. A read doesn't.
         if let Some((id, _)) = self.scenario.roles[client].avatar.filter(|_| refused.sequence > 0) {
             let change = Change { id, edit: Edit::Update(Default::default()), expected: None };
-            needed.extend(self.regions_needed(&Submitted { change, ..*refused }, own));
+            needed.extend(self.regions_needed(&Submitted { change, url: None, ..*refused }, own));
         }
         let had_stopped = |&region: &RegionId| {
             outages.last_stopped.get(&(client, region)).is_some_and(|&at| at + GLANCE >= refused.at)
@@ -336,16 +361,32 @@ mod tests {
         ] {
             let change = |id, edit| Change { id: ObjectId(id), edit, expected: None };
             let mut outages = Outages::default();
-            outages.note_change(0, 1, Moment(0), &change(id, edit));
+            outages.note_change((0, 1), (Moment(0), None), &change(id, edit));
             outages.note_change(
-                0,
-                2,
-                Moment(20),
+                (0, 2),
+                (Moment(20), None),
                 &change(2, Edit::Update(Patch::attach(ObjectId(1)))),
             );
             outages.note_answer(0, 1, Moment(read_at), outcome);
             let own = &outages.submitted[&0];
             assert_eq!(names_a_refused_creation(&own[1], own), is_excused);
+        }
+    }
+
+    #[test]
+    fn only_a_change_that_a_cut_of_its_own_server_held_up_and_that_was_judged_overtakes_another() {
+        let change = Change { id: ObjectId(1), edit: Edit::Delete, expected: None };
+        let mut outages = Outages::default();
+        outages.note_change((0, 1), (Moment(0), Some(&url(1))), &change);
+        outages.note_change((0, 2), (Moment(20), Some(&url(1))), &change);
+        let [refused, next] = &outages.submitted[&0][..] else { unreachable!() };
+        for server in [1, 2] {
+            let cut = (Moment(10)..Moment(90), Fault::CutFromClients { servers: vec![server] });
+            assert_eq!(may_have_overtaken([refused, next], &[cut], Moment(50)), server == 1);
+        }
+        for outcome in [Ok(Version(1)), Err(Refusal::Unavailable)] {
+            outages.unless_judged.insert((0, 2), "no region had stopped".into());
+            assert_eq!(outages.note_answer(0, 2, Moment(99), outcome).is_some(), outcome.is_err());
         }
     }
 }

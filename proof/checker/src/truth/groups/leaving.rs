@@ -3,6 +3,8 @@
 //! It stays where it is, unless that is on a parcel which is closed to the player. Then it goes back to where the
 //! player found it, or last had it clear, and to its layer of that time if it may not stand there on its present one. Either way, bringing it onto the land shifts nothing onto a parcel.
 
+use std::{cell::RefCell, collections::BTreeSet, ops::RangeInclusive};
+
 use meridian_world::{ObjectId, Place};
 
 use super::{MAX_DEPTH, Stance, Step};
@@ -232,21 +234,72 @@ fn may_slow(truth: &Truth, part: &Track, version: u64) -> bool {
         })
 }
 
-/// Whether `version` is by a player that may no longer see a private layer on which the thing was taken along earlier.
+/// Whether `version` is by a player that may not see a private layer to which the thing may then have had to go back.
 fn is_by_one_who_lost_its_layer(truth: &Truth, track: &Track, version: u64) -> bool {
-    let Some(player) = author(track, version).and_then(|it| truth.track(it)) else { return false };
-    let is_lost = |layer| {
-        ![PUBLIC, CAMERA].contains(&layer)
-            && may_hold(truth, track, [version, version], |at| {
-                at.group_layer(track.id) != Some(layer)
-                    && at.state(player.id, |it| player.settings.allows(it.settings, layer))
-                        != Some(true)
+    if author(track, version).is_none() {
+        return false;
+    }
+    let is_any_lost = |layers: &BTreeSet<u32>, version| {
+        let player = author(track, version).and_then(|it| truth.track(it));
+        let mut private = layers.iter().filter(|it| ![PUBLIC, CAMERA].contains(it));
+        player.is_some_and(|player| {
+            private.any(|&layer| {
+                may_hold(truth, track, [version, version], |at| {
+                    at.group_layer(track.id) != Some(layer)
+                        && at.state(player.id, |it| player.settings.allows(it.settings, layer))
+                            != Some(true)
+                })
             })
+        })
     };
-    let was_on_a_lost_one = |at: &mut Instant| at.group_layer(track.id).is_some_and(is_lost);
-    (1..version).any(|then| {
-        [then - 1, then].into_iter().any(|it| may_hold(truth, track, [then, it], was_on_a_lost_one))
-    })
+    let origins = RefCell::new(BTreeSet::new());
+    let note_layers = |versions| {
+        may_hold(truth, track, versions, |at| {
+            origins.borrow_mut().extend(at.group_layer(track.id));
+            false
+        })
+    };
+    let counted = (1..version).rfind(|&it| surely_gives_an_origin(truth, track, it..=version));
+    for then in counted.unwrap_or(1)..version {
+        let stays = |new: &State| {
+            let parts = |it: &State| (it.parent, it.place, it.rotation, it.layer);
+            track.possible(then - 1).iter().all(|old| parts(old) == parts(new))
+        };
+        if Some(then) == counted {
+            note_layers([then, then]);
+        } else if author(track, then).is_none()
+            || !track.possible(then).iter().all(stays)
+            || track.may_be_absent(then - 1)
+            || is_any_lost(&origins.borrow().clone(), then)
+        {
+            note_layers([then, then - 1]);
+            note_layers([then, then]);
+        }
+    }
+    is_any_lost(&origins.into_inner(), version)
+}
+
+/// Whether the first of these `versions` is a move that surely left the thing clear, and that no recovery has undone by the last.
+fn surely_gives_an_origin(truth: &Truth, track: &Track, versions: RangeInclusive<u64>) -> bool {
+    let version = *versions.start();
+    let (old, [new]) = (track.possible(version - 1).first(), track.possible(version)) else {
+        return false;
+    };
+    // A long drive may have gone beyond the parcels that its region knew.
+    let is_a_leap = |old: &State| {
+        new.parent == 0
+            && (old.parent != 0
+                || truth.land.region_at(old.place) != truth.land.region_at(new.place))
+    };
+    let commit = track.commit(version, truth.clock_error);
+    let may_be_closed = |at: &mut Instant| may_be_astray(at, track.id, commit.clone());
+    !may_be_merged(truth, track, version)
+        && !track.restorations.iter().any(|it| versions.contains(it))
+        && old.is_none_or(|old| {
+            (old.parent, old.place) != (new.parent, new.place)
+                && !is_a_leap(old)
+                && !may_hold(truth, track, [version, version], may_be_closed)
+        })
 }
 
 fn is_rehung(part: &Track, version: u64) -> bool {
@@ -424,20 +477,7 @@ impl Search<'_> {
                 return true;
             } else if !is_a_move {
                 continue;
-            }
-            // A long drive may have gone beyond the parcels that its region knew.
-            let is_a_leap = |old: &State| {
-                new.parent == 0
-                    && (old.parent != 0
-                        || truth.land.region_at(old.place) != truth.land.region_at(new.place))
-            };
-            let may_be_closed = |at: &mut Instant| may_be_astray(at, id, commit.clone());
-            let may_not_count = may_be_merged(truth, track, version)
-                || track.restorations.iter().any(|&it| (version..=last).contains(&it))
-                || old.is_some_and(|it| (it.parent, it.place) == (new.parent, new.place));
-            if !may_not_count
-                && !old.is_some_and(|old| is_a_leap(old) || holds_at(version, &may_be_closed))
-            {
+            } else if surely_gives_an_origin(truth, track, version..=last) {
                 break;
             }
             let was_found_on_another = |at: &mut Instant| {
@@ -513,6 +553,10 @@ impl Search<'_> {
 
 impl Truth {
     fn descendants_ever(&self, id: ObjectId) -> impl Iterator<Item = &Track> {
+        self.ids_ever_below(id).into_iter().filter_map(|it| self.track(it))
+    }
+
+    pub(in crate::truth) fn ids_ever_below(&self, id: ObjectId) -> Vec<ObjectId> {
         let (mut found, mut next) = (vec![id], 0);
         while let Some(&parent) = found.get(next) {
             next += 1;
@@ -520,6 +564,6 @@ impl Truth {
                 Vec::from_iter(self.children_ever(parent).iter().filter(|it| !found.contains(it)));
             found.extend(new);
         }
-        found.into_iter().skip(1).filter_map(|it| self.track(it))
+        found.split_off(1)
     }
 }

@@ -304,23 +304,25 @@ impl Version<'_> {
                     && self.rest(after).may_go_back(before))
     }
 
-    /// Whether it is orphaned while it or an ancestor is off the land, and a descendant comes off first, by itself or
+    /// Whether it is orphaned as it or an ancestor is brought onto the land, and a descendant comes off first, by itself or
     /// with its own parent.
     fn sheds(&self, before: &mut Instant, descendant: ObjectId) -> bool {
         let (truth, id) = (before.truth, self.track.id);
         let commit = self.track.commit(self.number, truth.clock_error);
-        self.step.is_orphaning()
-            && before
-                .upward(id)
-                .into_iter()
-                .any(|above| before.stance(above).is_some_and(|it| it.composed.is_off(&truth.land)))
-            && before.upward(descendant).into_iter().take_while(|&it| it != id).any(|link| {
-                let next = before.ask(link, |it, _| it + 1);
-                truth.track(link).is_some_and(|track| {
-                    track.commit(next, truth.clock_error).start < commit.end
-                        && track.possible(next).iter().any(|it| it.parent == 0)
-                })
+        let comes_off = |before: &mut Instant, link| {
+            let next = before.ask(link, |it, _| it + 1);
+            truth.track(link).is_some_and(|track| {
+                track.commit(next, truth.clock_error).start < commit.end
+                    && track.possible(next).iter().any(|it| it.parent == 0)
             })
+        };
+        self.step.is_orphaning()
+            && before.upward(id).into_iter().any(|above| {
+                before.stance(above).is_some_and(|it| it.composed.is_off(&truth.land))
+                    && comes_off(before, above)
+            })
+            && (before.upward(descendant).into_iter().take_while(|&it| it != id))
+                .any(|link| comes_off(before, link))
     }
 
     /// The layer that it gets when it is taken off a group that is seen on `layer`.

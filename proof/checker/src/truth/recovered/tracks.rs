@@ -78,6 +78,11 @@ pub(super) fn track(
     let parents = states.filter(|it| it.parent != 0);
     track.parents = parents.map(|it| (ObjectId(it.parent), -NEVER..NEVER)).collect();
     track.parents.dedup();
+    // A child may have set out for a parent, and never got there.
+    track.parents.extend(changes.iter().filter_map(|it| {
+        let until = if it.is_open() { NEVER } else { it.answered };
+        Some((it.more().hanging.named()?, it.scheduled..until))
+    }));
     track.end = stored.map_or(End::Absent, |record| {
         let version = track.skips.close(record.version);
         match track.possible(version) {
