@@ -190,10 +190,10 @@ Before you change a crate, search this page for its name. The last column has th
 | [W336](w336-a-version-from-before-a-deletion.md) | An extra frame had a version from before a deletion. | fixed | `view` |
 | [W337](w337-a-child-given-up-during-an-election.md) | A child was given up during an election. | fixed | `feed` |
 | [W338](w338-a-key-freed-under-an-event.md) | An event was silently lost if its emitter's id had been deleted 5 s earlier. | fixed | `view` |
-| [W340](w340-a-child-given-up-after-a-cut.md) | A child is given up too soon after a cut. | open | `feed` |
+| [W340](w340-a-child-given-up-after-a-cut.md) | A child is given up too soon after a cut. | fixed | `feed` |
 | [D335](d335-two-late-frames.md) | A frame was late after a change of owner, and another behind an attachment. | fixed | `feed`, `view` |
 | | [Two false alarms at a change of holder](false-alarms-at-a-change-of-holder.md). | fixed | |
-| [W341](w341-an-extra-frame-goes-back.md) | An extra frame brings back an object that the viewer has seen deleted. | open | |
+| [W341](w341-an-extra-frame-goes-back.md) | An extra frame brings back an object that the viewer has seen deleted. | fixed | `view` |
 | **Security** | | | |
 | [S1](s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed | `node`, `view`, `world` |
 | [S2](s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed | `node`, `view-server` |

@@ -97,6 +97,7 @@ impl Crowd {
 
     fn serve(&mut self, from: ServerId, request: ToPublisher) {
         match request {
+            ToPublisher::FedBy(_) | ToPublisher::Vouch(_) => panic!("no entry is in doubt"),
             ToPublisher::Subscribe { subscription, revision, interest } => {
                 let owned = [&self.region].into_iter();
                 self.publisher.subscribe(from, (subscription, revision, interest), owned);

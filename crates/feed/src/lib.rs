@@ -54,6 +54,7 @@ mod tests;
 mod tree;
 mod turns;
 mod withheld;
+mod witnesses;
 
 pub use config::Config;
 pub use edition::Edition;

@@ -3,7 +3,7 @@
 use std::{borrow::Cow, sync::Arc};
 
 use bytes::Bytes;
-use meridian_region::{Departure, Emitted, Stints, Transition, WriterId};
+use meridian_region::{Departure, Emitted, Stint, Stints, Transition, WriterId};
 use meridian_world::{
     Bounds, Data, Land, Layer, Moment, ObjectId, Pose, Private, RegionId, Stamp, Version,
 };
@@ -53,6 +53,10 @@ pub enum ToPublisher {
         /// The time by my clock.
         asked_at: Moment,
     },
+    /// These stints have fed me, and I am in your own process.
+    FedBy(Vec<(RegionId, Stint)>),
+    /// Say so, if any of these has fed the mirror in your process.
+    Vouch(Vec<(RegionId, Stint)>),
 }
 
 /// What a mirror needs to hear from one region.
@@ -163,6 +167,8 @@ pub(crate) enum PageKind {
     Echo { asked_at: Moment },
     /// A stint begins in the entry with the page's stamp. That entry's events follow.
     NewStint,
+    /// The answer to a [`ToPublisher::Vouch`]. The sender need not own the region.
+    Vouched(Stint),
 }
 
 /// The part of a region's log that a new owner publishes again.

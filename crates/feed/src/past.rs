@@ -1,20 +1,17 @@
 //! Whether what a client has been shown is still in the world's history. See [`Stints`].
 //!
 //! A site is put back to one moment. So if the newest entry that a client has been shown still stands, all the others do.
-//! But that one's region may have stopped, or been recovered by force, and viewers outlast both. So a floor names two.
+//! But that one's region may have stopped, and viewers outlast that. So a floor names two.
 //! If both of their regions have stopped, any other can still deny that it ran when all regions are said to have.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    ops::RangeInclusive,
-};
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use meridian_region::{Stint, Stints, Trail};
 use meridian_world::{RegionId, Stamp};
 use serde::{Deserialize, Serialize};
 
-/// A mirror remembers that so many of a region's stints have fed it.
-const MAX_FEEDERS: usize = 256;
+use crate::witnesses::{Feeders, Inquiries};
+
 /// A site is put back as a whole, so a few regions can speak for all.
 const MAX_DENIERS: usize = 16;
 
@@ -43,13 +40,13 @@ pub struct Milestones {
 /// What a mirror knows of a [`Milestone`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {
-    /// Its region has it, or its owner has fed this mirror. No site is put back under a running process.
+    /// Its region has it, or its owner has fed a server that still runs. No site is put back under a running process.
     Stands,
     /// The site has been put back to before it.
     Undone,
-    /// Its region will never be able to say, as after a recovery that may have lost it.
+    /// Its region lacks it, but a recovery or its age may explain that. No server has vouched for it.
     Lost,
-    /// Its region is about to say.
+    /// Its region is about to say, or the other servers are.
     Unheard,
     /// Its region can't say until it runs again.
     Stopped,
@@ -62,6 +59,10 @@ pub(crate) struct Past {
     newest: [Option<Milestone>; 2],
     /// No region's newest entry is older, as of the last review.
     all_since: Stamp,
+    feeders: Feeders,
+    /// Those of them that this server's publisher has yet to be told of.
+    pub new_feeders: Vec<(RegionId, Stint)>,
+    pub inquiries: Inquiries,
 }
 
 /// What one region's pages have told.
@@ -70,17 +71,14 @@ struct Log {
     /// None has been left out that began by `newest`.
     stints: Stints,
     newest: Option<Milestone>,
-    /// The stints that were current as they were told, oldest first.
-    feeders: VecDeque<Stint>,
 }
 
 impl Past {
     /// They come before any page from a new stint.
     pub fn note_stints(&mut self, region: RegionId, stints: &Stints) {
-        let Log { stints: known, feeders, .. } = self.logs.entry(region).or_default();
-        known.clone_from(stints);
-        feeders.extend(stints.current().filter(|it| !feeders.contains(it)));
-        feeders.drain(..feeders.len().saturating_sub(MAX_FEEDERS));
+        self.logs.entry(region).or_default().stints.clone_from(stints);
+        let new = stints.current().filter(|&it| self.feeders.add(region, it));
+        self.new_feeders.extend(new.map(|it| (region, it)));
     }
 
     /// The region's feed has come to the entry with this `stamp`.
@@ -118,15 +116,19 @@ impl Past {
     }
 
     /// `is_stopped` says whether its region has stopped.
-    pub fn fate_of(&self, Milestone { region, stint, stamp }: Milestone, is_stopped: bool) -> Fate {
+    pub fn fate_of(
+        &mut self,
+        Milestone { region, stint, stamp }: Milestone,
+        is_stopped: bool,
+    ) -> Fate {
         let unheard = if is_stopped { Fate::Stopped } else { Fate::Unheard };
         let Some(log) = self.logs.get(&region) else { return unheard };
         let has_passed = log.newest.is_some_and(|it| it.stamp >= stamp);
         match log.stints.trail_of(stint, stamp) {
             Trail::Present => Fate::Stands,
             Trail::Absent if has_passed => Fate::Undone,
-            _ if log.feeders.contains(&stint) => Fate::Stands,
-            Trail::Unsure if has_passed => Fate::Lost,
+            _ if self.feeders.has(region, stint) => Fate::Stands,
+            Trail::Unsure if has_passed => self.inquiries.verdict_on((region, stint)),
             _ => unheard,
         }
     }

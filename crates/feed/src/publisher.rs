@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use meridian_region::{Entry, Region};
+use meridian_region::{Entry, Region, Stint};
 use meridian_world::{Backoff, Bounds, HashMap, Land, Moment, RegionId, ServerId, World};
 
 use crate::{
@@ -14,6 +14,7 @@ use crate::{
     snapshots::Snapshots,
     subscriber::Subscriber,
     turns::Turns,
+    witnesses::Feeders,
 };
 
 /// So many slices take up to half of a tick, which leaves the rest for commits and heartbeats.
@@ -41,6 +42,8 @@ pub struct Publisher {
     by_tree: BTreeMap<ServerId, u64>,
     snapshots: Snapshots,
     turns: Turns,
+    /// Those of this server's own mirror.
+    feeders: Feeders,
     ticks: u64,
 }
 
@@ -62,6 +65,7 @@ impl Publisher {
             by_tree: BTreeMap::new(),
             snapshots: Snapshots::new(land, ruler, config.slice_bytes),
             turns: Turns::default(),
+            feeders: Feeders::default(),
             ticks: 0,
         }
     }
@@ -223,6 +227,22 @@ impl Publisher {
     /// Answers `server`'s [`Echo`](crate::ToPublisher::Echo), on the same condition.
     pub fn echo(&mut self, server: ServerId, region: &Region, asked_at: Moment) {
         self.tell(server, region, PageKind::Echo { asked_at });
+    }
+
+    /// Takes a [`FedBy`](crate::ToPublisher::FedBy).
+    pub fn note_feeders(&mut self, stints: Vec<(RegionId, Stint)>) {
+        for (region, stint) in stints {
+            self.feeders.add(region, stint);
+        }
+    }
+
+    /// Answers `server`'s [`Vouch`](crate::ToPublisher::Vouch).
+    pub fn vouch(&mut self, server: ServerId, stints: Vec<(RegionId, Stint)>) {
+        let Some(them) = find(&mut self.subscribers, server) else { return };
+        for (region, stint) in stints.into_iter().filter(|it| self.feeders.has(it.0, it.1)) {
+            them.vouch_for(region, stint);
+            self.owed.insert(server);
+        }
     }
 
     fn tell(&mut self, server: ServerId, region: &Region, kind: PageKind) {

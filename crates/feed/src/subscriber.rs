@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use meridian_region::{Region, Transition};
+use meridian_region::{Region, Stint, Transition};
 use meridian_world::{ObjectId, Place, RegionId, ServerId, Stamp};
 
 use crate::{
@@ -133,6 +133,11 @@ impl Subscriber {
     pub fn send_stints(&mut self, region: &Region) {
         let page = Page::new(region.id(), region.stamp(), PageKind::NewStint, Vec::new());
         self.send(Page { stints: Some(Box::new(region.stints().clone())), ..page });
+    }
+
+    /// Says that this stint has fed this server's own mirror.
+    pub fn vouch_for(&mut self, region: RegionId, stint: Stint) {
+        self.send(Page::new(region, Stamp(0), PageKind::Vouched(stint), Vec::new()));
     }
 
     /// Whether it has been sent no snapshot since this server took the region over.

@@ -143,6 +143,7 @@ impl Stage {
         }
         for (from, request) in requests {
             match request {
+                ToPublisher::FedBy(_) | ToPublisher::Vouch(_) => panic!("no entry is in doubt"),
                 ToPublisher::Subscribe { subscription, revision, interest } => {
                     let owned = [&self.region].into_iter();
                     self.publisher.subscribe(from, (subscription, revision, interest), owned);

@@ -74,6 +74,8 @@ impl Server {
                     self.commit(&Entry::encode(past, &[]));
                 }
             }
+            ToPublisher::FedBy(stints) => self.publisher.note_feeders(stints),
+            ToPublisher::Vouch(stints) => self.publisher.vouch(VIEW_SERVER, stints),
             ToPublisher::Rewind { .. } | ToPublisher::Grant { .. } => panic!("nothing was lost"),
         }
     }
@@ -274,4 +276,32 @@ fn a_mirror_that_carries_on_learns_of_every_stint_in_between_and_of_where_each_e
         assert_eq!(stage.mirror.find_fate_of(undone), Fate::Undone);
     }
     assert_eq!(stage.mirror.milestones().newest, Some(milestone(24, 70)));
+}
+
+/// The old owner's server keeps running, and its own mirror may have had the entry that the recovery has lost.
+#[test]
+fn an_entry_that_a_recovery_has_lost_stands_for_a_new_mirror_only_if_a_running_server_was_fed_it() {
+    for (has_a_witness, fate) in [(true, Fate::Stands), (false, Fate::Lost)] {
+        let mut stage = Stage::after(&[]);
+        [take_over(10, 8), entry(20)].iter().for_each(|it| stage.servers[0].commit(it));
+        stage.talk(&[OLD]);
+        let lost = stage.mirror.milestones().newest.unwrap();
+        let feeders = stage.mirror.take_feeders().unwrap();
+
+        let mut stage = Stage::after(&[]);
+        if has_a_witness {
+            stage.servers[0].serve(feeders);
+        }
+        let new = &mut stage.servers[1];
+        let recovery =
+            Entry::encode(Stamp(30), &Command::Recover { lineage: 1 << 32 | 1 }.encode());
+        new.region.apply(&recovery, &mut Unheard);
+        new.publisher.open(&mut new.region, 1 << 32 | 1, &[], &take_over(40, 16));
+        new.commit(&take_over(40, 16));
+        new.is_owner = true;
+        stage.talk(&[NEW]);
+        assert_eq!(stage.mirror.find_fate_of(lost), Fate::Unheard);
+        (0..3).for_each(|_| stage.talk(&[OLD, NEW]));
+        assert_eq!(stage.mirror.find_fate_of(lost), fate);
+    }
 }

@@ -234,6 +234,7 @@ impl Run {
             while let Some(request) = owner.requests.pop_front_if(|_| is_flowing) {
                 let Owner { region, publisher, .. } = owner;
                 match request {
+                    ToPublisher::FedBy(_) | ToPublisher::Vouch(_) => panic!("no entry is in doubt"),
                     ToPublisher::Subscribe { subscription: s, revision: r, interest: i } => {
                         publisher.subscribe(VIEW_SERVER, (s, r, i), [&*region].into_iter());
                     }

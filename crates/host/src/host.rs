@@ -864,6 +864,8 @@ impl Host {
                 self.publisher.rewind(server, stream, number, rewinds);
             }
             ToPublisher::Grant { shared_by } => self.publisher.grant(server, shared_by),
+            ToPublisher::FedBy(stints) => self.publisher.note_feeders(stints),
+            ToPublisher::Vouch(stints) => self.publisher.vouch(server, stints),
             ToPublisher::Ask(asks) => {
                 for (region, ask) in asks {
                     let is_open = self.owned.get(&region).is_some_and(|owned| owned.is_open);

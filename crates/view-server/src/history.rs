@@ -43,21 +43,19 @@ impl History {
     fn given(self, mut fate_of: impl FnMut(Milestone) -> Fate) -> Self {
         let after = |newest, fate| match fate {
             Fate::Stands => Self::Sound(Some(newest)),
-            // Its region's versions have leapt.
-            Fate::Lost => Self::Sound(None),
             Fate::Unheard | Fate::Stopped => Self::Doubted(newest),
-            Fate::Undone => Self::Undone,
+            // An older entry that stands says nothing of those in between.
+            Fate::Undone | Fate::Lost => Self::Undone,
         };
         match self {
             Self::Unproven(Milestones { newest: Some(newest), other, .. }, _) => {
                 let is_later = other.is_some_and(|it| it.stamp > newest.stamp);
                 match (fate_of(newest), other.map_or(Fate::Lost, fate_of)) {
-                    (Fate::Undone, _) | (_, Fate::Undone) | (Fate::Lost, Fate::Lost) => {
-                        Self::Undone
-                    }
+                    (Fate::Undone | Fate::Lost, _) | (_, Fate::Undone) => Self::Undone,
                     (_, Fate::Unheard) if is_later => self,
-                    (fate @ Fate::Stands, _)
-                    | (fate @ (Fate::Lost | Fate::Stopped), Fate::Stands) => after(newest, fate),
+                    (fate @ Fate::Stands, _) | (fate @ Fate::Stopped, Fate::Stands) => {
+                        after(newest, fate)
+                    }
                     _ => self,
                 }
             }
@@ -115,13 +113,13 @@ mod tests {
 
     #[test]
     fn a_watch_gets_no_frame_until_one_of_its_entries_is_known_to_stand() {
-        for fates in [[Unheard, Stands], [Stopped, Unheard], [Stopped, Stopped], [Lost, Stopped]] {
+        for fates in [[Unheard, Stands], [Stopped, Unheard], [Stopped, Stopped], [Stopped, Lost]] {
             assert_eq!(given(BROUGHT, fates), BROUGHT, "{fates:?}");
         }
-        for fates in [[Stands, Unheard], [Lost, Stands], [Stopped, Stands]] {
+        for fates in [[Stands, Unheard], [Stands, Lost], [Stopped, Stands]] {
             assert!(given(BROUGHT, fates).allows_frames(), "{fates:?}");
         }
-        for fates in [[Undone, Stands], [Stopped, Undone], [Lost, Lost]] {
+        for fates in [[Undone, Stands], [Stopped, Undone], [Lost, Lost], [Lost, Stands]] {
             assert_eq!(given(BROUGHT, fates), History::Undone, "{fates:?}");
         }
     }
@@ -130,6 +128,13 @@ mod tests {
     fn a_viewer_that_has_resumed_beside_a_stopped_region_is_still_closed_on_that_regions_word() {
         let resumed = given(BROUGHT, [Stopped, Stands]);
         assert_eq!(given(resumed, [Undone, Stands]), History::Undone);
-        assert!(given(resumed, [Lost, Stands]).allows_frames());
+        assert_eq!(given(resumed, [Lost, Stands]), History::Undone);
+    }
+
+    /// The site was put back to stamp 6, and a third region's entry at 7 is undone. A plain crash leaves the same two fates.
+    #[test]
+    #[should_panic(expected = "known issue W304")]
+    fn a_viewer_is_closed_while_the_only_region_that_could_tell_of_a_restore_is_stopped() {
+        assert_eq!(given(BROUGHT, [Stopped, Stands]), History::Undone, "known issue W304");
     }
 }

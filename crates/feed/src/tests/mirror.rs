@@ -170,7 +170,6 @@ fn a_region_whose_owner_has_just_resigned_may_have_news_that_is_only_late() {
 
 /// Region 2 may have run on the other side until a moment ago, so a child's news in it need not be 3 s late.
 #[test]
-#[should_panic(expected = "known issue W340")]
 fn a_region_that_is_still_unheard_just_after_a_cut_may_have_news_that_is_only_late() {
     let mut stage = Stage::new();
     stage.mirror.set_publishers(at(1), &[0, 1, 2].map(ServerId));
@@ -185,7 +184,11 @@ fn a_region_that_is_still_unheard_just_after_a_cut_may_have_news_that_is_only_la
     }
     stage.mirror.set_publishers(stage.now, &[0, 1].map(ServerId));
     assert_eq!(Vec::from_iter(stage.mirror.stopped_regions()), [RegionId(2)]);
-    assert!(!stage.mirror.lacks_only_stopped_regions(stage.now), "known issue W340");
+    assert!(!stage.mirror.lacks_only_stopped_regions(stage.now));
+    stage.now = at(13_001);
+    (0..2).for_each(|server| stage.tell(server, page(server, 13_001, Changes, &[])));
+    stage.mirror.set_publishers(stage.now, &[0, 1].map(ServerId));
+    assert!(stage.mirror.lacks_only_stopped_regions(stage.now));
 }
 
 #[test]
