@@ -5,10 +5,10 @@
 **The choice.** An owner's first entry draws a random name for its *stint*. A region keeps its last 32, with where each ended, and tells every mirror. A *milestone* is a region, a stint and a stamp, and means one entry in any history. A floor has:
 
 1. The newest entry that its mirror has had. A site is put back to one moment, so if that one stands, all do.
-2. The newest entry of the avatar's region, or of the runner-up if that is the same or over 2 s newer. It decides when the first one's region has stopped, or may have lost it in a recovery. A quiet region with viewers is asked to commit when it is 2 s behind the others. A stopped region's milestone stays in the floor until that region has spoken.
+2. The newest entry of the avatar's region, or of the runner-up if that is the same or over 2 s newer. It decides when the first one's region has stopped. A quiet region with viewers is asked to commit when it is 2 s behind the others. A stopped region's milestone stays in the floor until that region has spoken.
 3. A stamp since which every region has had an entry. A region whose log passes over all the time from there to the floor proves a restore. This never proves that a floor is good, so a wrong clock can't mislead it.
 
-A mirror also trusts any stint that has fed it, since no site is put back under a running process. So viewers outlast a lossy recovery on the servers that have.
+A mirror also trusts any stint that has fed it, since no site is put back under a running process. So viewers outlast a lossy recovery on the servers that have, and [on any that can ask one of those](#a-lost-entry-needs-a-witness).
 
 ## The rivals
 
@@ -28,19 +28,32 @@ A region's stints take up to 640 bytes, in its snapshot and once for each mirror
 
 ## What is left
 
-- A viewer that saw entries which a lossy recovery has lost is closed if both its milestones are among them, and its server has started since. That is just what a restore looks like, and what it is told is true.
-- So is one whose two regions have each changed owner 32 times since its last frame, on a server that has started since.
-- If the first milestone's region is stopped or has lost entries, a copy from the last 2 s before the viewer's last frame can go unnoticed until that region runs, or for good if it has lost them.
+- A viewer whose newest entry a lossy recovery has lost is closed, unless a server that had it is still running. That is just what a restore looks like, and what it is told is true.
+- So is one whose newest entry's region has changed owner 32 times since its last frame, if every server has started since.
+- If the first milestone's region is stopped, a copy from the last 2 s before the viewer's last frame goes unnoticed until that region runs. [No floor can prevent that](#beside-a-stopped-region).
 - An entry that was still being committed as the copy was taken can go unnoticed, if the viewer's last frame came before any later entry.
 - A floor of 0.3.0 names nothing, and is believed.
 - Machines that are put back with their memory go on in the same stints. The guide has the servers stopped first.
 
-## The false close after a lossy recovery
+## A lost entry needs a witness
 
-**If every server has started since, no floor of bounded size can tell.** Take a viewer whose floor names two regions, and two pasts. In one, a power cut lost those regions' last entries, and a third region was quiet. In the other, the viewer also saw a change in the third, and then the whole site was put back to before all three, with the same two regions recovered.
+**If every server has started since, no floor of bounded size can tell.** Take a viewer whose floor names two regions, and two pasts. In one, a power cut lost the first region's last entries, and a third region was quiet. In the other, the viewer also saw a change in the third, and then the whole site was put back to before both, with the same region recovered.
 The disks are the same in both, and so is the floor. Resuming is right in the first, and leaves an undone state in the second. Naming the third region only moves the example to a fourth. So the viewer is closed.
 
-**If some server has kept running, it could vouch**, and today only its own mirror does. Two ways were worked out, and neither was built.
+At first it resumed if its second milestone stood, which left such a state for good. And it was closed if both were lost, though some other server had been running all along.
 
-- *Believe any region whose stint spans the floor's stamp.* A restore with clocks that went back makes such a stint too. That trades a needless login for a wrong state.
-- *Have the recovery say that its process had followed the lost stint.* This looks sound. The host would have to know that a live leader told it of that stint, and not its own disk, and `replication` doesn't say which.
+**Now the servers are asked** (`feed/src/witnesses.rs`). Each mirror tells its own server's publisher which stints have fed it. A mirror whose region lacks an entry after a lossy recovery asks every publisher about that stint, for a second. One yes is enough, since no site is put back under a running process. With none, the viewer is closed, whatever its second milestone says.
+
+| other option | why not |
+| --- | --- |
+| Believe any region whose stint spans the floor's stamp | A restore with clocks that went back makes such a stint too |
+| Have the recovery say that its process had followed the lost stint | The host would have to know that a live leader told it of that stint, and not its own disk. `replication` doesn't say which |
+| Have mirrors announce their feeders when a region stops | After a cut, each server would tell every other of up to a thousand regions |
+
+The test is the last in `feed/tests/handover.rs`. It costs one message within the process at each change of owner, and a needless login after a lossy recovery if every server has started since. A process that has slept through a restore may vouch wrongly, but only for an entry whose region was then recovered with losses too.
+
+## Beside a stopped region
+
+The same two pasts, with the first region stopped and not recovered, also leave the same disks and the same floor. In the first the viewer must resume, since a stopped region may not hold up the others' viewers. In the second it must not. So one of two promises has to give, and the viewer is closed only once that region runs. A test of `History` is expected to fail.
+
+Naming the runner-up as a third milestone would be exact unless its region is stopped too. That takes about 8 more bytes in each frame and leaves the case open, so it was not built.
