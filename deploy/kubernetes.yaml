@@ -132,6 +132,8 @@ spec:
             - { name: MERIDIAN_ETCD_AUTHORITY, value: /etc/meridian/etcd/authority.pem }
             - { name: MERIDIAN_ETCD_IDENTITY, value: /etc/meridian/etcd/client.pem }
             - { name: MERIDIAN_LOG_FORMAT, value: json }
+            # A rollback that reads a pipe saves its plan here.
+            - { name: XDG_STATE_HOME, value: /data/state }
           ports:
             - { name: peers, containerPort: 6400 }
             - { name: clients, containerPort: 7400 }

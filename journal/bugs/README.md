@@ -309,6 +309,8 @@ Before you change a crate, search this page for its name. The last column has th
 | [H340](h340-changes-wait-after-a-lost-login.md) | A session's changes wait after a recovery has lost its login. | open | |
 | [H350](h350-overlapping-calls-hold-a-drain.md) | A player's overlapping slow calls keep a drain from ending. | fixed | |
 | [H351](h351-waiting-deals-block-all-deals.md) | Deals that wait for a stopped region block all of a service's deals. | fixed | |
+| [H309](h309-thin-servers-never-start.md) | Hundreds of thin servers never start. | fixed | `directory` |
+| [H352](h352-a-rollback-cannot-run-in-a-pod.md) | A rollback can't be run in a pod. | fixed | `cli` |
 | **Deadlines, and other promises** | | | |
 | [D1](d1-attachments-wait-a-step-at-each-hop.md) | Attachments missed the 250 ms on an idle cluster. | partly fixed | `gateway`, `host`, `simulator` |
 | [D2](d2-mutual-attachments.md) | Roots that attach to each other passed on the way. | partly fixed | `checker`, `region`, `simulator` |

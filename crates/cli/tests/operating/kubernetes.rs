@@ -32,6 +32,13 @@ fn the_manifests_end_pods_only_by_ways_that_are_guarded() {
     assert!(!MANIFESTS.contains("replicas:"), "applying the file would undo a scaling");
 }
 
+/// The root is read-only, and the image has no shell with which to set a variable.
+#[test]
+fn a_rollback_in_a_pod_has_a_place_on_the_volume_for_its_plan() {
+    assert_says(MANIFESTS, "{ name: XDG_STATE_HOME, value: /data/");
+    assert_says(include_str!("../../../../deploy/Containerfile"), "XDG_STATE_HOME=/data/");
+}
+
 #[test]
 fn a_drained_server_that_comes_back_on_a_new_disk_takes_its_share_once_the_drain_is_undone() {
     let mut stage = Stage::new(4);
