@@ -66,6 +66,8 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The second slot](the-second-slot.md) | It stays, since one slot costs distant players about 10 ms. | measured, in single runs |
 | [Stalls under faults](stalls-under-faults.md) | A stuck link is bypassed, and a repair moves few copies. | traced |
 | [Short moves](short-moves.md) | Plain moves are rows of bits, and a player's own has a short path. | measured |
+| [A host's turn](a-hosts-turn.md) | Entries that clients wait for go first, and long jobs go in parts. It lists what is still in one piece. | measured |
+| [Starved hosts](starved-hosts.md) | The pacemaker finds a starved host out, and its turns take one packet meanwhile. | simulated |
 | [Long turns](long-turns.md) | Followers apply entries by a count of their work. | measured |
 | [The routing table](routing-table.md) | Owners say what they own, and quiet feeds say nothing. | argued; the choice is measured |
 | [One locator](one-locator.md) | A track has one state, and one way to find what it seeks. | argued; the choice is simulated |

@@ -54,6 +54,8 @@ At loads of 60 to 128 the final build held the bystander of scattered creations 
 
 ## What one turn does
 
+The host's list [has since changed](a-hosts-turn.md#the-list).
+
 | a host | grows with | bounded by |
 | --- | --- | --- |
 | Reading links | peers | 2 MB from each |

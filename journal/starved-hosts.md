@@ -41,4 +41,6 @@ A squeeze of all servers is no better, since no verdict is wanted there. A lone 
 - **A verdict by the pacemaker alone** would go by heartbeats from before the turn. In a squeeze of all servers, each would find the others at ease. To hear newer ones it would have to read the links, and with them every entry.
 - **`is_handing_over` stays.** It begins with the verdict, so it can't hurry that. It bounds how long a slow server puts off snapshots and other owners' entries, which a server that can give nothing away must not do for good.
 
+On real processes, the outsider's `squeezeone20` left one of five servers 0.03 cores. The longest pause was 1.9 s, and every promise held. That is one run.
+
 **The cost.** The pacemaker reads two clocks at each wake. Without `/proc`, only the end of a turn shows that the host moves, so a finding can take as long as it did.

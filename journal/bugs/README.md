@@ -299,7 +299,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [H206](h206-ordinary-credentials-are-misread.md) | Ordinary credentials are misread or refused. | fixed | |
 | [H207](h207-newcomer-takes-the-last-live-copies.md) | A newcomer's crash stops regions whose two old servers never failed. | fixed | `directory` |
 | | [A drain holds calls, and cuts slow ones off](a-drain-holds-and-cuts-calls.md). | fixed | |
-| [H300](h300-handoffs-stop-the-world.md) | On 1,024 regions, handoffs stopped the world. | partly fixed | `host` |
+| [H300](h300-handoffs-stop-the-world.md) | On 1,024 regions, handoffs stopped the world. | fixed | `host` |
 | [H302](h302-a-service-gets-no-calls-after-a-stall.md) | A server blames a service for its own silence. | fixed | `talk` |
 | [H303](h303-bursts-of-deals.md) | A burst of deals stalls others, and a pledge outlasts an unrelated stop. | fixed | `region`, `session` |
 | [H307](h307-a-journals-reader-crashes.md) | The end of a session kills a journal's reader, and two small faults of the SDKs. | fixed | |

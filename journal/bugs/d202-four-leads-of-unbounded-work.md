@@ -37,6 +37,6 @@ A receipt stays with its object until its writer has read the answer and changed
 | 15,000, from one session that never said what it had read | 80 to 220 ms |
 | 150,000, from ten | 300 to 720 ms |
 
-`Record::carried_bytes` leaves receipts out, so neither a lane nor the window of handoffs counts them.
+`Record::carried_bytes` left receipts out, so neither a lane nor the window of handoffs counted them. It now counts all beyond the first 64, which `a_handoff_that_services_receipts_have_made_large_counts_as_large` holds. The crossing itself is no quicker.
 
-We left this. It takes services that end with thousands of answers unread, for one object. A cap like the players' would answer a service's retry with `FORGOTTEN` within the retry limit, which it is promised never to get.
+We left the cap. It takes services that end with thousands of answers unread, for one object. A cap like the players' would answer a service's retry with `FORGOTTEN` within the retry limit, which it is promised never to get.

@@ -23,6 +23,8 @@ const SNAPSHOT_BYTES_AT_ONCE: i64 = 8 << 20;
 const LOOK_BYTES: i64 = 8;
 /// So does leaving an object for a later slice.
 const DEFERRAL_BYTES: i64 = 12;
+/// An object in an outbox is dearer to look at, and a million may wait there. So a long look is followed by a longer rest.
+const DEPARTED_LOOK_BYTES: i64 = 128;
 /// The first page comes unasked, and from several regions at once. So it is this part of a slice.
 const FIRST_PAGES_A_SLICE: usize = 4;
 
@@ -94,6 +96,7 @@ impl Snapshots {
         // An object in mid-handoff must not flicker. That it is gone is not this region's to say.
         let mut departed = Vec::new();
         for object in region.departed() {
+            self.allowance_bytes -= DEPARTED_LOOK_BYTES;
             let reach = object.bounds_after().map(|it| self.ruler.reach(it));
             if new.is_reached_by(reach) && !old.is_some_and(|old| old.is_reached_by(reach)) {
                 Event::restate(&object, true, &mut departed);

@@ -137,6 +137,11 @@ impl Quota {
         Self(count.div_ceil(32))
     }
 
+    /// A successor takes some milliseconds to apply what it has put off, and all its new regions wait for those before them.
+    pub fn of_transfers(replicas: usize) -> Self {
+        Self(Self::for_replicas(replicas).0.min(8))
+    }
+
     pub fn take(&mut self) -> bool {
         self.0.checked_sub(1).map(|left| self.0 = left).is_some()
     }

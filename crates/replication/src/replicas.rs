@@ -386,7 +386,7 @@ impl Replicas {
         }
         if self.context.now >= self.next_quotas {
             self.next_quotas = self.context.now + self.context.config.heartbeat;
-            self.context.transfers = Quota::for_replicas(self.replicas.len());
+            self.context.transfers = Quota::of_transfers(self.replicas.len());
             self.context.enrolments = Quota::for_replicas(self.replicas.len());
         }
         self.context.uploads.handle_timeout(self.context.now);

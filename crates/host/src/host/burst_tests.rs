@@ -165,6 +165,36 @@ fn handoffs_that_wait_for_stopped_regions_cost_nothing_and_then_go_a_window_at_a
 }
 
 #[test]
+fn a_subscription_is_charged_for_the_handoffs_that_it_looks_at() {
+    let mut town = Town::new();
+    let (running, stopped) = town.stop_some_regions();
+    town.create(BUILDER, &running, &stopped[..20]);
+    town.run(20);
+    let host = &mut town.cluster.hosts[0].0;
+    let waiting: usize = host.owned_regions().map(Region::departed_count).sum();
+    host.take_subscription(ServerId(1), (1, 1, meridian_feed::Interest::new([])));
+    assert!(waiting > 1000 && host.long_jobs.effort > 16 * waiting);
+}
+
+#[test]
+fn a_server_whose_turns_have_no_effort_to_spare_is_handed_no_lead() {
+    let mut cluster = Cluster::running();
+    let map = cluster.map_for_a_handover();
+    for step in 0..200 {
+        cluster.now = cluster.now + timing::STEP;
+        if step == 20 {
+            cluster.hosts.iter_mut().for_each(|it| it.0.handle_map(cluster.now, map.clone()));
+        }
+        if step < 100 {
+            cluster.hosts[1].0.effort = meridian_world::limits::EFFORT_PER_TURN;
+            assert!(cluster.hosts[1].0.owned.is_empty());
+        }
+        (0..SERVERS).for_each(|id| cluster.turn(id));
+    }
+    assert!(!cluster.hosts[1].0.owned.is_empty());
+}
+
+#[test]
 fn regions_that_are_recovered_together_set_off_one_census_which_repeats_nothing() {
     let mut town = Town::new();
     let (_, stopped) = town.stop_some_regions();

@@ -156,7 +156,7 @@ impl Cluster {
         }
     }
 
-    fn map_for_a_handover(&self) -> Arc<Map> {
+    pub fn map_for_a_handover(&self) -> Arc<Map> {
         let placement = vec![[1, 0, 2].map(ServerId).into_iter().collect()];
         Arc::new(Map { placement, ..Map::clone(&self.hosts[0].0.map) })
     }
