@@ -30,7 +30,7 @@ The next twelve cities, on which nothing was chosen:
 | **Now** | 3.1; 0 | 3.4; 0 | 2.2; 0 | 1.2; 0 | 4.2; 2 |
 | Now, but partners don't judge | 3.2; 0 | 3.7; 0 | 2.4; 0 | 1.4; 0 | 4.2; 2 |
 
-A squeeze of all servers is no better, since no verdict is wanted there. A lone starved server costs 0.2 s more in the second set.
+A squeeze of all servers is no better, since no verdict is wanted there. The fresh seed `963000085 --overload` pauses for 5.2 s, and did for 4.4 s before; it was not traced. `23300087` and `23300195` now pass. A lone starved server costs 0.2 s more in the second set.
 
 ## What failed, and what was not built
 

@@ -1621,6 +1621,7 @@ A model reader who wrote none of these read the changes from 2d91d01c to 5f340f9
 | --- | --- |
 | `one_quicker_turn_does_not_clear_a_server_whose_heartbeats_are_late` is deleted with its rule | [The pacemaker](starved-hosts.md) finds such a host out, whatever its turns are. Three tests in `mesh` and one in `host` hold that |
 | Two of four servers at a fiftieth run on twelve cities, and not three. Two of six must keep the 5 s in twelve, where half of eight could stay stopped | Both ask more |
+| `23300087` and `23300195`, with `--overload`, are no longer known failures. The fresh seed `963000085 --overload` is one, under D3 | **That seed passes on a11ccadf.** It is one of 100, and was not traced |
 | D202's expected failure is now two tests: that receipts are counted, which passes, and that they are capped, which is expected to fail | Either used to be enough |
 ## Demands that were put back, and two more changes
 

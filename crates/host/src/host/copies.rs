@@ -37,11 +37,12 @@ impl Host {
         snapshot: Bytes,
         mut restoration: Restoration,
     ) -> usize {
-        let Some(region) = restoration.advance(&snapshot) else {
+        let Some(mut region) = restoration.advance(&snapshot) else {
             self.restorations.insert(id, (snapshot, restoration));
             return limits::EFFORT_PER_TURN;
         };
         self.unapplied.remove(&id);
+        self.scans.abandon(&mut region);
         self.snapshot_ids.insert(id, region.id_count());
         self.replicas.set_journal_bytes(id, region.journal_bytes());
         self.regions.insert(id, region);
