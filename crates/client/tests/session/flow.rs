@@ -196,6 +196,8 @@ fn only_a_megabyte_is_sent_beyond_what_the_server_is_known_to_have_read() {
     assert!(is_a_megabyte(&stage.sequences("a")));
     let probe = || Notice { readings: vec![wire::Reading::default()], ..Notice::default() };
     stage.say("a", probe());
+    assert!(stage.sequences("a").is_empty(), "that probe followed the first megabyte");
+    stage.say("a", probe());
     assert!(is_a_megabyte(&stage.sequences("a")));
     stage.say("a", probe());
     assert_eq!(stage.sequences("a").last(), Some(&1000), "a stopped region holds up no others");
