@@ -5,7 +5,7 @@
     scripts/scoreboard city kill              only these runs
     scripts/scoreboard city --against v1      the servers of this tree and of that commit in turn, three times each
 
-Each run's output, figures and page are left in target/scoreboard. docs/testing/benchmarking.md has the rules.
+Each run's output, figures and page are left in target/scoreboard. README.md, beside this file, has the rules.
 """
 
 import argparse
