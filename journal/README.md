@@ -210,6 +210,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Mutants](mutants.md) | Types that carry the proof of a write, and tests where mutants survived. | measured, on a sample |
 | [The independent check](independent-check.md) | The truth comes from the writers' side. | argued |
 | [Stories of open bugs](stories-of-open-bugs.md) | An open bug gets a test that fails for its own reason, or a command that shows it. | measured |
+| [Contradictions](contradictions.md) | Where two documents disagreed, the wrong one is mended, and no promise is weakened to fit a bug. | argued |
 | [The manual](the-manual.md) | It is shortened by saying each fact once, and not by compressing sentences. | argued |
 
 ## Records

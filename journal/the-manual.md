@@ -36,3 +36,18 @@ A script listed each name in backticks, and each figure with a unit, that the ol
 Programs depend on those, so they went back in. Another script looked every flag up in `--help`, and every name in the source.
 
 Neither script can see a rule that is reworded wrongly. Comparing the two texts found several, such as an event's range, which had lost the condition that the object has children. More may remain.
+
+## A second cut
+
+The fixes after 0.3.0 took the guides to 50,788 words, by `find docs -name '*.md' | xargs cat | wc -w`. [The limits that were missing](contradictions.md#limits) added about 480. The cut brought them to about 48,850.
+
+Little was left that was said twice, so most of the saving is again a move, with a link in its place. No code block changed, and the script of the first cut found every name still there, but for the paths of two tests.
+
+| from the manual | to |
+| --- | --- |
+| Putting back across layers, parts of sold things, and other rare cases of rules | [Beside the region](../crates/region/README.md) |
+| How caps are added up, and changes that wait for a view | [Beside `access`](../crates/access/README.md) |
+| Rounds, and when a server is lost | The pages of [the balancer](../crates/balancer/README.md) and [the directory](../crates/directory/README.md) |
+| What an import gives an avatar, and damage that costs a whole log | Beside [`backup`](../crates/backup/README.md) and [`replication`](../crates/replication/README.md) |
+| The glossary's words of the code | [Beside the crates](../crates/README.md) |
+| Which test plays which fault, a rig's tunnels, and the scoreboard's verdicts | The pages of [the tests](../proof/README.md), [the bots](../proof/bots/README.md) and [the scoreboard](../benchmarks/scoreboard/README.md) |
