@@ -8,7 +8,7 @@ The rule was to mend the document that is wrong, and never to weaken a promise t
 | --- | --- | --- |
 | C1 | The full size and the concert must work, and miss their deadlines | **Open bug** (D6, and the full size's row). The README says so |
 | C2 | Pauses are at most 5 s, and were 7 to 21 s | **Open bug** (D3, D6, H22). The README now has the open bugs' "21 s or until it ends". The scoreboard's 19 s is marked as 0.3.0's |
-| C3 | Control never ends while its holder is logged in, but an earlier logout could end it | Code, by [W235](bugs/w235-control-ends-after-a-new-login.md). The guides' excuses are gone |
+| C3 | Control never ends while its holder is logged in, but an earlier logout could end it | Code, by [W235](bugs/w235-a-logout-ends-control-late.md). The guides' excuses are gone |
 | C4 | A failure "loses nothing", but one machine has one copy | Guide: the README says "on three machines or more" |
 | C5 | No open bug was said to give a wrong answer, but D5 leaves a set wrong for seconds | Guide: the README's known issues name it. The 750 ms stay promised, and D5 is an **open bug** |
 | C6 | A deleted or hidden parent always leaves, but stays while it waits for a child | The promise stays. In a fault the wait is 3 s, within the 5 s, and the parent is sent no new state. **While most servers are overloaded it has no bound** (`give_up_lost_children`). A longer patience there would bound it |

@@ -39,7 +39,7 @@ Neither script can see a rule that is reworded wrongly. Comparing the two texts 
 
 ## A second cut
 
-The fixes after 0.3.0 took the guides to 50,788 words, by `find docs -name '*.md' | xargs cat | wc -w`. [The limits that were missing](contradictions.md#limits) added about 480. The cut brought them to about 48,850.
+The fixes after 0.3.0 took the guides to 50,788 words, by `find docs -name '*.md' | xargs cat | wc -w`. [The limits that were missing](contradictions.md#limits) added about 430. The cut brought them to about 48,850.
 
 Little was left that was said twice, so most of the saving is again a move, with a link in its place. No code block changed, and the script of the first cut found every name still there, but for the paths of two tests.
 
