@@ -305,7 +305,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [H308](h308-a-find-begins-again-for-ever.md) | A large find on a slow link began again for ever. | fixed | `session` |
 | [H310](h310-a-frozen-client-stays-for-good.md) | A frozen or vanished client stays for good. | open | `node` |
 | [H306](h306-kubernetes.md) | The Kubernetes manifests are not safe. | open | |
-| [H340](h340-changes-wait-after-a-lost-login.md) | A session's changes wait after a recovery has lost its login. | open | |
+| [H340](h340-changes-wait-after-a-lost-login.md) | A session's changes wait after a recovery has lost its login. | fixed | |
 | **Deadlines, and other promises** | | | |
 | [D1](d1-attachments-wait-a-step-at-each-hop.md) | Attachments missed the 250 ms on an idle cluster. | partly fixed | `gateway`, `host`, `simulator` |
 | [D2](d2-mutual-attachments.md) | Roots that attach to each other passed on the way. | partly fixed | `checker`, `region`, `simulator` |

@@ -179,6 +179,15 @@ impl Avatar {
         !matches!(self.login, Login::Awaited { absent_since: None, .. } | Login::Owned)
     }
 
+    /// Whether the session has had it, and a region has said that it no longer does.
+    pub fn is_past(&self) -> bool {
+        self.is_absent() && self.has_been_in()
+    }
+
+    fn has_been_in(&self) -> bool {
+        self.has_brought_set || !matches!(self.login, Login::Awaited { .. })
+    }
+
     /// Whether the session is about to end because another has the avatar.
     pub fn is_ousted(&self) -> bool {
         matches!(self.login, Login::Ousted { .. })
@@ -302,8 +311,7 @@ impl Avatar {
     /// A region has answered a touch. `None` means that it knows nothing of this session.
     pub fn note_touch(&mut self, now: Moment, answer: Option<Result<Place, Refusal>>) {
         // A region forgets in time whom it has superseded.
-        let was_known = self.has_brought_set || !matches!(self.login, Login::Awaited { .. });
-        let is_forgotten = answer.is_none() && was_known;
+        let is_forgotten = answer.is_none() && self.has_been_in();
         self.lease.note_touch(answer != Some(Err(Refusal::Superseded)) && !is_forgotten);
         match (answer, &mut self.login) {
             (None, Login::Awaited { absent_since, .. })

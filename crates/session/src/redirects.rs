@@ -171,6 +171,8 @@ impl Redirects {
             Some(viewing) => match viewing.silent_server() {
                 Some(server) => self.avoid_broken_link(server, lot, cx),
                 None if stays => None,
+                // Its session is about to end, and on a new connection that wait would begin again.
+                None if viewing.avatar.is_past() && !cx.balancer.is_draining() => None,
                 None => self.review_viewer(viewing, lot, cx, shared),
             },
             None if cx.balancer.is_draining() => self.leave(cx.balancer.refuges(), lot, cx),

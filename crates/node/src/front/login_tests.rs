@@ -1,8 +1,8 @@
 //! Legal requests around a login, which must not be refused.
 
-use meridian_access::Grant;
+use meridian_access::{Grant, Role};
 use meridian_client::CloseReason;
-use meridian_world::{Data, Edit, Layer, ObjectId, Refusal, ServerId, Version};
+use meridian_world::{Data, Edit, Layer, ObjectId, Patch, Refusal, ServerId, Version};
 
 use super::script::{create_on, grant_of, on_layer};
 use crate::town::{Town, pose};
@@ -88,6 +88,25 @@ fn a_login_may_follow_a_refused_one_after_a_pause() {
     }
     assert_eq!(town.answers(guest), [Err(Refusal::OverLimit), Ok(Version(1))]);
     assert!(town.farewells.is_empty());
+}
+
+/// No lease will cover its changes to other objects, so only its end can settle them.
+#[test]
+fn a_session_that_no_region_knows_is_closed_though_its_view_keeps_following_another_sessions_avatar()
+ {
+    let (mut town, avatar) = (Town::quiet(), ObjectId(200));
+    let grant = Grant { avatar: Some(avatar), ..Grant::new("actor", Role::Service) };
+    let owner = town.invite(grant.clone());
+    town.submit(owner, avatar, Edit::Login(pose(190, 190, 1800), Data::default()));
+    town.run(50);
+    town.invite(grant);
+    for corner_m in [10, 190].repeat(3) {
+        town.run(60);
+        let place = Some(pose(corner_m, corner_m, 0).place);
+        town.submit(owner, avatar, Edit::Update(Patch { place, ..Patch::default() }));
+    }
+    let end = town.farewells.iter().find_map(|pipe| pipe.last_notice()?.close);
+    assert_eq!(end.map(|close| close.reason()), Some(CloseReason::AvatarGone));
 }
 
 #[test]
