@@ -82,6 +82,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [L303](l303-the-examples-lose-and-mint-gold.md) | Our own examples lose and mint gold. | fixed | |
 | [L304](l304-late-keep-journal.md) | A late copy of `keepJournal(0)` empties every journal. | fixed | `region` |
 | | [A folder with old copies is called free, and a damaged copy whole](old-copies-and-damaged-copies.md). | fixed | |
+| [L340](l340-a-recovery-keeps-an-import-from-giving-gold-back.md) | After a recovery, an import refuses the gold of a player who had none. | fixed | `region` |
 | **Wrong answers** | | | |
 | [W1](w1-flipped-ledger-spreads.md) | One flipped bit in a ledger changes the world's threshold on every server. | fixed | `directory` |
 | [W2](w2-two-servers-one-id.md) | An old or stale directory gives two servers one id. | fixed | `directory` |
@@ -190,10 +191,10 @@ Before you change a crate, search this page for its name. The last column has th
 | [W336](w336-a-version-from-before-a-deletion.md) | An extra frame had a version from before a deletion. | fixed | `view` |
 | [W337](w337-a-child-given-up-during-an-election.md) | A child was given up during an election. | fixed | `feed` |
 | [W338](w338-a-key-freed-under-an-event.md) | An event was silently lost if its emitter's id had been deleted 5 s earlier. | fixed | `view` |
-| [W340](w340-a-child-given-up-after-a-cut.md) | A child is given up too soon after a cut. | open | `feed` |
+| [W340](w340-a-child-given-up-after-a-cut.md) | A child is given up too soon after a cut. | fixed | `feed` |
 | [D335](d335-two-late-frames.md) | A frame was late after a change of owner, and another behind an attachment. | fixed | `feed`, `view` |
 | | [Two false alarms at a change of holder](false-alarms-at-a-change-of-holder.md). | fixed | |
-| [W341](w341-an-extra-frame-goes-back.md) | An extra frame brings back an object that the viewer has seen deleted. | open | |
+| [W341](w341-an-extra-frame-goes-back.md) | An extra frame brings back an object that the viewer has seen deleted. | fixed | `view` |
 | **Security** | | | |
 | [S1](s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed | `node`, `view`, `world` |
 | [S2](s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed | `node`, `view-server` |
@@ -306,6 +307,11 @@ Before you change a crate, search this page for its name. The last column has th
 | [H310](h310-a-frozen-client-stays-for-good.md) | A frozen or vanished client stays for good. | open | `node` |
 | [H306](h306-kubernetes.md) | The Kubernetes manifests are not safe. | open | |
 | [H340](h340-changes-wait-after-a-lost-login.md) | A session's changes wait after a recovery has lost its login. | fixed | |
+| [H340](h340-changes-wait-after-a-lost-login.md) | A session's changes wait after a recovery has lost its login. | open | |
+| [H350](h350-overlapping-calls-hold-a-drain.md) | A player's overlapping slow calls keep a drain from ending. | fixed | |
+| [H351](h351-waiting-deals-block-all-deals.md) | Deals that wait for a stopped region block all of a service's deals. | fixed | |
+| [H309](h309-thin-servers-never-start.md) | Hundreds of thin servers never start. | fixed | `directory` |
+| [H352](h352-a-rollback-cannot-run-in-a-pod.md) | A rollback can't be run in a pod. | fixed | `cli` |
 | **Deadlines, and other promises** | | | |
 | [D1](d1-attachments-wait-a-step-at-each-hop.md) | Attachments missed the 250 ms on an idle cluster. | partly fixed | `gateway`, `host`, `simulator` |
 | [D2](d2-mutual-attachments.md) | Roots that attach to each other passed on the way. | partly fixed | `checker`, `region`, `simulator` |
