@@ -30,3 +30,15 @@ The checker excuses such a child if it has set out for a parent that needs the s
 ## A lead
 
 The flicker of `6007710052 --hostile` on an older build ([W337](w337-a-child-given-up-during-an-election.md)) is still not traced. Its child left 3.3 s after the version that was held, while two disks took up to 4 s for an fsync, and after a cut in one direction.
+
+## A child that had only just left for a stopped region
+
+**Found by** the fresh seed `961001306 --hostile`, one of 1,500. It fails before these fixes too.
+
+**How it showed.** A child left seven sets half a second after it had been detached.
+
+**Cause.** The detachment handed it to a region that had been stopped for 4 s. The views had that state. But each had to start again for the child's own rider, which was away, and a new view can't use a state in mid-handoff from below its floor. So the child waited for news, and the short wait applied. That rests on the same inference as above, which is false for news that has only just gone into the stopped region.
+
+**Fix.** A child that the mirror has off its parent, in mid-handoff and with a stamp of under 3 s ago, gets the full wait (`has_just_left`). The test is the last in `view/tests/view/lost_children.rs`.
+
+**Not done.** The last view knew that the client had no later version, so the state could be shown. The new view forgets that once it has named the child's parent. Keeping it would spare the leave, which the promise allows.

@@ -406,6 +406,26 @@ fn a_keeper_that_is_put_back_to_before_a_verdict_that_was_honoured_is_found_at_o
     assert!(!town.stage.regions[keeper.index()].is_at_odds_with(&tally));
 }
 
+/// The part's folder is copied just after it has honoured the verdict, and the keeper's just before that was made.
+#[test]
+#[should_panic(expected = "known issue W320")]
+fn a_keeper_that_lacks_a_verdict_is_found_at_odds_though_the_note_of_its_honouring_was_unconfirmed()
+{
+    let (mut town, (purses, apart)) = (market(), distant_purses());
+    let pledges = purses.map(|it| pledge(&mut town, part(it, Edit::Update(giving(1)))).unwrap());
+    let keeper = WIDE.home_of(deal().keeper());
+    let old_copy = town.stage.regions[keeper.index()].clone();
+    decide(&mut town, &pledges);
+    let (regions, (id, given)) = (&mut town.stage.regions, pledges[1]);
+    let honour = Operation::Deal(DealStep::Honour(deal(), id, given).into());
+    let answer = serve_now(&mut regions[apart.index()], 0, honour);
+    assert!(matches!(answer, Answer::Dealt(it) if *it == DealAnswer::Done));
+    regions[keeper.index()] = old_copy;
+    settle(regions);
+    let tally = regions[apart.index()].tally_for(keeper);
+    assert!(regions[keeper.index()].is_at_odds_with(&tally), "known issue W320");
+}
+
 #[test]
 fn a_deal_whose_pledge_a_recovery_has_lost_is_never_said_to_be_made() {
     let (mut town, (purses, apart)) = (market(), distant_purses());

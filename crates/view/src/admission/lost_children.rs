@@ -10,10 +10,11 @@ use meridian_feed::Observation;
 use meridian_world::ObjectId;
 
 use super::{Admission, Gate, Link, links_of};
-use crate::{Known, Step, key_set::Handles};
+use crate::{Known, Step, key_set::Handles, objects::Entry};
 
 /// 3 s. A child is lost so long after it was known to have come off, counted from the end of any overload of most servers.
 const LOST_AFTER_STEPS: Step = 150;
+const LOST_AFTER_US: u64 = 3_000_000;
 /// Or after so long, if a region has been stopped for 3 s already and all others are heard. That is time enough for a read.
 const LOST_IN_A_STOP_AFTER_STEPS: Step = 25;
 
@@ -89,6 +90,7 @@ impl Admission {
         }
         let mut is_overdue = false;
         for link in Vec::from_iter(groups.upward(first)) {
+            let patience = if self.has_just_left(link, gate) { LOST_AFTER_STEPS } else { patience };
             is_overdue |= self.wait_of(link.child.id, gate.now) >= Some(patience);
             if is_overdue && self.has_gone_on(link, looked, gate) {
                 return true;
@@ -97,6 +99,17 @@ impl Admission {
             }
         }
         false
+    }
+
+    /// Whether the mirror has a child off its parent and in mid-handoff, as of less than 3 s ago. A region that has
+    /// been stopped for longer has then not kept its news away for so long.
+    fn has_just_left(&self, Link { child, parent }: Link, gate: &Gate) -> bool {
+        self.key_of(child, gate).is_some_and(|key| {
+            let Entry { object, source, .. } = gate.objects.entry(key);
+            source.region.is_none()
+                && object.data.parent() != Some(parent.id)
+                && gate.clock.0.saturating_sub(source.stamp.0) < LOST_AFTER_US
+        })
     }
 
     /// Whether there is current news of a parent by which the client can't go on having its child on it.

@@ -2,7 +2,7 @@
 
 use meridian_feed::{Observation, Scene};
 use meridian_view::Reading;
-use meridian_world::{Layer, ObjectId, Offset};
+use meridian_world::{Layer, ObjectId, Offset, Stamp};
 
 use crate::{
     events::{hang, story_of_a_step},
@@ -415,4 +415,27 @@ fn nor_is_that_sibling_hung_on_the_new_life_of_its_own_former_parent_meanwhile()
     pass(&mut stage, &mut client, 12);
     assert_eq!(client.ids(), [VAN, BYSTANDER, FERRY, HAT]);
     [VAN, FERRY, HAT].into_iter().for_each(|id| assert_current(&stage, &client, id));
+}
+
+/// The friend steps off the van into the stopped region. That state is from below the floor, so a new view can't use it.
+#[test]
+fn a_child_that_is_handed_to_a_stopped_region_is_lost_no_sooner_than_three_seconds_after_that() {
+    for (age_s, is_lost) in [(0, false), (3, true)] {
+        let (mut stage, mut client) = scene(Layer::PUBLIC);
+        stage.view.set_cut_off(true);
+        let (stamp, region) = (stage.source.stamp, stage.source.region.take());
+        stage.edit(FRIEND, |it| {
+            (it.pose.place, it.data) = (east(2), it.data.clone().with_parent(None))
+        });
+        stage.source.region = region;
+        stage.tick_clock();
+        stage.put(VAN, east(3));
+        stage.view.set_clock(Stamp(stamp.0 + age_s * 1_000_000));
+        let floor = stage.source.stamp;
+        reconnect(&mut stage, &mut client, floor);
+        pass(&mut stage, &mut client, 100);
+        assert_eq!(!client.ids().contains(&FRIEND), is_lost);
+        pass(&mut stage, &mut client, 60);
+        assert_eq!(client.ids(), [VAN, BYSTANDER]);
+    }
 }
