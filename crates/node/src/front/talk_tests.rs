@@ -336,10 +336,10 @@ fn a_viewer_whose_frames_wait_behind_messages_at_20_kbit_a_second_gets_them_all(
     let (&number, line) = town.guests[ada].lines.last_key_value().unwrap();
     let (id, end) = (meridian_client::ConnectionId(number), line.end);
     let (mut proxy, mut credit) = (VecDeque::new(), 0);
-    for _ in 0..100 {
-        town.guests[SERVICE].session.send_message(ADA.into(), &[0; 1000]).unwrap();
-    }
     for step in 0..3000 {
+        for _ in (0..50).filter(|_| step == 0 || step == 10) {
+            town.guests[SERVICE].session.send_message(ADA.into(), &[0; 1000]).unwrap();
+        }
         if step % 5 == 0 && step > 20 {
             town.submit(SERVICE, cart, move_to(pose(52 + step % 2, 50, 1).place));
         }
