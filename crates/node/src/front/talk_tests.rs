@@ -336,7 +336,7 @@ fn a_viewer_whose_frames_wait_behind_messages_at_20_kbit_a_second_gets_them_all(
     let (&number, line) = town.guests[ada].lines.last_key_value().unwrap();
     let (id, end) = (meridian_client::ConnectionId(number), line.end);
     let (mut proxy, mut credit) = (VecDeque::new(), 0);
-    for step in 0..3000 {
+    for step in 0..5000 {
         for _ in (0..50).filter(|_| step == 0 || step == 10) {
             town.guests[SERVICE].session.send_message(ADA.into(), &[0; 1000]).unwrap();
         }
