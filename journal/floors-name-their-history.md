@@ -43,6 +43,7 @@ The disks are the same in both, and so is the floor. Resuming is right in the fi
 At first it resumed if its second milestone stood, which left such a state for good. And it was closed if both were lost, though some other server had been running all along.
 
 **Now the servers are asked** (`feed/src/witnesses.rs`). Each mirror tells its own server's publisher which stints have fed it. A mirror whose region lacks an entry after a lossy recovery asks every publisher about that stint, for a second. One yes is enough, since no site is put back under a running process. With none, the viewer is closed, whatever its second milestone says.
+An entry of a stopped region is asked about too, and any server that has it [on its disk](bugs/h350-no-frames-beside-two-stopped-regions.md) is a witness as well.
 
 | other option | why not |
 | --- | --- |
@@ -50,10 +51,10 @@ At first it resumed if its second milestone stood, which left such a state for g
 | Have the recovery say that its process had followed the lost stint | The host would have to know that a live leader told it of that stint, and not its own disk. `replication` doesn't say which |
 | Have mirrors announce their feeders when a region stops | After a cut, each server would tell every other of up to a thousand regions |
 
-The test is the last in `feed/tests/handover.rs`. It costs one message within the process at each change of owner, and a needless login after a lossy recovery if every server has started since. A process that has slept through a restore may vouch wrongly, but only for an entry whose region was then recovered with losses too.
+The tests are the last two in `feed/tests/handover.rs`. It costs one message within the process at each change of owner, and a needless login after a lossy recovery if every server has started since. A process that has slept through a restore may vouch wrongly, but only for an entry whose region is then stopped, or recovered with losses.
 
 ## Beside a stopped region
 
-The same two pasts, with the first region stopped and not recovered, also leave the same disks and the same floor. In the first the viewer must resume, since a stopped region may not hold up the others' viewers. In the second it must not. So one of two promises has to give, and the viewer is closed only once that region runs. A test of `History` is expected to fail.
+The same two pasts, with the first region stopped and its last entries only on servers that are away, also leave the same disks and the same floor. In the first the viewer must resume, since a stopped region may not hold up the others' viewers. In the second it must not. So one of two promises has to give, and the viewer is closed only once that region runs. A test of `History` is expected to fail.
 
 Naming the runner-up as a third milestone would be exact unless its region is stopped too. That takes about 8 more bytes in each frame and leaves the case open, so it was not built.

@@ -55,7 +55,7 @@ pub enum ToPublisher {
     },
     /// These stints have fed me, and I am in your own process.
     FedBy(Vec<(RegionId, Stint)>),
-    /// Say so, if any of these has fed the mirror in your process.
+    /// Say so, if any of these has fed the mirror in your process, or is in a log of yours.
     Vouch(Vec<(RegionId, Stint)>),
 }
 
@@ -168,7 +168,7 @@ pub(crate) enum PageKind {
     /// A stint begins in the entry with the page's stamp. That entry's events follow.
     NewStint,
     /// The answer to a [`ToPublisher::Vouch`]. The sender need not own the region.
-    Vouched(Stint),
+    Vouched { stint: Stint, until: Stamp },
 }
 
 /// The part of a region's log that a new owner publishes again.

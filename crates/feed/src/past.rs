@@ -10,7 +10,7 @@ use meridian_region::{Stint, Stints, Trail};
 use meridian_world::{RegionId, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::witnesses::{Feeders, Inquiries};
+use crate::witnesses::{Feeders, Inquiries, Testimony};
 
 /// A site is put back as a whole, so a few regions can speak for all.
 const MAX_DENIERS: usize = 16;
@@ -40,7 +40,7 @@ pub struct Milestones {
 /// What a mirror knows of a [`Milestone`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {
-    /// Its region has it, or its owner has fed a server that still runs. No site is put back under a running process.
+    /// Its region has it, or some server has it on its disk, or has run ever since its owner fed that server.
     Stands,
     /// The site has been put back to before it.
     Undone,
@@ -48,7 +48,7 @@ pub enum Fate {
     Lost,
     /// Its region is about to say, or the other servers are.
     Unheard,
-    /// Its region can't say until it runs again.
+    /// Its region can't say until it runs again, and no server has vouched for it so far.
     Stopped,
 }
 
@@ -116,20 +116,22 @@ impl Past {
     }
 
     /// `is_stopped` says whether its region has stopped.
-    pub fn fate_of(
-        &mut self,
-        Milestone { region, stint, stamp }: Milestone,
-        is_stopped: bool,
-    ) -> Fate {
-        let unheard = if is_stopped { Fate::Stopped } else { Fate::Unheard };
-        let Some(log) = self.logs.get(&region) else { return unheard };
-        let has_passed = log.newest.is_some_and(|it| it.stamp >= stamp);
-        match log.stints.trail_of(stint, stamp) {
-            Trail::Present => Fate::Stands,
-            Trail::Absent if has_passed => Fate::Undone,
-            _ if self.feeders.has(region, stint) => Fate::Stands,
-            Trail::Unsure if has_passed => self.inquiries.verdict_on((region, stint)),
-            _ => unheard,
+    pub fn fate_of(&mut self, entry: Milestone, is_stopped: bool) -> Fate {
+        let Milestone { region, stint, stamp } = entry;
+        let log = self.logs.get(&region);
+        let has_passed = log.and_then(|it| it.newest).is_some_and(|it| it.stamp >= stamp);
+        let unvouched = match log.map(|it| it.stints.trail_of(stint, stamp)) {
+            Some(Trail::Present) => return Fate::Stands,
+            Some(Trail::Absent) if has_passed => return Fate::Undone,
+            _ if self.feeders.has(region, stint) => return Fate::Stands,
+            Some(Trail::Unsure) if has_passed => Fate::Lost,
+            _ if is_stopped => Fate::Stopped,
+            _ => return Fate::Unheard,
+        };
+        match self.inquiries.testimony_on(entry) {
+            Testimony::Vouched => Fate::Stands,
+            Testimony::Awaited if unvouched == Fate::Lost => Fate::Unheard,
+            Testimony::Awaited | Testimony::Lacking => unvouched,
         }
     }
 }

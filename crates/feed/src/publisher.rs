@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use meridian_region::{Entry, Region, Stint};
-use meridian_world::{Backoff, Bounds, HashMap, Land, Moment, RegionId, ServerId, World};
+use meridian_world::{Backoff, Bounds, HashMap, Land, Moment, RegionId, ServerId, Stamp, World};
 
 use crate::{
     Ask, Bundle, Config, Delivery, Edition, Interest, Takeover,
@@ -236,12 +236,20 @@ impl Publisher {
         }
     }
 
-    /// Answers `server`'s [`Vouch`](crate::ToPublisher::Vouch).
-    pub fn vouch(&mut self, server: ServerId, stints: Vec<(RegionId, Stint)>) {
+    /// Answers `server`'s [`Vouch`](crate::ToPublisher::Vouch). `stored` says how far this server's own copy of a log has a stint.
+    pub fn vouch(
+        &mut self,
+        server: ServerId,
+        stints: Vec<(RegionId, Stint)>,
+        stored: impl Fn(RegionId, Stint) -> Option<Stamp>,
+    ) {
         let Some(them) = find(&mut self.subscribers, server) else { return };
-        for (region, stint) in stints.into_iter().filter(|it| self.feeders.has(it.0, it.1)) {
-            them.vouch_for(region, stint);
-            self.owed.insert(server);
+        for (region, stint) in stints {
+            let fed = self.feeders.has(region, stint).then_some(Stamp(u64::MAX));
+            if let Some(until) = fed.or_else(|| stored(region, stint)) {
+                them.vouch_for(region, stint, until);
+                self.owed.insert(server);
+            }
         }
     }
 

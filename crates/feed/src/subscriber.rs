@@ -135,9 +135,9 @@ impl Subscriber {
         self.send(Page { stints: Some(Box::new(region.stints().clone())), ..page });
     }
 
-    /// Says that this stint has fed this server's own mirror.
-    pub fn vouch_for(&mut self, region: RegionId, stint: Stint) {
-        self.send(Page::new(region, Stamp(0), PageKind::Vouched(stint), Vec::new()));
+    /// Says that this server knows of all that a stint has made, `until` this stamp.
+    pub fn vouch_for(&mut self, region: RegionId, stint: Stint, until: Stamp) {
+        self.send(Page::new(region, Stamp(0), PageKind::Vouched { stint, until }, Vec::new()));
     }
 
     /// Whether it has been sent no snapshot since this server took the region over.

@@ -1,7 +1,7 @@
-//! Asks the other servers whether a stint that a log has lost was ever in this history.
+//! Asks the other servers about an entry that its region can't vouch for, since it has stopped or has lost the entry.
 //!
-//! To a server that has started since, an entry that a recovery has lost looks just like one that a restore has undone.
-//! But no site is put back under a running process. So any server whose mirror was fed by that stint can vouch for it.
+//! To a server that has started since, that looks just like a restore. But no site is put back under a running process,
+//! so any server whose mirror was fed by the entry's stint is a *witness*. So is one that has the entry on its disk.
 //! Each mirror tells its own server's publisher of its feeders, and that answers the other mirrors.
 
 use std::{
@@ -10,16 +10,18 @@ use std::{
 };
 
 use meridian_region::Stint;
-use meridian_world::{Moment, RegionId, timing};
+use meridian_world::{Moment, RegionId, Stamp};
 
-use crate::Fate;
+use crate::Milestone;
 
 /// So many of a region's stints are remembered as having fed a mirror.
 const MAX_FEEDERS: usize = 256;
-/// A server that has no such feeder says nothing, so one that has is waited for this long.
+/// A server that knows nothing says nothing, so a witness is waited for this long.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// After so long the servers are asked again, since a witness may have been out of reach.
-const VERDICT_LIFE: Duration = Duration::from_secs(10);
+const VERDICT_LIFE: Duration = Duration::from_secs(5);
+/// A witness may have to go through a whole log for each question.
+const ASK_AGAIN: Duration = Duration::from_millis(250);
 
 /// For each region, the stints that were current as they were told to one mirror, oldest first.
 #[derive(Debug, Default)]
@@ -42,7 +44,15 @@ impl Feeders {
     }
 }
 
-/// The lost stints that one mirror's viewers have named.
+/// What the servers have said of one entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Testimony {
+    Vouched,
+    Awaited,
+    Lacking,
+}
+
+/// The stints that one mirror's viewers have named, and that their regions can't vouch for.
 #[derive(Debug, Default)]
 pub(crate) struct Inquiries(Vec<Inquiry>);
 
@@ -51,23 +61,30 @@ struct Inquiry {
     about: (RegionId, Stint),
     /// When the servers were first asked, and when last.
     asked_at: Option<[Moment; 2]>,
-    verdict: Fate,
+    is_over: bool,
+    /// Some server knows of the stint's entries up to this one.
+    vouched_until: Stamp,
 }
 
 impl Inquiries {
-    /// What the other servers say of a stint. They are asked, if they have not been.
-    pub fn verdict_on(&mut self, about: (RegionId, Stint)) -> Fate {
-        let known = self.0.iter().find(|it| it.about == about).map(|it| it.verdict);
-        known.unwrap_or_else(|| {
-            self.0.push(Inquiry { about, asked_at: None, verdict: Fate::Unheard });
-            Fate::Unheard
-        })
+    /// The servers are asked, unless they lately have been.
+    pub fn testimony_on(&mut self, Milestone { region, stint, stamp }: Milestone) -> Testimony {
+        let about = (region, stint);
+        match self.0.iter().find(|it| it.about == about) {
+            Some(it) if stamp <= it.vouched_until => Testimony::Vouched,
+            Some(it) if it.is_over => Testimony::Lacking,
+            Some(_) => Testimony::Awaited,
+            None => {
+                let vouched_until = Stamp(0);
+                self.0.push(Inquiry { about, asked_at: None, is_over: false, vouched_until });
+                Testimony::Awaited
+            }
+        }
     }
 
-    /// Some server has been fed by this stint.
-    pub fn hear(&mut self, about: (RegionId, Stint)) {
+    pub fn hear(&mut self, about: (RegionId, Stint), until: Stamp) {
         if let Some(inquiry) = self.0.iter_mut().find(|it| it.about == about) {
-            inquiry.verdict = Fate::Stands;
+            inquiry.vouched_until = inquiry.vouched_until.max(until);
         }
     }
 
@@ -75,18 +92,14 @@ impl Inquiries {
     pub fn poll(&mut self, now: Moment) -> Vec<(RegionId, Stint)> {
         self.0.retain(|it| it.asked_at.is_none_or(|[first, _]| now - first < VERDICT_LIFE));
         let mut due = Vec::new();
-        for inquiry in self.0.iter_mut().filter(|it| it.verdict == Fate::Unheard) {
-            let first = match inquiry.asked_at {
-                Some([first, _]) if now - first >= PATIENCE => {
-                    inquiry.verdict = Fate::Lost;
-                    continue;
-                }
-                Some([_, last]) if now - last < timing::FEED_RETRY => continue,
-                Some([first, _]) => first,
-                None => now,
-            };
-            inquiry.asked_at = Some([first, now]);
-            due.push(inquiry.about);
+        for inquiry in &mut self.0 {
+            let first = inquiry.asked_at.map_or(now, |[first, _]| first);
+            inquiry.is_over = now - first >= PATIENCE;
+            if !inquiry.is_over && inquiry.asked_at.is_none_or(|[_, last]| now - last >= ASK_AGAIN)
+            {
+                inquiry.asked_at = Some([first, now]);
+                due.push(inquiry.about);
+            }
         }
         due
     }

@@ -50,6 +50,8 @@ struct Server {
     region: Region,
     publisher: Publisher,
     is_owner: bool,
+    /// How far its disk has any stint that it is asked about.
+    stored_until: Option<Stamp>,
 }
 
 impl Server {
@@ -75,7 +77,9 @@ impl Server {
                 }
             }
             ToPublisher::FedBy(stints) => self.publisher.note_feeders(stints),
-            ToPublisher::Vouch(stints) => self.publisher.vouch(VIEW_SERVER, stints),
+            ToPublisher::Vouch(stints) => {
+                self.publisher.vouch(VIEW_SERVER, stints, |_, _| self.stored_until)
+            }
             ToPublisher::Rewind { .. } | ToPublisher::Grant { .. } => panic!("nothing was lost"),
         }
     }
@@ -101,6 +105,7 @@ impl Stage {
             region: Region::new(REGION, world.land),
             publisher: Publisher::new(&world, feed, id.0.into()),
             is_owner: id == OLD,
+            stored_until: None,
         });
         let (mirror, told) = (Mirror::new(&world, 0), Told::default());
         let mut stage = Self { servers, mirror, told, now: Moment(0) };
@@ -303,5 +308,19 @@ fn an_entry_that_a_recovery_has_lost_stands_for_a_new_mirror_only_if_a_running_s
         assert_eq!(stage.mirror.find_fate_of(lost), Fate::Unheard);
         (0..3).for_each(|_| stage.talk(&[OLD, NEW]));
         assert_eq!(stage.mirror.find_fate_of(lost), fate);
+    }
+}
+
+#[test]
+fn an_entry_of_a_stopped_region_stands_only_if_some_servers_copy_reaches_it() {
+    let entry = Milestone { region: REGION, stint: Stint(8), stamp: Stamp(20) };
+    for (stored_until, fate) in [(20, Fate::Stands), (19, Fate::Stopped)] {
+        let mut stage = Stage::after(&[]);
+        stage.servers[1].stored_until = Some(Stamp(stored_until));
+        stage.now = stage.now + Duration::from_secs(10);
+        stage.mirror.set_publishers(stage.now, &[NEW]);
+        assert_eq!(stage.mirror.find_fate_of(entry), Fate::Stopped);
+        stage.talk(&[NEW]);
+        assert_eq!(stage.mirror.find_fate_of(entry), fate);
     }
 }

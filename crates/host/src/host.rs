@@ -865,7 +865,9 @@ impl Host {
             }
             ToPublisher::Grant { shared_by } => self.publisher.grant(server, shared_by),
             ToPublisher::FedBy(stints) => self.publisher.note_feeders(stints),
-            ToPublisher::Vouch(stints) => self.publisher.vouch(server, stints),
+            ToPublisher::Vouch(stints) => self.publisher.vouch(server, stints, |region, stint| {
+                self.regions.get(&region)?.end_of_stint(stint, self.replicas.copy_of(region)?)
+            }),
             ToPublisher::Ask(asks) => {
                 for (region, ask) in asks {
                     let is_open = self.owned.get(&region).is_some_and(|owned| owned.is_open);

@@ -8,6 +8,8 @@ use std::{collections::VecDeque, ops::RangeInclusive};
 use meridian_world::{LOSSES_IN_LINEAGE, Stamp};
 use serde::{Deserialize, Serialize};
 
+use crate::{Command, Entry, Region};
+
 /// Far more changes of owner than follow a restart, in the time for which a client can wait.
 const MAX_KEPT: usize = 32;
 
@@ -99,12 +101,51 @@ impl Stints {
     }
 }
 
+impl Region {
+    /// The stamp of the last entry that a log has of a `stint`, if it has any.
+    ///
+    /// The log is a `snapshot` and the `entries` after it, of which this copy has applied some. The rest need not be
+    /// committed, as after a restart: an entry on any disk shows that the site has not been put back to before it.
+    pub fn end_of_stint<'a>(
+        &self,
+        stint: Stint,
+        (snapshot, entries): (&[u8], impl Iterator<Item = &'a [u8]>),
+    ) -> Option<Stamp> {
+        let (mut stints, mut lineage) = (self.stints().clone(), self.lineage());
+        // A copy that is older than the snapshot may have missed a change of owner.
+        let mut last = Some(Self::stamp_of(snapshot)).filter(|&it| it <= self.stamp())?;
+        let openers = [
+            Command::Elapse { ms: 0, was_broken: false },
+            Command::Recover { lineage: 0 },
+            Command::TakeOver { lot: 0 },
+        ];
+        let tags = openers.map(|it| it.encode()[0]);
+        for entry in entries {
+            let stamps = [last, Entry::stamp_after(last, entry)];
+            last = stamps[1];
+            let mut rest = Entry::open(entry).1.filter(|_| last > self.stamp()).unwrap_or_default();
+            // An owner's first commands come ahead of all but the time, so no request need be decoded.
+            while rest.first().is_some_and(|it| tags.contains(it)) {
+                let command;
+                (command, rest) = postcard::take_from_bytes(rest).ok()?;
+                match command {
+                    Command::Recover { lineage: new } => lineage = new,
+                    Command::TakeOver { lot } => stints.add((lot, lineage), stamps),
+                    _ => {}
+                }
+            }
+        }
+        let at = stints.kept.iter().rposition(|it| it.stint == stint)?;
+        Some(stints.kept.get(at + 1).map_or(last, |next| next.before))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use meridian_world::{Land, RegionId};
 
     use super::*;
-    use crate::{Command, Command::*, Entry, Region};
+    use crate::Command::*;
 
     /// The stints after these commands, which are stamped 10, 20 and so on.
     fn after(commands: impl IntoIterator<Item = Command>) -> Stints {
@@ -122,6 +163,36 @@ mod tests {
         let trails = [20, 30, 40].map(|it| stints.trail_of(Stint(8), Stamp(it)));
         assert_eq!(trails, [Trail::Present, Trail::Absent, Trail::Absent]);
         assert_eq!(stints.trail_of(Stint(24), Stamp(40)), Trail::Absent);
+    }
+
+    #[test]
+    fn a_log_tells_where_each_stint_ends_however_much_of_it_has_been_applied() {
+        let (time, recovery) =
+            (Elapse { ms: 5, was_broken: false }, Recover { lineage: 1 << 32 | 1 });
+        let all = [
+            &[TakeOver { lot: 8 }][..],
+            &[Collect],
+            &[time.clone(), TakeOver { lot: 16 }, Collect],
+            &[time, recovery, TakeOver { lot: 24 }],
+            &[Collect],
+        ];
+        let entries =
+            Vec::from_iter(all.iter().zip((10..).step_by(10)).map(|(commands, stamp)| {
+                Entry::encode(
+                    Stamp(stamp),
+                    &Vec::from_iter(commands.iter().flat_map(Command::encode)),
+                )
+            }));
+        let mut region =
+            Region::new(RegionId(0), Land { columns: 1, rows: 1, region_side_mm: 1000 });
+        let snapshot = region.snapshot();
+        for next in &entries {
+            let log = || (&snapshot[..], entries.iter().map(|it| &it[..]));
+            let ends =
+                [8, 16, 25, 32].map(|it| region.end_of_stint(Stint(it), log()).map(|it| it.0));
+            assert_eq!(ends, [Some(20), Some(30), Some(50), None]);
+            region.apply(next, &mut crate::Unheard);
+        }
     }
 
     #[test]

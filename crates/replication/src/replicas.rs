@@ -13,6 +13,7 @@ use crate::{
     Seat, Status, Stored, Write,
     context::{Context, Quota},
     domains::Domains,
+    entry::Payload,
     kept::KeptCopies,
     log::Log,
     message::Body,
@@ -487,6 +488,17 @@ impl Replicas {
     /// The number of the last forced recovery that this server's log of `region` has been through, or 0.
     pub fn lineage_number(&self, region: RegionId) -> u32 {
         self.replicas.get(&region).map_or(0, Replica::lineage_number)
+    }
+
+    /// This server's snapshot of `region`, and the data of each entry after that, whether or not it is committed.
+    pub fn copy_of(&self, region: RegionId) -> Option<(&[u8], impl Iterator<Item = &[u8]>)> {
+        let log = self.replicas.get(&region)?.log();
+        let snapshot = log.latest_snapshot()?;
+        let data = log.after(snapshot.position.index).filter_map(|entry| match &entry.payload {
+            Payload::Data(data) => Some(&data[..]),
+            Payload::Opening | Payload::Voters(_) => None,
+        });
+        Some((&snapshot.state, data))
     }
 
     /// How often the rare paths were taken.

@@ -33,6 +33,7 @@ mod stolen_cpu;
 mod stopped_regions;
 mod transfers;
 mod views;
+mod witnesses;
 
 use std::time::Duration;
 
