@@ -43,7 +43,7 @@ The disks are the same in both, and so is the floor. Resuming is right in the fi
 At first it resumed if its second milestone stood, which left such a state for good. And it was closed if both were lost, though some other server had been running all along.
 
 **Now the servers are asked** (`feed/src/witnesses.rs`). Each mirror tells its own server's publisher which stints have fed it. A mirror whose region lacks an entry after a lossy recovery asks every publisher about that stint, for a second. One yes is enough, since no site is put back under a running process. With none, the viewer is closed, whatever its second milestone says.
-An entry of a stopped region is asked about too, and any server that has it [on its disk](bugs/h350-no-frames-beside-two-stopped-regions.md) is a witness as well.
+An entry of a stopped region is asked about too, and any server that has it [on its disk](bugs/h370-no-frames-beside-two-stopped-regions.md) is a witness as well.
 
 | other option | why not |
 | --- | --- |

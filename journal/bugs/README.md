@@ -195,7 +195,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [D335](d335-two-late-frames.md) | A frame was late after a change of owner, and another behind an attachment. | fixed | `feed`, `view` |
 | | [Two false alarms at a change of holder](false-alarms-at-a-change-of-holder.md). | fixed | |
 | [W341](w341-an-extra-frame-goes-back.md) | An extra frame brings back an object that the viewer has seen deleted. | fixed | `view` |
-| [H350](h350-no-frames-beside-two-stopped-regions.md) | After a power cut, a viewer of a running region gets no frames. | fixed | `feed`, `region`, `simulator` |
+| [H370](h370-no-frames-beside-two-stopped-regions.md) | After a power cut, a viewer of a running region gets no frames. | fixed | `feed`, `region`, `simulator` |
 | **Security** | | | |
 | [S1](s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed | `node`, `view`, `world` |
 | [S2](s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed | `node`, `view-server` |

@@ -1,4 +1,4 @@
-# H350. After a power cut, a viewer of a running region gets no frames
+# H370. After a power cut, a viewer of a running region gets no frames
 
 **State:** fixed. **Found by** a model tester, on real processes.
 
