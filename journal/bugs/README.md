@@ -307,6 +307,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [H308](h308-a-find-begins-again-for-ever.md) | A large find on a slow link began again for ever. | fixed | `session` |
 | [H310](h310-a-frozen-client-stays-for-good.md) | A frozen or vanished client stays for good. | open | `node` |
 | [H306](h306-kubernetes.md) | The Kubernetes manifests are not safe. | open | |
+| [H340](h340-changes-wait-after-a-lost-login.md) | A session's changes wait after a recovery has lost its login. | fixed | |
 | [H340](h340-changes-wait-after-a-lost-login.md) | A session's changes wait after a recovery has lost its login. | open | |
 | [H350](h350-overlapping-calls-hold-a-drain.md) | A player's overlapping slow calls keep a drain from ending. | fixed | |
 | [H351](h351-waiting-deals-block-all-deals.md) | Deals that wait for a stopped region block all of a service's deals. | fixed | |
