@@ -337,10 +337,10 @@ fn a_viewer_whose_frames_wait_behind_messages_at_20_kbit_a_second_gets_them_all(
     let (id, end) = (meridian_client::ConnectionId(number), line.end);
     let (mut proxy, mut credit) = (VecDeque::new(), 0);
     for step in 0..5000 {
-        for _ in (0..50).filter(|_| step == 0 || step == 10) {
+        for _ in (0..25).filter(|_| [0, 10, 20, 30].contains(&step)) {
             town.guests[SERVICE].session.send_message(ADA.into(), &[0; 1000]).unwrap();
         }
-        if step % 5 == 0 && step > 20 {
+        if step % 5 == 0 && step > 40 {
             town.submit(SERVICE, cart, move_to(pose(52 + step % 2, 50, 1).place));
         }
         town.step();
