@@ -336,11 +336,11 @@ fn a_viewer_whose_frames_wait_behind_messages_at_20_kbit_a_second_gets_them_all(
     let (&number, line) = town.guests[ada].lines.last_key_value().unwrap();
     let (id, end) = (meridian_client::ConnectionId(number), line.end);
     let (mut proxy, mut credit) = (VecDeque::new(), 0);
-    for _ in 0..50 {
-        town.guests[SERVICE].session.send_message(ADA.into(), &[0; 2000]).unwrap();
-    }
-    for step in 0..3000 {
-        if step % 5 == 0 {
+    for step in 0..5000 {
+        for _ in (0..25).filter(|_| [0, 10, 20, 30].contains(&step)) {
+            town.guests[SERVICE].session.send_message(ADA.into(), &[0; 1000]).unwrap();
+        }
+        if step % 5 == 0 && step > 40 {
             town.submit(SERVICE, cart, move_to(pose(52 + step % 2, 50, 1).place));
         }
         town.step();
@@ -356,5 +356,5 @@ fn a_viewer_whose_frames_wait_behind_messages_at_20_kbit_a_second_gets_them_all(
         credit *= usize::from(!proxy.is_empty());
     }
     let is_message = |it: &&Event| matches!(it, Event::Message(_));
-    assert_eq!(events(&mut town, ada).iter().filter(is_message).count(), 50);
+    assert_eq!(events(&mut town, ada).iter().filter(is_message).count(), 100);
 }
