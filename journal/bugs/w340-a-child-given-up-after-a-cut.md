@@ -27,9 +27,11 @@ In `950093043 --hostile`, region 2 loses its majority at 4.63 s, and is recovere
 
 The checker excuses such a child if it has set out for a parent that needs the stopped region (`may_need_one_of`). But after a forced recovery it took an object's parents from its committed states alone (`truth/recovered/tracks.rs`), and not from the changes that name them. The child never hung from 841002, so the checker didn't know of that trip. It now adds each parent that a change names, for as long as that change is under way, as it does in any other run. The test is `a_child_may_be_lost_on_its_way_to_a_parent_that_it_never_reaches_only_if_that_ones_home_has_stopped`.
 
-## A lead
+## A child behind slow disks, which is open
 
-The flicker of `6007710052 --hostile` on an older build ([W337](w337-a-child-given-up-during-an-election.md)) is still not traced. Its child left 3.3 s after the version that was held, while two disks took up to 4 s for an fsync, and after a cut in one direction.
+The flicker of `6007710052 --hostile` shows only on 76d9467f, where a probe traced it. The child set out at 9.02 s, while two disks took up to 4 s for an fsync. Its old parent was deleted at 12.04 s. The views had waited for 157 and 161 steps when they gave it up, at 12.27 s and 12.35 s. Its attachment was committed at 12.53 s.
+
+So it had its full 3 s. But no region had stopped, which takes 5 s without a commit, and no server had failed. `flicker` names only those. A view can't tell a slow disk from either, so today's code would do the same. To wait for 5 s would keep a deleted parent, and a rider's frames, past the 5 s that a fault may cost. No fix was tried.
 
 ## A child that had only just left for a stopped region
 
@@ -39,6 +41,14 @@ The flicker of `6007710052 --hostile` on an older build ([W337](w337-a-child-giv
 
 **Cause.** The detachment handed it to a region that had been stopped for 4 s. The views had that state. But each had to start again for the child's own rider, which was away, and a new view can't use a state in mid-handoff from below its floor. So the child waited for news, and the short wait applied. That rests on the same inference as above, which is false for news that has only just gone into the stopped region.
 
-**Fix.** A child that the mirror has off its parent, in mid-handoff and with a stamp of under 3 s ago, gets the full wait (`has_just_left`). The test is the last in `view/tests/view/lost_children.rs`.
+**Fix.** A child that the mirror has off its parent, in mid-handoff and with a stamp of under 3 s ago, gets the full wait (`has_just_left`). The test is in `view/tests/view/lost_children.rs`.
 
 **Not done.** The last view knew that the client had no later version, so the state could be shown. The new view forgets that once it has named the child's parent. Keeping it would spare the leave, which the promise allows.
+
+## A wait that was 30 ms short
+
+**Found by** the fresh seed `961200217 --hostile`, one of 700. It fails before these fixes too. A child left 2.97 s after it had set out.
+
+**Cause.** The wait was 150 steps, and a server takes extra steps for viewers that are in a hurry. A probe showed 40 of them in 0.76 s.
+
+**Fix.** A wait counts no more steps than fit in the time that has passed (`view/src/step_times.rs`). The test is `a_child_has_its_full_three_seconds_though_steps_come_quickly_and_the_view_moves`.

@@ -31,7 +31,7 @@ impl View {
         }
         let mut floor = floor.max(viewer.floor());
         let mut parents: Vec<_> = admission.unnamed_parents().collect();
-        let mut waits = Vec::from_iter(admission.waits(self.now));
+        let mut waits = Vec::from_iter(admission.waits(&self.step_times));
         let (old_parents, oldest) = (self.groups.parents_at(*looked), viewer.ration.oldest());
         let mut ties = Vec::new();
         let named =
@@ -44,7 +44,7 @@ impl View {
                         old_parents.get(&key).copied().unwrap_or(entry.object.data.parent());
                     parents.extend(parent.map(|parent| (entry.object.id, parent)));
                     if let Some(since) = parent.and_then(|_| self.groups.awaited_since(key)) {
-                        waits.push((entry.object.id, self.now.saturating_sub(since)));
+                        waits.push((entry.object.id, self.step_times.steps_since(since)));
                     }
                     let since = select_unpredictable(
                         is_owed,

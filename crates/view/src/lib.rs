@@ -68,6 +68,7 @@ mod resumption;
 mod seating;
 mod sent_versions;
 mod states;
+mod step_times;
 mod turn;
 mod updates;
 mod view;

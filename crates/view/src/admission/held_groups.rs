@@ -11,7 +11,7 @@ use std::iter::successors;
 use meridian_world::{HashMap, HashSet, MAX_GROUP_DEPTH, ObjectId, radix};
 
 use super::{Brought, Held};
-use crate::{HeldSet, Step};
+use crate::{HeldSet, Step, step_times::StepTimes};
 
 /// A child that no frame has named yet, and the parent that the client has for it.
 #[derive(Clone, Copy, Debug)]
@@ -73,8 +73,8 @@ impl HeldGroups {
     }
 
     /// For how long a child has been known to have come off, if it is.
-    pub fn wait_of(&self, child: ObjectId, now: Step) -> Option<Step> {
-        self.waits.get(&child).map(|[earlier, then]| earlier.saturating_add(now - then))
+    pub fn wait_of(&self, child: ObjectId, now: &StepTimes) -> Option<Step> {
+        self.waits.get(&child).map(|&[earlier, then]| earlier.saturating_add(now.steps_since(then)))
     }
 
     pub fn has_waits(&self) -> bool {

@@ -10,7 +10,7 @@ use meridian_feed::Observation;
 use meridian_world::ObjectId;
 
 use super::{Admission, Gate, Link, links_of};
-use crate::{Known, Step, key_set::Handles, objects::Entry};
+use crate::{Known, Step, key_set::Handles, objects::Entry, step_times::StepTimes};
 
 /// 3 s. A child is lost so long after it was known to have come off, counted from the end of any overload of most servers.
 const LOST_AFTER_STEPS: Step = 150;
@@ -20,12 +20,12 @@ const LOST_IN_A_STOP_AFTER_STEPS: Step = 25;
 
 impl Admission {
     /// For how many steps each child that no frame has named has been known to have come off.
-    pub fn waits(&self, now: Step) -> impl Iterator<Item = (ObjectId, Step)> {
+    pub fn waits(&self, now: &StepTimes) -> impl Iterator<Item = (ObjectId, Step)> {
         self.unnamed_parents()
             .filter_map(move |(child, _)| Some((child, self.wait_of(child, now)?)))
     }
 
-    fn wait_of(&self, child: ObjectId, now: Step) -> Option<Step> {
+    fn wait_of(&self, child: ObjectId, now: &StepTimes) -> Option<Step> {
         self.groups.as_ref()?.wait_of(child, now)
     }
 
@@ -36,7 +36,7 @@ impl Admission {
             let link = links_of(&self.groups)[at];
             let set_out =
                 self.key_of(link.child, gate).and_then(|it| gate.groups.awaited_since(it));
-            if self.wait_of(link.child.id, gate.now).is_none()
+            if self.wait_of(link.child.id, gate.step_times).is_none()
                 && (set_out.is_some() || self.has_gone_on(link, looked, gate))
                 && let Some(groups) = &mut self.groups
             {
@@ -91,7 +91,7 @@ impl Admission {
         let mut is_overdue = false;
         for link in Vec::from_iter(groups.upward(first)) {
             let patience = if self.has_just_left(link, gate) { LOST_AFTER_STEPS } else { patience };
-            is_overdue |= self.wait_of(link.child.id, gate.now) >= Some(patience);
+            is_overdue |= self.wait_of(link.child.id, gate.step_times) >= Some(patience);
             if is_overdue && self.has_gone_on(link, looked, gate) {
                 return true;
             } else if self.is_about_to_be_rebound(link.parent, eye, gate) {

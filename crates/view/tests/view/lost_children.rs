@@ -2,7 +2,7 @@
 
 use meridian_feed::{Observation, Scene};
 use meridian_view::Reading;
-use meridian_world::{Layer, ObjectId, Offset, Stamp};
+use meridian_world::{Layer, Moment, ObjectId, Offset, Stamp};
 
 use crate::{
     events::{hang, story_of_a_step},
@@ -438,4 +438,27 @@ fn a_child_that_is_handed_to_a_stopped_region_is_lost_no_sooner_than_three_secon
         pass(&mut stage, &mut client, 60);
         assert_eq!(client.ids(), [VAN, BYSTANDER]);
     }
+}
+
+#[test]
+fn a_child_has_its_full_three_seconds_though_steps_come_quickly_and_the_view_moves() {
+    let (mut stage, mut client) = scene(Layer::PUBLIC);
+    let mut times_ms = (1000..).step_by(15);
+    let mut is_held_after = |stage: &mut Stage, client: &mut Client, steps| {
+        for time_ms in times_ms.by_ref().take(steps) {
+            stage.view.set_time(Moment(1000 * time_ms));
+            pass(stage, client, 1);
+        }
+        client.ids().contains(&FRIEND)
+    };
+    is_held_after(&mut stage, &mut client, 1);
+    stage.tick_clock();
+    stage.tell_of_trip(stage.live[&FRIEND].1.clone());
+    assert!(is_held_after(&mut stage, &mut client, 100));
+    let held = stage.export(&client);
+    stage.open(&mut client, &held);
+    stage.tick_clock();
+    stage.remove(VAN);
+    assert!(is_held_after(&mut stage, &mut client, 99));
+    assert!(!is_held_after(&mut stage, &mut client, 10));
 }
