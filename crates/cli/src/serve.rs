@@ -174,6 +174,7 @@ pub fn run(args: Args) -> Result<()> {
     config.take_seats = Box::new(|| take_note().unwrap_or_default());
     config.remember_recovery = Box::new(membership.recovery_keeper());
     let server = Server::start(config, map.clone())?;
+    membership.give_way_to(server.precedence());
     inspector.attach(id, map.world.clone(), server.probe().clone());
     door.open(&map.world.name);
     let reloader = Reloader { request, security: args.security, certificate, door };

@@ -1,6 +1,6 @@
 //! A number in each data folder that tells the folder from an older copy of it.
 //!
-//! A running server raises it every second, and reports only what its disk has. So the folder itself
+//! A running server raises it every second, or less often on a slow disk, and reports only what its disk has. So the folder itself
 //! is never behind its last report, even after a power cut, while a snapshot of it soon is.
 
 use std::{

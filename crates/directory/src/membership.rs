@@ -1,9 +1,16 @@
 //! The threads and clocks around a [`Member`]: one thread reports, one watches the ledger, one
 //! stands for coordinator, and one raises the folder's generation, which may wait for the disk.
 
-use std::{collections::BTreeMap, path::Path, sync::Arc, thread, time::Duration};
+use std::{
+    collections::BTreeMap,
+    path::Path,
+    sync::Arc,
+    thread,
+    time::{self, Duration},
+};
 
 use boot_time::Instant;
+use meridian_files::Precedence;
 use meridian_placement::{Halt, Identity, Map};
 use meridian_world::{Moment, ServerId};
 use parking_lot::{Condvar, Mutex};
@@ -29,6 +36,7 @@ struct Shared {
     name: String,
     /// By a clock that counts a suspend, since orders to recover must lapse in one.
     started: Instant,
+    log: Mutex<Precedence>,
     is_stopping: Mutex<bool>,
     stopped: Condvar,
 }
@@ -43,8 +51,9 @@ impl Membership {
     ) -> Result<Self, Error> {
         let (name, started) = (profile.name.clone(), Instant::now());
         let member = Member::join(directory.clone(), data, profile, incarnation, rand::random())?;
-        let (is_stopping, stopped) = Default::default();
-        let shared = Arc::new(Shared { member, directory, name, started, is_stopping, stopped });
+        let (log, is_stopping, stopped) = Default::default();
+        let shared =
+            Arc::new(Shared { member, directory, name, started, log, is_stopping, stopped });
         for work in [Shared::report, Shared::watch, Shared::coordinate, Shared::raise_generation] {
             let shared = shared.clone();
             thread::spawn(move || work(&shared));
@@ -73,6 +82,11 @@ impl Membership {
         self.shared.member.is_so(|ledger, id| {
             ledger.empty.contains(&id) && ledger.listings[&id].phase == Phase::Draining
         })
+    }
+
+    /// Has the folder's generation raised less often while the writes to its `log` are slow.
+    pub fn give_way_to(&self, log: Precedence) {
+        *self.shared.log.lock() = log;
     }
 
     /// Sets what the next report says. A server that stops calling this is taken to be hung.
@@ -197,8 +211,12 @@ impl Shared {
     }
 
     fn raise_generation(&self) {
+        let mut raised = time::Instant::now();
         while self.rest(REPORT_EVERY) {
-            self.member.raise_generation();
+            if self.log.lock().allows_chore(raised, time::Instant::now()) {
+                self.member.raise_generation();
+                raised = time::Instant::now();
+            }
         }
     }
 

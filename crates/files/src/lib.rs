@@ -3,6 +3,7 @@
 //! An fsync of a file covers its contents, but not its name. That takes an fsync of its folder,
 //! whose own name is in another folder. Each function here returns only once all of that is done.
 
+mod precedence;
 mod text;
 
 use std::{
@@ -12,6 +13,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+pub use precedence::Precedence;
 pub use text::{read_as_utf8, text_of};
 
 /// Makes a folder and those above it, if they are missing. Only its owner may enter a new one.

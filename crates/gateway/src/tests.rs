@@ -375,6 +375,24 @@ fn one_writers_many_searches_do_not_hold_up_anothers_and_die_down() {
 }
 
 #[test]
+fn a_failover_beside_a_slow_disk_is_waited_out_and_a_longer_outage_is_not() {
+    for (write_ms, expected_ms) in [(0, 1500), (1000, 3500), (60_000, 4000)] {
+        let mut stage = Stage::new(None);
+        stage.gateway.set_long_write(Duration::from_millis(write_ms));
+        let [creation] = stage.flush();
+        stage.answer(&creation, vec![Answer::Changed(Ok(Version(1)), LAND.home_of(PARENT))]);
+        stage.front.stopped = Some(LAND.home_of(PARENT));
+        stage.submit(2, PARENT, Edit::Delete);
+        let searches = |_: &u64| {
+            let [] = stage.flush();
+            stage.now = stage.now + timing::TICK;
+            !stage.survey_in_vain().is_empty()
+        };
+        assert_eq!((0..5000).step_by(100).find(searches), Some(expected_ms));
+    }
+}
+
+#[test]
 fn an_owners_earlier_silence_does_not_count_towards_a_stop() {
     let home = LAND.home_of(PARENT);
     let mut stage = Stage::new(Some(home));

@@ -9,8 +9,13 @@
 //! A pause takes one round trip between servers, and ends by itself if the word doesn't come. No client is
 //! waited for. An owner may have been deposed without knowing it, so a mark counts only if its seal is the
 //! log's very next entry. Then no other owner has committed anything before the word.
+//!
+//! The pauses need only overlap. So an owner that has been answering late is paused first, and the others only once it
+//! has said so: none waits for one that is later than itself. A coordinator to which most seem late may be the late one,
+//! and leaves the cut to a deputy.
 
 mod coordinator;
+mod margins;
 mod participant;
 #[cfg(test)]
 mod tests;
@@ -35,6 +40,10 @@ pub enum Order {
     Release,
     /// Keep the marks for longer.
     Renew,
+    /// Take this cut in my place. Like any owner, I will be told to release it if that fails.
+    Coordinate,
+    /// From such a deputy: it has been taken.
+    Taken,
 }
 
 /// An owner's answer to an [`Order`].

@@ -13,6 +13,10 @@ use meridian_world::{Moment, timing};
 
 /// A commit that needs such a write misses its step. It also waits for the write that is under way.
 const SLOW_WRITE: Duration = Duration::from_millis(25);
+/// A commit that needs such a write is late whatever is done. What counts then is how many it needs in a row.
+pub(crate) const LONG_WRITE: Duration = timing::DEADLINE;
+/// Time enough for what a write has committed to be answered, and for what follows from that to come back.
+const TIME_TO_GATHER: Duration = timing::STEP.saturating_mul(4);
 /// A peer's disk is better if its writes take no more than one part in so many.
 const FAR_QUICKER: u32 = 4;
 /// For so long, less any time in between, the disk must have been slow and the others better.
@@ -30,7 +34,11 @@ pub(crate) struct DiskWatch {
     /// If a write is under way: when it began, and the time that its size excuses.
     writing: Option<(Moment, Duration)>,
     last_write: Duration,
-    is_any_slow: bool,
+    write_before: Duration,
+    /// Since when there has been something to write, and no write under way.
+    gathering_since: Option<Moment>,
+    /// Of this disk's writes and the peers'.
+    longest_write: Duration,
     stands_out: bool,
     stood_out_for: Duration,
 }
@@ -38,6 +46,7 @@ pub(crate) struct DiskWatch {
 impl DiskWatch {
     /// A write begins, of which so much time is `excused` by its size.
     pub fn note_write(&mut self, now: Moment, excused: Duration) {
+        self.gathering_since = None;
         if self.writing.is_none() {
             (self.elapsed, self.writing) = (Duration::ZERO, Some((now, excused)));
         }
@@ -46,7 +55,8 @@ impl DiskWatch {
     pub fn note_saved(&mut self, now: Moment) {
         if let Some((began, excused)) = self.writing.take() {
             let took = (now - began).min(std::mem::take(&mut self.elapsed) + timing::STEP);
-            self.last_write = took.saturating_sub(excused);
+            self.write_before =
+                std::mem::replace(&mut self.last_write, took.saturating_sub(excused));
         }
     }
 
@@ -62,7 +72,7 @@ impl DiskWatch {
     pub fn review(&mut self, peers: impl Iterator<Item = Duration>) {
         let (own, peers) = (self.write_time(), Vec::from_iter(peers));
         let better = peers.iter().filter(|theirs| **theirs * FAR_QUICKER <= own).count();
-        self.is_any_slow = peers.iter().chain([&own]).any(|it| *it >= SLOW_WRITE);
+        self.longest_write = peers.iter().copied().fold(own, Duration::max);
         self.stands_out = own >= SLOW_WRITE && 2 * better > peers.len();
     }
 
@@ -72,6 +82,27 @@ impl DiskWatch {
         self.last_write.max(so_far.unwrap_or_default())
     }
 
+    /// The same, as heartbeats carry it.
+    pub fn write_ms(&self) -> u16 {
+        self.write_time().as_millis().try_into().unwrap_or(u16::MAX)
+    }
+
+    /// Whether this disk's writes, or a peer's, are long.
+    pub fn is_any_write_long(&self) -> bool {
+        self.longest_write >= LONG_WRITE
+    }
+
+    /// Whether this disk's are, and not just once.
+    pub fn are_writes_long(&self) -> bool {
+        self.last_write.min(self.write_before) >= LONG_WRITE
+    }
+
+    /// Whether a long write may begin, now that there is something for it. If it began the moment that the last had
+    /// ended, all that follows from the last would just miss it, and each step of an election would take two.
+    pub fn has_gathered(&mut self, now: Moment) -> bool {
+        now - *self.gathering_since.get_or_insert(now) >= TIME_TO_GATHER
+    }
+
     /// Whether it has been slow, and most others far quicker, for long enough to be sure.
     pub fn is_crawling(&self) -> bool {
         self.stood_out_for >= TIME_TO_CONFIRM
@@ -79,7 +110,7 @@ impl DiskWatch {
 
     /// Whether to try the disk. An idle one would otherwise pass for as quick, or as slow, as it once was.
     pub fn wants_probe(&self) -> bool {
-        self.is_any_slow && self.writing.is_none() && self.elapsed >= PROBE_INTERVAL
+        self.longest_write >= SLOW_WRITE && self.writing.is_none() && self.elapsed >= PROBE_INTERVAL
     }
 }
 
@@ -114,6 +145,22 @@ mod tests {
         assert!(!crawls(&[1500; 20], &[500; 3]), "all are slow");
         assert!(!crawls(&[1500; 20], &[0, 0, 1500, 1500]), "half are");
         assert!(!crawls(&[1500; 20], &[]), "it is alone");
+    }
+
+    #[test]
+    fn a_write_waits_for_what_follows_from_the_last_only_once_two_were_long() {
+        let (mut watch, mut now) = (DiskWatch::default(), Moment(0));
+        for is_long in [false, true] {
+            watch.note_write(now, Duration::ZERO);
+            (0..50).for_each(|_| watch.note_tick());
+            now = now + Duration::from_secs(1);
+            watch.note_saved(now);
+            assert_eq!(watch.are_writes_long(), is_long);
+        }
+        assert_eq!(
+            [0, 3, 4].map(|steps| watch.has_gathered(now + timing::STEP * steps)),
+            [false, false, true]
+        );
     }
 
     #[test]

@@ -8,6 +8,7 @@ mod cuts;
 #[cfg(test)]
 mod fault_tests;
 mod handoffs;
+mod heirs;
 mod log;
 mod membership;
 mod routes;
@@ -39,7 +40,7 @@ use crate::{
     CpuTime, ForFront, ForHost, Instruction, Message, News, Peers, StampClock, ToFront, ToHost,
     courier::Courier,
     cuts::{Coordinator, Participant},
-    disk_watch::DiskWatch,
+    disk_watch::{DiskWatch, LONG_WRITE},
     expiry::Reach,
     follower::Unapplied,
     lateness::{Lateness, time_for_size},
@@ -105,6 +106,8 @@ pub struct Host {
     /// How many ids each region's last snapshot has.
     snapshot_ids: HashMap<RegionId, usize>,
     owned: BTreeMap<RegionId, Ownership>,
+    /// When it proposed the first entry of each region that it is about to own, by the steady clock.
+    heirs: BTreeMap<RegionId, Moment>,
     /// The number of the last forced recovery that it has heard of, or 0.
     last_recovery: u32,
     /// What that was when two regions were last found at odds, by any server.
@@ -222,6 +225,7 @@ impl Host {
             restorations: BTreeMap::new(),
             snapshot_ids: HashMap::default(),
             owned: BTreeMap::new(),
+            heirs: BTreeMap::new(),
             last_recovery: 0,
             out_of_step_since: None,
             recoveries: Vec::new(),
@@ -245,7 +249,11 @@ impl Host {
             next_word_of_takeovers: now,
             scans: Scans::new(settings.incarnation),
             survey_lookups: BTreeMap::new(),
-            cut_coordinator: Coordinator::new(settings.incarnation, map.world.land.region_count()),
+            cut_coordinator: Coordinator::new(
+                settings.me,
+                settings.incarnation,
+                map.world.land.region_count(),
+            ),
             cut_participant: Participant::new(settings.incarnation),
             to_front: VecDeque::new(),
             commits: VecDeque::new(),
@@ -457,6 +465,14 @@ impl Host {
         if !self.slots.may_write() {
             return None;
         }
+        if self.disk_watch.are_writes_long() {
+            self.catch_up();
+            if !self.replicas.has_saved_all()
+                && !self.disk_watch.has_gathered(self.timeouts.real_now())
+            {
+                return None;
+            }
+        }
         // The disk can be at work while entries are applied.
         let write = self.replicas.poll_write().or_else(|| {
             self.catch_up();
@@ -547,6 +563,7 @@ impl Host {
         let real_now = self.timeouts.real_now();
         self.lateness.note_tick(real_now);
         self.disk_watch.note_tick();
+        self.replicas.set_disk_is_slow(self.disk_watch.write_time() >= LONG_WRITE);
         self.timeouts.set_stretch(self.mesh.median_load(self.lateness.load(real_now)).stretch());
         self.mesh.set_partners(self.replicas.partners());
         self.mesh.tick(&self.timeouts);
@@ -609,7 +626,7 @@ impl Host {
             host_busy: self.lateness.busy(),
             cpu: self.lateness.cpu(),
             is_starved: self.lateness.is_starved(),
-            write_ms: millis(self.disk_watch.write_time()),
+            write_ms: self.disk_watch.write_ms(),
             round_trip_ms: millis(self.verdict.round_trip()),
             sheds_copies: self.verdict.sheds_copies(),
             is_held_up: self.is_held_up(),
@@ -694,7 +711,11 @@ impl Host {
     }
 
     fn tell_front_of(&mut self, reachable: Vec<(ServerId, ServerId, Presence)>) {
+        let writes_ms = reachable.iter().map(|(.., said)| said.write_ms);
+        let longest =
+            Duration::from_millis(writes_ms.fold(self.disk_watch.write_ms(), u16::max).into());
         let news = News::Peers(Peers {
+            long_write: if longest >= LONG_WRITE { longest } else { Duration::ZERO },
             reachable,
             routes: self.router.table().clone(),
             host_load: self.lateness.own_load(),

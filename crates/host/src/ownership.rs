@@ -37,8 +37,7 @@ pub(crate) struct Ownership {
     pub commit_watch: CommitWatch,
     /// The forced recovery that the region had yet to hear of when this owner took over, or 0.
     pub lineage: u64,
-    /// Names this owner's [stint](meridian_region::Stints).
-    lot: u32,
+    take_over: Command,
     pub drafts: Drafts,
     pub census_turn: CensusTurn,
     /// By the steady clock, for each entry that is not yet committed. Replication bounds those.
@@ -71,13 +70,13 @@ impl Ownership {
         // A collection looks at every record, so one server's regions take turns.
         let turn = collection_interval * region.0 / world.land.region_count() as u32;
         let grace = Duration::from_millis(world.avatar_grace_ms.into());
-        let lot = ((seed ^ real_now.0).wrapping_mul(0xD6E8_FEB8_6659_FD93) >> 32) as u32;
+        let take_over = take_over(seed, real_now);
         Self {
             is_open: false,
             commit_watch: CommitWatch::default(),
             lineage: 0,
-            lot,
-            drafts: Drafts::starting_with(&Command::TakeOver { lot }.encode()),
+            drafts: Drafts::starting_with(&take_over.encode()),
+            take_over,
             census_turn: CensusTurn::NotNeeded,
             proposed_at: VecDeque::new(),
             takeovers: Vec::new(),
@@ -102,8 +101,8 @@ impl Ownership {
     /// Makes the first thing that this owner commits the news that the log was recovered by force.
     pub fn begin_with_recovery(&mut self, lineage: u64) {
         self.lineage = lineage;
-        let commands = [Command::Recover { lineage }, Command::TakeOver { lot: self.lot }];
-        self.drafts = Drafts::starting_with(&commands.map(|it| it.encode()).concat());
+        let commands = [Command::Recover { lineage }.encode(), self.take_over.encode()];
+        self.drafts = Drafts::starting_with(&commands.concat());
     }
 
     /// Counts what it took to give `answers`.
@@ -163,6 +162,13 @@ impl Ownership {
             Chore::Propose(command) => self.drafts.add(&command.encode()),
         };
         None
+    }
+}
+
+/// The command that begins an owner's [stint](meridian_region::Stints), and names it. `seed` is random for each process.
+pub(crate) fn take_over(seed: u64, real_now: Moment) -> Command {
+    Command::TakeOver {
+        lot: ((seed ^ real_now.0).wrapping_mul(0xD6E8_FEB8_6659_FD93) >> 32) as u32,
     }
 }
 

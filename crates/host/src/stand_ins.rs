@@ -70,9 +70,10 @@ impl StandIns {
         }
     }
 
-    /// The slow servers, if there are enough of them to be some region's majority.
-    pub fn slow_together(&self) -> impl Iterator<Item = ServerId> {
-        self.slow.iter().copied().filter(|_| self.slow.len() > 1)
+    /// The slow servers, but for those that are `excepted`, if there are enough to be some region's majority.
+    pub fn slow_together_but_for(&self, excepted: &[ServerId]) -> Vec<ServerId> {
+        let slow = Vec::from_iter(self.slow.iter().copied().filter(|it| !excepted.contains(it)));
+        if slow.len() > 1 { slow } else { Vec::new() }
     }
 
     /// Whether the slow servers wait only for their disks or networks, which less work would make no quicker.

@@ -24,6 +24,8 @@ pub(crate) struct Context {
     pub roster: Roster,
     pub health: Health,
     pub slow_together: SlowTogether,
+    /// Whether a write takes so long that an election had better not wait for one.
+    pub is_disk_slow: bool,
     /// Leaders that are to be preferred to the first in their regions' placements.
     pub first_choices: Vec<(RegionId, ServerId)>,
     /// Servers to which heartbeats may be held up behind much else.
@@ -59,6 +61,7 @@ impl Context {
             roster: Roster::default(),
             health: Health::default(),
             slow_together: SlowTogether::default(),
+            is_disk_slow: false,
             first_choices: Vec::new(),
             congested: Vec::new(),
             transfers: Quota::default(),

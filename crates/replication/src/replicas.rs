@@ -44,6 +44,15 @@ pub enum Event {
         /// Which region.
         region: RegionId,
     },
+    /// This server has won an election. Until [`Event::Leading`], it may only [propose one entry](Replicas::propose_first).
+    Elected {
+        /// Which region.
+        region: RegionId,
+        /// Which election.
+        term: u64,
+        /// As in [`Event::Leading`].
+        lineage: u64,
+    },
     /// This server leads, and has been given everything committed in earlier terms.
     Leading {
         /// Which region.
@@ -71,6 +80,7 @@ impl Event {
         let (Self::Restored { region, .. }
         | Self::Committed { region, .. }
         | Self::WantSnapshot { region }
+        | Self::Elected { region, .. }
         | Self::Leading { region, .. }
         | Self::Deposed { region }
         | Self::Removed { region }) = self;
@@ -244,6 +254,11 @@ impl Replicas {
         }
     }
 
+    /// Says whether this server's writes take so long that elections had better not wait for them.
+    pub fn set_disk_is_slow(&mut self, is_slow: bool) {
+        self.context.is_disk_slow = is_slow;
+    }
+
     /// Whether `server` is one of [several that are slow](Health::slow_together), and is being sent as little as possible.
     pub fn is_relieved(&self, server: ServerId) -> bool {
         self.context.slow_together.relieves(self.context.now, server)
@@ -274,6 +289,18 @@ impl Replicas {
     pub fn propose(&mut self, region: RegionId, entry: Bytes) -> Result<(), ProposeError> {
         let replica = self.replicas.get_mut(&region).ok_or(ProposeError::NotLeader)?;
         replica.propose(&mut self.context, entry)
+    }
+
+    /// The same between the [`Event::Elected`] of `term` and its [`Event::Leading`], which still comes before the
+    /// entry's commit. That saves a write, but the caller has yet to be given the end of the earlier terms.
+    pub fn propose_first(
+        &mut self,
+        region: RegionId,
+        term: u64,
+        entry: Bytes,
+    ) -> Result<(), ProposeError> {
+        let replica = self.replicas.get_mut(&region).ok_or(ProposeError::NotLeader)?;
+        replica.propose_first(&mut self.context, term, entry)
     }
 
     /// Restarts a stopped region from this server's copy alone, **losing** whatever was committed

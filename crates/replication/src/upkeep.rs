@@ -9,9 +9,10 @@ use std::{
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc},
     thread::{self, JoinHandle},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
+use meridian_files::Precedence;
 use raft_engine::{
     Engine,
     internals::{FileId, FileNameExt, LogQueue},
@@ -95,10 +96,11 @@ struct Chores {
 }
 
 impl Upkeep {
-    /// Looks after the log in `path`, and calls `after_each_round` too.
+    /// Looks after the log in `path`, and calls `after_each_round` too. Rounds give way to slow `writes`.
     pub fn start(
         (engine, path): (Arc<Engine>, PathBuf),
         usage: Usage,
+        writes: Precedence,
         after_each_round: impl Fn() -> io::Result<()> + Send + 'static,
     ) -> io::Result<Self> {
         let (stop, stopped) = mpsc::channel();
@@ -106,16 +108,20 @@ impl Upkeep {
         let log = Arc::new(Log { engine, path, gauge, purging: Mutex::default() });
         let shared = log.clone();
         let thread = thread::Builder::new().name("log-upkeep".to_owned()).spawn(move || {
-            for round in (0..QUIET_INTERVALS).cycle() {
-                if stopped.recv_timeout(INTERVAL) != Err(mpsc::RecvTimeoutError::Timeout) {
-                    break;
+            let (mut rounds, mut done) = ((0..QUIET_INTERVALS).cycle(), Instant::now());
+            while stopped.recv_timeout(INTERVAL) == Err(mpsc::RecvTimeoutError::Timeout) {
+                if !writes.allows_chore(done, Instant::now()) {
+                    // Another program may have taken some of the room.
+                    shared.lock().bytes_until_look = 0;
+                    continue;
                 }
                 let chores = shared.lock().chores();
                 shared.purge(chores)?;
-                if round == 0 {
+                if rounds.next() == Some(0) {
                     shared.rewrite_if_mostly_garbage()?;
                 }
                 after_each_round()?;
+                done = Instant::now();
             }
             Ok(())
         })?;

@@ -52,7 +52,7 @@ impl Participant {
                 self.pause.take_if(|pause| pause.cut == cut);
                 None
             }
-            Order::Renew => None,
+            Order::Renew | Order::Coordinate | Order::Taken => None,
         }
     }
 }

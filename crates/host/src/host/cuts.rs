@@ -52,8 +52,9 @@ impl Host {
         match order {
             Order::Renew => self.tend_marks(cut, CutStep::Renew),
             Order::Release => self.tend_marks(cut, CutStep::Release),
-            Order::Probe | Order::Pause(_) | Order::Seal(_) => {}
+            Order::Probe | Order::Pause(_) | Order::Seal(_) | Order::Coordinate | Order::Taken => {}
         }
+        self.cut_coordinator.handle_order(self.now, from, cut, order);
         let Some(done) = self.cut_participant.handle_order(self.now, cut, order) else { return };
         let regions = self.owned_regions().filter(|region| region.can_be_marked());
         let mut regions = Vec::from_iter(regions.map(|region| (region.id(), region.epoch())));

@@ -6,7 +6,7 @@ use meridian_replication::{Role, Seat, Status, Thrift};
 use meridian_world::{Cause, ServerId, timing};
 
 use super::Host;
-use crate::{ForHost, Message};
+use crate::{ForHost, Message, disk_watch::LONG_WRITE};
 
 impl Host {
     /// Has every region's leader drop any silent voter, since this server is about to stop.
@@ -83,6 +83,7 @@ impl Host {
             load: self.lateness.load(self.timeouts.real_now()),
             is_starved: self.lateness.is_starved(),
             sheds_copies: self.verdict.sheds_copies(),
+            write_ms: self.disk_watch.write_ms(),
             is_held_up: self.is_held_up(),
             ..Presence::default()
         };
@@ -99,11 +100,14 @@ impl Host {
         let has_moved = self.stand_ins.review(me, &healths, &those(|it| it.sheds_copies));
         let mut unready = those(|it| it.health < Health::OnProbation || !it.loading.is_empty());
         unready.retain(|server| *server != me);
+        // Such a server answers at once, and one write takes all that it is sent. Relief would only hold commits up.
+        let waits_for_disk =
+            those(|it| u128::from(it.write_ms) >= LONG_WRITE.as_millis() && !it.is_starved);
         self.replicas.set_health(meridian_replication::Health {
             unready,
             deaf: self.mesh.deaf().collect(),
             slow: those(|it| it.health == Health::Slow),
-            slow_together: self.stand_ins.slow_together().collect(),
+            slow_together: self.stand_ins.slow_together_but_for(&waits_for_disk),
             keeping_up: those(|it| it.health > Health::Stalled && it.load < Load::BEHIND),
             is_any_held_up: all().any(|(_, it)| it.is_held_up)
                 && !self.stand_ins.do_all_shed_copies(),
@@ -112,7 +116,7 @@ impl Host {
         if has_moved {
             self.follow_map();
             let relieved =
-                self.stand_ins.slow_together().filter(|it| self.replicas.is_relieved(*it));
+                self.map.members.keys().copied().filter(|it| self.replicas.is_relieved(*it));
             relieved.for_each(|server| self.publisher.unsubscribe(server));
         }
     }

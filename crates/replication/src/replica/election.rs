@@ -79,7 +79,9 @@ impl Replica {
         let has_led = self.leader(cx).is_some_and(|leader| leader.server() == server);
         // Two slow servers, which hear their leader late, would elect one of themselves.
         if has_led && !cx.slow_together.has(cx.config.me) {
-            let deference = if self.is_standby(cx) { Duration::ZERO } else { cx.config.heartbeat };
+            // A leader with a slow disk would only have to hand over.
+            let rank = u32::from(!self.is_standby(cx)) + 2 * u32::from(cx.is_disk_slow);
+            let deference = cx.config.heartbeat * rank;
             self.election_timer.vacancy =
                 Some(Vacancy { next_bid: cx.now + deference, ends: cx.now + cx.config.lease() });
         }
@@ -118,9 +120,9 @@ impl Replica {
         if self.raft.state == StateRole::Candidate && self.election_timer.vacancy.is_some() {
             self.wait_for_election(cx);
         }
-        if let Some(vacancy) = &mut self.election_timer.vacancy
+        if self.is_free_to_elect(cx)
+            && let Some(vacancy) = &mut self.election_timer.vacancy
             && (vacancy.next_bid..vacancy.ends).contains(&cx.now)
-            && self.unsaved.is_empty()
         {
             vacancy.next_bid = cx.now + timing::STEP / 2;
             return self.command(MessageType::MsgHup, self.id());
@@ -135,7 +137,7 @@ impl Replica {
             _ => self.wait_for_election(cx),
         }
         // With a write in flight, the last election may be waiting for this very disk.
-        if self.unsaved.is_empty() {
+        if self.is_free_to_elect(cx) {
             self.election_timer.failed_elections +=
                 u32::from(self.raft.state == StateRole::Candidate);
             self.election_timer.jitter = cx.up_to(cx.config.heartbeat);

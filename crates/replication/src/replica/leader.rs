@@ -26,6 +26,8 @@ pub(super) struct LeaderState {
     pub awaits_second_voter: Option<Moment>,
     /// Whether it takes proposals, and the caller has been told.
     pub is_serving: bool,
+    /// The index of the entry that the caller proposed before that, if it did.
+    first_index: Option<u64>,
     /// Whether the caller has found that the region can go on only by a forced recovery.
     pub is_halted: bool,
     /// Present if this leader came from a recovery that isn't complete.
@@ -77,6 +79,11 @@ impl Peer {
 }
 
 impl LeaderState {
+    /// An entry that the caller must not be given before it is told that it leads.
+    pub fn withheld_index(&self) -> Option<u64> {
+        self.first_index.filter(|_| !self.is_serving)
+    }
+
     pub fn note_committed(&mut self, size_bytes: usize) {
         self.uncommitted_bytes = self.uncommitted_bytes.saturating_sub(size_bytes);
     }
@@ -100,10 +107,43 @@ impl LeaderState {
 
 impl Replica {
     pub fn propose(&mut self, cx: &mut Context, entry: Bytes) -> Result<(), ProposeError> {
+        self.admit(cx, &entry, |leader_state| leader_state.is_serving)?;
+        if cx.config.has_bug(Bug::PublishBeforeCommit) {
+            cx.events.push_back(Event::Committed { region: self.region, entry: entry.clone() });
+        }
+        self.append(Payload::Data(entry));
+        self.advance(cx);
+        Ok(())
+    }
+
+    pub fn propose_first(
+        &mut self,
+        cx: &mut Context,
+        term: u64,
+        entry: Bytes,
+    ) -> Result<(), ProposeError> {
+        // After a recovery, it may be long before the leader serves.
+        let is_fresh = |it: &LeaderState| !it.is_established && it.reopening.is_none();
+        self.admit(cx, &entry, |it| it.term == term && is_fresh(it) && it.first_index.is_none())?;
+        let index = self.log().last().index + 1;
+        self.leader_state.iter_mut().for_each(|it| it.first_index = Some(index));
+        // The library would send a follower no more until that has saved the term's opening.
+        self.raft.mut_prs().iter_mut().for_each(|(_, progress)| progress.resume());
+        self.append(Payload::Data(entry));
+        self.advance(cx);
+        Ok(())
+    }
+
+    /// Makes room for `entry`, if this is a leader that `is_ready` for it.
+    fn admit(
+        &mut self,
+        cx: &Context,
+        entry: &Bytes,
+        is_ready: impl Fn(&LeaderState) -> bool,
+    ) -> Result<(), ProposeError> {
         let is_changing_voters = self.is_adding_voter() || self.is_replacing_slow_voter(cx);
         let are_domains_in_doubt = self.are_domains_in_doubt(cx);
-        let leader_state =
-            self.leader_state.as_mut().filter(|leader_state| leader_state.is_serving);
+        let leader_state = self.leader_state.as_mut().filter(|it| is_ready(it));
         let leader_state = leader_state.ok_or(ProposeError::NotLeader)?;
         if self.raft.lead_transferee.is_some() {
             return Err(ProposeError::Transferring);
@@ -119,11 +159,6 @@ impl Replica {
             return Err(ProposeError::Full);
         }
         leader_state.uncommitted_bytes += entry.len();
-        if cx.config.has_bug(Bug::PublishBeforeCommit) {
-            cx.events.push_back(Event::Committed { region: self.region, entry: entry.clone() });
-        }
-        self.append(Payload::Data(entry));
-        self.advance(cx);
         Ok(())
     }
 
@@ -152,7 +187,7 @@ impl Replica {
 
     pub(super) fn start_leading(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         voters: &[ReplicaId],
         reopening: Option<Reopening>,
     ) {
@@ -163,6 +198,7 @@ impl Replica {
             is_established: false,
             awaits_second_voter: None,
             is_serving: false,
+            first_index: None,
             is_halted: false,
             reopening,
             peers: Vec::new(),
@@ -175,6 +211,8 @@ impl Replica {
             wanted_at: cx.now,
         });
         self.seat_voters(cx, voters);
+        let (region, term, lineage) = (self.region, self.raft.term, self.header.lineage);
+        cx.events.push_back(Event::Elected { region, term, lineage });
     }
 
     /// Makes the leader's peers the given voters, and such learners as aren't among them.

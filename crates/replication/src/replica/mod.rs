@@ -17,6 +17,7 @@ mod recovery;
 mod seat;
 mod slow_voters;
 mod transfer;
+mod unsaved_votes;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -68,6 +69,8 @@ pub(crate) struct Replica {
     unsaved: VecDeque<Unsaved>,
     /// The commit index in the last write known to be saved.
     saved_commit: u64,
+    /// The term of the last entry then.
+    saved_term: Option<u64>,
     compaction: Compaction,
     election_timer: ElectionTimer,
     /// When the last of the library's messages came, other than of a pre-vote.
@@ -102,6 +105,7 @@ impl Replica {
             placement: SmallVec::new(),
             unsaved: VecDeque::new(),
             saved_commit: 0,
+            saved_term: None,
             compaction: Compaction::default(),
             election_timer: ElectionTimer::new(cx),
             raft_heard_at: cx.now,
@@ -272,7 +276,7 @@ impl Replica {
         if is_response(kind) && self.is_being_dropped(from) {
             return;
         }
-        if self.is_early_vote(&message) {
+        if self.is_early_vote(cx, &message) {
             self.early_votes.insert(from.server(), message);
             return;
         }
@@ -296,6 +300,8 @@ impl Replica {
         }
         if self.leader_state.is_some() && term == self.raft.term {
             self.hear_follower(cx, message);
+        } else if kind == MessageType::MsgRequestVoteResponse {
+            self.count_vote(message);
         } else {
             self.step(message);
         }
@@ -342,7 +348,7 @@ impl Replica {
         self.raft = new_raft(ReplicaId::fresh(cx.config.me, &mut cx.rng), log, header);
         self.unsaved.clear();
         self.early_votes.clear();
-        self.saved_commit = 0;
+        (self.saved_commit, self.saved_term) = (0, None);
         self.election_timer = ElectionTimer::new(cx);
         self.search.begin_life();
     }

@@ -8,7 +8,7 @@ use raft::eraftpb::MessageType;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
-use super::{Replica, set_voters, transfer::is_successors_request};
+use super::{Replica, leader::LeaderState, set_voters, transfer::is_successors_request};
 use crate::{
     Bug, Event, Message, Thrift,
     context::Context,
@@ -77,6 +77,8 @@ impl Replica {
         self.save_log(cx);
         self.apply_committed(cx);
         self.serve_when_ready(cx);
+        // An entry that was proposed first has waited for that.
+        self.apply_committed(cx);
         if self.adjust_voters(cx) {
             self.save_log(cx);
         }
@@ -87,7 +89,7 @@ impl Replica {
     pub fn handle_saved(&mut self, cx: &mut Context, write: WriteId) {
         while let Some(saved) = self.unsaved.pop_front_if(|unsaved| unsaved.write <= write) {
             self.raft.on_persist_entries(saved.last.index, saved.last.term);
-            self.saved_commit = saved.commit;
+            (self.saved_commit, self.saved_term) = (saved.commit, Some(saved.last.term));
             cx.messages.extend(saved.held);
         }
         self.count_early_votes(cx);
@@ -221,7 +223,9 @@ impl Replica {
 
     /// A committed entry is on a majority's disks, so it needn't wait for this one.
     fn apply_committed(&mut self, cx: &mut Context) {
-        let (region, applied, committed) = (self.region, self.applied(), self.committed());
+        let (region, applied) = (self.region, self.applied());
+        let withheld = self.leader_state.as_ref().and_then(LeaderState::withheld_index);
+        let committed = self.committed().min(withheld.map_or(u64::MAX, |index| index - 1));
         if applied == committed {
             return;
         }
@@ -281,7 +285,11 @@ impl Replica {
             } else if kind == MessageType::MsgTimeoutNow {
                 message.index = self.raft.raft_log.last_index();
             }
-            let is_urgent = is_successors_request(&message);
+            let is_urgent = is_successors_request(&message) || self.may_send_unsaved(cx, &message);
+            if is_urgent && kind == MessageType::MsgAppendResponse {
+                // The leader takes this for what the disk knows.
+                message.commit = message.commit.min(self.voters_saved_to());
+            }
             let is_in_parts = message.get_snapshot().data.len() > cx.config.part_bytes;
             let mut message = RaftMessage::from(message);
             if kind == MessageType::MsgSnapshot {

@@ -163,15 +163,15 @@ impl Replica {
     }
 
     /// Whether this is a vote that must wait for the candidate's own disk. No leader may write in
-    /// a term that a majority hasn't saved, or a recovery could use that term again.
-    pub(super) fn is_early_vote(&self, message: &eraftpb::Message) -> bool {
+    /// a term that a recovery could use again (see `unsaved_votes.rs`).
+    pub(super) fn is_early_vote(&self, cx: &Context, message: &eraftpb::Message) -> bool {
         message.msg_type == MessageType::MsgRequestVoteResponse
             && self.raft.state == StateRole::Candidate
-            && !self.unsaved.is_empty()
+            && !self.is_free_to_elect(cx)
     }
 
     pub(super) fn count_early_votes(&mut self, cx: &mut Context) {
-        if self.unsaved.is_empty() {
+        if self.is_free_to_elect(cx) {
             for vote in std::mem::take(&mut self.early_votes).into_values() {
                 self.handle_raft(cx, vote);
             }

@@ -97,6 +97,11 @@ impl Server {
     pub fn new() -> Self {
         Self { fsync_ms: 3, ..Self::default() }
     }
+
+    /// What its host would say.
+    fn is_disk_slow(&self) -> bool {
+        self.fsync_ms >= 500
+    }
 }
 
 pub struct Process {
@@ -451,13 +456,13 @@ impl Cluster {
         self.servers[server].disk.write(&[write])
     }
 
-    fn propose(&mut self, replicas: &mut Replicas, region: RegionId, lineage: u64) {
+    fn draft(&mut self, lineage: u64) -> Bytes {
         self.proposals.push(Proposal { needs_two_domains: self.is_redundant, savers: 0 });
         let mut entry = (self.proposals.len() as u64).to_le_bytes().to_vec();
         if !self.true_domains.is_empty() {
             entry.extend(lineage.to_le_bytes());
         }
-        replicas.propose(region, entry.into()).ok();
+        entry.into()
     }
 
     fn proposal(&mut self, entry: &[u8]) -> Option<&mut Proposal> {
@@ -470,10 +475,11 @@ impl Cluster {
             process.replicas.handle_saved(self.save(server, write));
         }
         if (self.now_ms + server as u64 * 7).is_multiple_of(TICK_MS) {
+            process.replicas.set_disk_is_slow(self.servers[server].is_disk_slow());
             process.replicas.handle_timeout(self.now());
             for (&region, &lineage) in &process.leading {
                 if self.rng.random_bool(self.load) {
-                    self.propose(&mut process.replicas, region, lineage);
+                    process.replicas.propose(region, self.draft(lineage)).ok();
                 }
             }
         }
@@ -551,6 +557,11 @@ impl Cluster {
                     region,
                     [&state[..], &padding(self.padding_bytes)].concat().into(),
                 );
+            }
+            Event::Elected { region, term, lineage } => {
+                if self.load > 0.0 && self.servers.iter().any(Server::is_disk_slow) {
+                    process.replicas.propose_first(region, term, self.draft(lineage)).ok();
+                }
             }
             Event::Leading { region, lineage, .. } => {
                 let mut statuses = process.replicas.status();

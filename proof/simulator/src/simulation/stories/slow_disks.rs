@@ -1,6 +1,7 @@
 //! A disk that crawls must not add to what the next failure costs.
 
 use meridian_checker::{Excuse, Scope};
+use meridian_node::Host;
 use meridian_world::ServerId;
 use rayon::prelude::*;
 
@@ -68,6 +69,32 @@ fn and_beside_two_such_disks() {
         let mut history = verdict.history.unwrap();
         history.run.excuses.push(Excuse { from, until, scope: Scope::Everything });
         assert_kept(&history, &verdict.complaints, &scenario.to_string());
+    });
+}
+
+/// Their regions' copies move with their help, and meanwhile all that is sent shares their writes.
+#[test]
+fn a_region_stands_still_for_no_more_than_5_s_as_two_of_its_disks_turn_slow() {
+    (0..8).into_par_iter().for_each(|luck| {
+        let mut scenario = town(1, luck);
+        let servers = scenario.placement().swap_remove(STAGE.index());
+        let servers = servers[luck as usize % 2..][..2].to_vec();
+        let fault = Fault::SlowDisk { servers, most_fsync_ms: 1500 };
+        scenario.faults.push((after_opening(SLOW_FROM_MS)..scenario.healed, fault));
+        let mut simulation = Simulation::new(&scenario);
+        simulation.open();
+        let mut served = Vec::from_iter((SLOW_FROM_MS..END_MS).step_by(100).map(|ms| {
+            simulation.play_until(after_opening(ms));
+            let processes = simulation.servers.iter().flat_map(|it| &it.process);
+            let regions = processes.flat_map(|it| it.host.owned_regions());
+            let object = scenario.ids_of(STAGE).nth(1).unwrap();
+            (ms, regions.flat_map(|it| it.roots()).find(|(id, _)| *id == object))
+        }));
+        served.retain(|(_, state)| state.is_some());
+        served.dedup_by_key(|(_, state)| *state);
+        let times = Vec::from_iter(served.iter().map(|(ms, _)| *ms).chain([END_MS]));
+        let longest_ms = times.windows(2).map(|it| it[1] - it[0]).max().unwrap();
+        assert!(longest_ms <= 5000, "{luck}: {longest_ms} ms");
     });
 }
 
@@ -145,8 +172,8 @@ fn a_server_that_was_slow_for_a_moment_feeds_every_mirror_once_it_has_its_region
     });
 }
 
-/// The longest that the stage commits nothing after its owner's crash, with no server to take a copy.
-fn longest_pause_among_three_ms(slow: &[usize]) -> u64 {
+/// The longest that the hosts' `count` stands still after the crash of the stage's owner, with no server to take a copy.
+fn longest_pause_among_three_ms(slow: &[usize], count: fn(&Host) -> u64) -> u64 {
     const CRASH_MS: u64 = 20_000;
     let pause_ms = |luck| {
         let mut scenario = town_on(Scenario::strip(1, 3, luck), 1);
@@ -158,22 +185,35 @@ fn longest_pause_among_three_ms(slow: &[usize]) -> u64 {
         scenario.strike(Blow::Kill, &placement[..1], from, scenario.healed - from);
         let mut simulation = Simulation::new(&scenario);
         simulation.open();
-        let mut entries_after = |ms| {
+        let mut count_after = |ms| {
             simulation.play_until(after_opening(CRASH_MS + ms));
             let processes = simulation.servers.iter().flat_map(|it| &it.process);
-            processes.map(|it| it.host.counters().entries).sum::<u64>()
+            processes.map(|it| count(&it.host)).sum::<u64>()
         };
-        let before = entries_after(1);
-        (100..END_MS - CRASH_MS).step_by(100).find(|&ms| entries_after(ms) > before).unwrap()
+        let before = count_after(1);
+        (100..END_MS - CRASH_MS).step_by(100).find(|&ms| count_after(ms) > before).unwrap()
     };
     (0..8).into_par_iter().map(pause_ms).max().unwrap()
 }
 
 #[test]
-#[should_panic(expected = "known issue H22")]
 fn three_servers_go_on_within_5_s_of_a_crash_beside_slow_disks() {
-    let pauses_ms = [&[1][..], &[2], &[1, 2]].map(longest_pause_among_three_ms);
-    assert!(pauses_ms.iter().all(|&it| it <= 5000), "known issue H22: {pauses_ms:?}");
+    let pauses_ms = [&[1][..], &[2], &[1, 2]]
+        .map(|slow| longest_pause_among_three_ms(slow, |it| it.counters().entries));
+    assert!(pauses_ms.iter().all(|&it| it <= 5000), "{pauses_ms:?}");
+}
+
+/// That takes the write that is under way, the one that opens the region, and the change's own.
+#[test]
+#[should_panic(expected = "known issue H22")]
+fn and_serve_their_next_change_by_then() {
+    let pauses_ms = [&[1][..], &[2], &[1, 2]]
+        .map(|slow| longest_pause_among_three_ms(slow, |it| it.counters().requests));
+    assert!(
+        pauses_ms[0].max(pauses_ms[1]) <= 5000 && pauses_ms[2] <= 3 * 1800 + 500,
+        "{pauses_ms:?}"
+    );
+    assert!(pauses_ms[2] <= 5000, "known issue H22: {pauses_ms:?}");
 }
 
 /// The deadlines that three servers miss beside a disk of 25 to 100 ms, if the stage's owner `is_killed` or not.
