@@ -98,7 +98,8 @@ impl Host {
         };
         let healths = Vec::from_iter(all().map(|(id, said)| (id, doubted(said))));
         let has_moved = self.stand_ins.review(me, &healths, &those(|it| it.sheds_copies));
-        let mut unready = those(|it| it.health < Health::OnProbation || !it.loading.is_empty());
+        let mut unready =
+            those(|it| it.health < Health::OnProbation || !it.loading.is_empty() || it.has_backlog);
         unready.retain(|server| *server != me);
         // Such a server answers at once, and one write takes all that it is sent. Relief would only hold commits up.
         let waits_for_disk =

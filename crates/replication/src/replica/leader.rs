@@ -109,7 +109,7 @@ impl Replica {
     pub fn propose(&mut self, cx: &mut Context, entry: Bytes) -> Result<(), ProposeError> {
         self.admit(cx, &entry, |leader_state| leader_state.is_serving)?;
         if cx.config.has_bug(Bug::PublishBeforeCommit) {
-            cx.events.push_back(Event::Committed { region: self.region, entry: entry.clone() });
+            cx.events.push(Event::Committed { region: self.region, entry: entry.clone() });
         }
         self.append(Payload::Data(entry));
         self.advance(cx);
@@ -212,7 +212,7 @@ impl Replica {
         });
         self.seat_voters(cx, voters);
         let (region, term, lineage) = (self.region, self.raft.term, self.header.lineage);
-        cx.events.push_back(Event::Elected { region, term, lineage });
+        cx.events.push(Event::Elected { region, term, lineage });
     }
 
     /// Makes the leader's peers the given voters, and such learners as aren't among them.
@@ -270,7 +270,7 @@ impl Replica {
             (leader_state.is_serving, leader_state.awaits_second_voter) = (true, None);
             let was_handed_over = self.summoned_for == self.raft.term;
             let (region, lineage) = (self.region, self.header.lineage);
-            cx.events.push_back(Event::Leading { region, was_handed_over, lineage });
+            cx.events.push(Event::Leading { region, was_handed_over, lineage });
         }
     }
 
@@ -292,7 +292,7 @@ impl Replica {
         self.drop_learners(|_, _| true);
         cx.uploads.cancel_unless(self.region, |_| false);
         if self.leader_state.take().is_some_and(|leader_state| leader_state.is_serving) {
-            cx.events.push_back(Event::Deposed { region: self.region });
+            cx.events.push(Event::Deposed { region: self.region });
         }
     }
 
