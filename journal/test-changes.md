@@ -1643,3 +1643,6 @@ Each has a test whose wrong history the checker passed, or misjudged, before. No
 | An edit renews a thing's place only for a layer that the thing may still have had to go back to | Stricter. The old test's right history was a wrong one, since its pack was picked up in public. It is now among the wrong ones |
 | W340's expected failure is a plain test, and asks too that the region is overdue 3 s later | It passes |
 | The tests of `History` expect a close if the newest entry is lost and no server vouches for it | Stricter about undone states. [It costs a login](floors-name-their-history.md#a-lost-entry-needs-a-witness) |
+| H22's two expected failures for a crash beside disks of 1.5 s are plain tests | They pass. A new one counts changes and not entries, and is expected to fail for two disks of up to 1.8 s |
+| Replication's test cluster says which disks are slow, and then proposes an entry at each election | Its random faults now try unsaved votes and early entries. No check has changed |
+| The tests of cuts give each owner a coordinator, and take each owner's longest pause | Stricter. Every cut that is taken must now have overlapping pauses, not only those of one test |

@@ -1,6 +1,6 @@
 # D24. Drains and exports make players late
 
-**State:** partly fixed for drains, and open for exports.
+**State:** partly fixed for drains, and [fixed for exports](#exports).
 
 **Found by** model testers, with benchmarks and recorded runs on real processes.
 
@@ -34,4 +34,15 @@ On 19 fresh cities, shares 500 ms apart took those that miss from 13 to 7, and t
 In the city that we traced no server's load was over 45 then, and the two were still taking their copies and leads back. So what is left there is no want of capacity.
 
 **What is left.** One region's views still arrive together, and so do new copies. Once on real processes an attachment took 1.5 s, just as its service moved. That is `HANDOFF_PATIENCE`, but no seed showed it.
-No fix was tried for exports. On an even cluster, one run's export was followed by misses of up to 16 ms.
+On an even cluster, one run's export was followed by misses of up to 16 ms.
+
+## Exports
+
+**Cause.** All owners shared one margin, and paused together. So each waited for the latest, and the margin doubled until it covered that one.
+
+**Fix.** The pauses need only overlap. Each owner now has its own margin, from how unevenly it answers, and those with larger margins are paused first. The others are told only once those have answered (`host/src/cuts/coordinator.rs`).
+If the coordinator is itself the late one, all others seem late to it. It then leaves the cut to a deputy.
+
+**Test.** `no_owner_waits_for_one_that_keeps_answering_late_even_if_that_is_the_coordinator`, in `host/src/cuts/tests.rs`. With up to 700 ms of jitter on one server's links, no other pauses for more than 42 ms.
+
+**Cost.** The late server's own regions still pause for one of its round trips, and [something must wait](../one-instant.md#options). A deputy adds about five round trips to the export. Links have two new orders.

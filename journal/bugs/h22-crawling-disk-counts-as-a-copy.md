@@ -1,6 +1,6 @@
 # H22. A server whose disk crawled still counted as a copy
 
-State: partly fixed. It is fixed wherever another server can take the copies in time. Otherwise open.
+State: partly fixed. [The last section](#a-dozen-fsyncs-and-more-become-three) has what is left. Those before it tell of earlier attempts.
 
 ## A disk that takes 8 s over a write
 
@@ -62,7 +62,7 @@ We tried to shorten the election. A follower stood while its writes were under w
 
 It brought no more runs within 5 s, and split more votes, so we took it out. Four writes in a row remain, which is up to 6 s. To commit without the slow disk would leave an acknowledged change on one machine.
 
-Nothing is lost in either case. `a_region_goes_on_within_5_s_of_a_crash_that_leaves_two_disks_of_a_second_and_a_half`, in `replication/src/tests/stories.rs`, has no host to move the copies, and is still expected to fail.
+Nothing is lost in either case. `a_region_goes_on_within_5_s_of_a_crash_that_leaves_two_disks_of_a_second_and_a_half`, in `replication/src/tests/stories.rs`, has no host to move the copies, and was expected to fail.
 
 ## Votes that don't wait for the disk: taken out again
 
@@ -84,3 +84,44 @@ Those pauses are about seven fsyncs each. The code has as many in a row, though 
 
 Unsaved votes touch none of the last three rows. With many regions, each of those also waits for another region's write.
 To commit all three together, a host would have to propose, and gateways to send, before the last owner's entries are known to be committed. That has not been tried. It would still leave three fsyncs, which is over 5 s at 1.8 s each.
+
+## A dozen fsyncs and more become three
+
+The model-run check `journal` of 0.3.0 listed pauses of up to 38 s. We timed them on real processes, with the bench's preloaded library and the servers' debug logs.
+
+**Cause.** The table above was right about the steps, and wrong about their price. They came 3 to 4.5 s apart on a disk of 1.5 s.
+
+| cause | fix |
+| --- | --- |
+| The tally made two fsyncs a second, and the folder's generation one. They took two thirds of the disk, so a write cost three fsyncs, and the server could count as hung. The simulator has no such chores, which is likely why the earlier fix gained only there. | A chore waits for 40 times as long as the log's writes take, and a minute at most (`files/src/precedence.rs`). |
+| A write began the moment that the last had ended. All that followed from the last just missed it, so each step took two. | After two writes of 250 ms, the next gathers for 80 ms (`host/src/disk_watch.rs`). |
+| The term and the vote each took a write. | Beside such writes they go unsaved, as in f3d6384e (`replica/unsaved_votes.rs`). This time the term is still written, and a refusal names only a commit that is saved. |
+| `Opening` and `TakeOver` each took a write. | They share one (`host/src/host/heirs.rs`). |
+| Two slow disks were *relieved* like servers that lack CPU. That refused proposals for 10 s, and made elections six times as patient. | A server that only waits for its disk gets no relief. |
+| After 1.5 s a gateway searched for the object, which took two more commits on the slow disk. | It waits for two of those writes longer, and 4 s at most. |
+
+No entry counts before it is saved, as before.
+
+**Result.** A service moves one object in each of 16 regions ten times a second. This is the longest that a viewer sees one stand still, in one run each on a busy machine. A run ends 22 s after the kill, so a figure with ≥ was cut off.
+
+| servers | slow disks | fsync | kill after | before | all but the search | all |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 1 | 0.4 s | 10 s | 7.7 s | 1.2 s | 1.2 s |
+| 3 | 1 | 1.5 s | 12 s, 12.8 s | ≥ 22 s, ≥ 22 s | 6.9 s | 3.8 s, 4.5 s |
+| 3 | 2 | 1.5 s | 12 s | ≥ 27 s | 5.0 s | 4.6 s |
+| 5 | 1 | 1.5 s | 1 s | 13.5 s | 3.2 s | 2.1 s |
+| 5 | 2 | 1.5 s | 16 s | ≥ 38 s | 4.7 s | 4.7 s |
+| 5 | 2 | 1.5 s | 4 s | ≥ 26 s | 7.9 s | 9.4 s |
+
+The other fixes were not measured one by one. Among three servers, with the crash past, each region's updates came 1.5 to 1.6 s apart. That is one fsync, and the floor: a change must be on two disks, and there are no others.
+
+**Tests.** `three_servers_go_on_within_5_s_of_a_crash_beside_slow_disks` and replication's story above were expected to fail, and pass. The chores, the gathering and the search each have a test beside them. Replication's random faults now include unsaved votes and early entries.
+
+**Cost.** On a slow disk the tally and the generation lag by up to a minute. After a power cut, damage to that much of the log may pass for a torn write. An only copy still syncs its tally with each write. A snapshot of the folder takes as long to count as an old one.
+A long write starts 80 ms later. While any disk in reach has long writes, the search for an object that has left an ownerless region begins up to 2.5 s later.
+
+**Left.**
+
+- A failover takes the write that is under way and two more, so it passes 5 s from about 1.5 s each. A chore that falls into it adds one. Gateways would have to send to an owner that isn't open yet, to save another.
+- In the last row, a slow owner hands over to the region's only sound server, which then dies, so two failovers come in a row. The owner might keep the region until a sound majority exists. We didn't try that, since a slow server also refuses new mirrors.
+- Among three servers, a change that waits for two writes of 60 ms and a viewer's tick can miss its deadline.
