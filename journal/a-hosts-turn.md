@@ -27,6 +27,10 @@ The last build, on five or six cores, once each:
 | Two rounds of recovery under load, from the first kill until all is whole | 183 s, or over 256 s, on a busy machine | **86 s**; 164 s with the first two changes |
 
 
+`bench concert --servers 8 --tls --wobble 20 --faults kill-crowd` was clean in its one run, with troubles of 3.5 and 3.2 s.
+
+The scripts of D200, D201 and H303 were not shown at ten times their size. That of H303 then sends more deals than a connection may have open, and is closed for it.
+
 - **Events are kept by region** (`replication/src/events.rs`). While a host is behind, half of each turn goes to regions that a client waits for (`host/src/host/agenda.rs`). A region with only chores proposes no second entry until its first is applied. A copy that catches up to lead holds up only its own region.
 - **Mirrors' questions must not count as clients.** They did at first. After a recovery mirrors ask nearly every region for a stamp, so nearly every region came first.
 - **A lead goes only to a server with effort to spare**, and eight a heartbeat. Raft knows what a follower has saved, and not what it has applied. Each new lead cost about 13 ms of catching up, and a hundred came together.
