@@ -51,6 +51,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The speed of an import](import-speed.md) | Answers are awaited in order, and objects are sorted through files. | measured |
 | [Retries](retries.md) | Each change carries a timestamp, and regions forget by counting, not by the clock. | argued; the choice is measured |
 | [Pursuit](pursuit.md) | Regions pass a change on after its object, from the first miss. | simulated |
+| [Work across regions in an overload](pursuits-in-an-overload.md) | A pursuit is repeated, and not given up. | no gain was measured |
 | [Replication](replication.md) | The Raft library votes and matches logs. Time, the disk and learners are ours. | argued; the choice is measured |
 | [Rejoining](rejoining.md) | No replica outlives its process, since a disk may lie. | model-checked |
 | [Seats](seats.md) | After an orderly stop, the directory hands a server's votes to its next process, once. | three rivals argued; the choice is tested with random faults |

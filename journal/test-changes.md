@@ -1636,3 +1636,11 @@ Each has a test whose wrong history the checker passed, or misjudged, before. No
 | An edit renews a thing's place only for a layer that the thing may still have had to go back to | Stricter. The old test's right history was a wrong one, since its pack was picked up in public. It is now among the wrong ones |
 | W340's expected failure is a plain test, and asks too that the region is overdue 3 s later | It passes |
 | The tests of `History` expect a close if the newest entry is lost and no server vouches for it | Stricter about undone states. [It costs a login](floors-name-their-history.md#a-lost-entry-needs-a-witness) |
+
+## Summonses with ranks
+
+| change | why |
+| --- | --- |
+| The test of which visits a summons holds back has four ranks, where it had none | A visit with no summons of its own now waits in both directions, and equal ranks go by their regions as all did before. A member that leaves the summoned parent behind no longer waits, and has a test of its own |
+| The child that ends a summons says that it has made one | Any other child no longer ends it, which has a test too |
+| The story of an eighth of the CPU plays twelve cities, and not three | Three passed by luck |

@@ -89,6 +89,49 @@ It was no regression: of the 4,000 seeds from 400030000, nine missed a deadline 
 
 **What is open.** None of these rules passed that seed, which has passed only since viewers have had [time to spare](d30-no-time-to-spare.md). One of its objects has a [queue](queue-of-attachments.md) of nine attachments, and each parent may still leave once or twice.
 
+## Summonses with ranks
+
+This replaces the wait that broke rings, and the rules above about which visits a summons holds back.
+
+**Found by** a model-run check of 0.3.0, and by `400000635 --hostile --links internet` and `400030935 --tumble`, which had come to fail. We traced each hop of the slowest change in a dozen late seeds.
+
+| where the time went | fix |
+| --- | --- |
+| A child was deleted after it had summoned its parent, which then waited out the whole 200 ms. That was 400000635. | The gateway ends a summons if the change is refused before it sets out. |
+| A summoned parent still left for any region with a lower number, or once any other child had come. Meanwhile gateways gave way, for two commits each time. | A summons has a rank, which is its length, and so grows with each miss. It holds back every visit of a lower rank, and only its own child ends it (`region/src/summons.rs`). No gateway gives way. |
+| It was kept on the root, so it held back members that left the parent behind, and was lost if the group changed. | It is kept on the parent, and holds back just what would carry that off. |
+| A visitor went back if its parent had left from its home, which cost four commits more. | It follows any pointer while all regions run. |
+| An attachment that waited behind others kept the lead that it had had when it was first sent. | It takes the mirror's newest word each time. |
+| A summons took a commit to learn that the parent had gone on. | It follows the pointer at once, as a pursuit's later hops do. |
+| A login's view that had missed its avatar waited 100 ms, though the answer that gave the place came at once. That was 780801094. | That answer ends the pause. |
+
+**Options.** Each ran 351 seeds: the 20 that had been reported, and the 331 calm ones among the 24,000 from `962010000 --tumble` in which some answer took 115 ms or more.
+They were picked for being slow, so any change at all improves them by some 4 ms and 5 failures.
+
+| rule | seeds that miss a deadline | answers of over 180 ms | the mean of the slowest answers, in ms |
+| --- | --- | --- | --- |
+| as before | 25 | 51 | 151 |
+| only: follow a home's pointer | 11 | 36 | 139 |
+| only: a summons follows pointers at once | 15 | 36 | 142 |
+| only: no gateway gives way | 17 | 38 | 143 |
+| only: the mirror's newest word | 16 | 37 | 147 |
+| only: end a summons | 18 | 41 | 150 |
+| about those, but gateways still give way | 11 | 36 | 134 |
+| and ranks | 6 | 28 | 131 |
+| **and no gateway gives way** | 9 | 19 | 131 |
+| and look for the next attachment's parent during each visit | 5 | 22 | 128 |
+| or take a parent that is on its way as found | 11 | 22 | 129 |
+| or set out without waiting for the summons | 32 | 54 | 146 |
+
+The last three rows all take a parent that is on its way as found. Looking ahead needs another state in each track, for a gain within the noise. Two more hops for a visitor gained nothing.
+
+**Tests.** Those of summonses in `region/tests/excursions.rs`, and `gateway/src/tests/pursuits.rs`.
+
+**Cost.** One byte in a logged change that is no plain move. A move across a border looks at each member of its group once more. A visit with no summons of its own now waits for one in any direction.
+
+**What is open.** `780301066`, `941020108`, `950111172` and `950163159 --tumble` are still up to 50 ms late. In each, up to six objects are hung on each other in a burst. Their commits take 8 to 10 ms, no hop waits for a step or a timer,
+and the slowest change is the last of 20 to 25 commits in a row. Of those, 5 to 10 are its own [queue](queue-of-attachments.md), and the rest are visits in vain, and waits for others' visits.
+
 ## The changes that seemed to take seconds
 
 **How it showed.** In `meridian bench churn --scale 0.3 --servers 4 --seconds 12 --seed 52`, with no fault, a change to object 21703 was said to be committed after 3.0 s. Runs with seeds 34 and 29 had like cases.

@@ -3,6 +3,9 @@
 //! Silence proves nothing, since an overloaded region is silent too, and copies would only add to its queue. But a
 //! region answers batches in the order in which they were sent. So a batch is lost once a later one has been answered.
 //! If one is overdue and there is no later one, an empty batch is sent after it, as TCP sends a tail loss probe.
+//!
+//! A pursuit may have gone on to other regions, so nothing shows that it is lost. One that may be is repeated, and the first
+//! answer counts. If it were given up, then in an overload each answer would come just too late.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -29,6 +32,17 @@ struct Sent {
     /// When its last copy left, and the highest number of any batch by then.
     at: Moment,
     after: u64,
+    /// Whether it is a pursuit, and some region has changed owner since then.
+    may_have_strayed: bool,
+}
+
+/// Why flights are repeated.
+#[derive(Clone, Copy)]
+pub(crate) enum Doubt {
+    /// Pursuits should have been answered by now.
+    Silence,
+    /// An envelope to or from this server was lost. Flights that have only just left were not in it.
+    Loss(ServerId),
 }
 
 /// How one region's owner has been answering.
@@ -36,13 +50,20 @@ struct Sent {
 struct Lane {
     /// How long an answer may take before a probe is sent.
     patience: Duration,
+    /// How long the last one took.
+    round_trip: Duration,
     /// When the last probe left, and its number.
     probe: Option<(Moment, u64)>,
     /// The highest number of a batch that it has answered, and that was no pursuit.
     answered: u64,
 }
 
-const NEW_LANE: Lane = Lane { patience: timing::FIRST_BATCH_PATIENCE, probe: None, answered: 0 };
+const NEW_LANE: Lane = Lane {
+    patience: timing::FIRST_BATCH_PATIENCE,
+    round_trip: Duration::ZERO,
+    probe: None,
+    answered: 0,
+};
 
 pub(crate) struct Flights {
     me: ServerId,
@@ -76,8 +97,16 @@ impl Flights {
         self.last_number += 1;
         let number = self.last_number;
         let order = flight.order(Batch { gateway: self.me, number, sent: clock, requests });
-        self.sent.insert(number, Sent { flight, at: now, after: number });
+        self.sent.insert(number, Sent { flight, at: now, after: number, may_have_strayed: false });
         order
+    }
+
+    /// A pursuit whose answer nobody waits for.
+    pub fn without_answer(&mut self, request: Request) -> Command {
+        self.last_number += 1;
+        let (gateway, number) = (self.me, self.last_number);
+        let batch = Batch { gateway, number, sent: Stamp(0), requests: vec![request] };
+        Command::Pursue { batch, hops_left: PURSUIT_HOPS }
     }
 
     /// Ends the flight that so many `answers` from `region` are for, and returns it with its round trip.
@@ -97,6 +126,7 @@ impl Flights {
             return None;
         };
         let (lane, round_trip) = (&mut self.lanes[flight.region.index()], now - at);
+        lane.round_trip = round_trip;
         lane.patience =
             (3 * round_trip).clamp(timing::FIRST_BATCH_PATIENCE, timing::LAST_BATCH_PATIENCE);
         if !flight.is_pursuit {
@@ -117,15 +147,18 @@ impl Flights {
         self.sent.extract_if(number..=number, is_whole).next().map(|(_, sent)| sent)
     }
 
-    /// Ends the flights that a later batch has overtaken. A pursuit may have gone on to other regions, and been
-    /// lost where this server can't hear of it. So it is given up once it is overdue as well.
-    pub fn take_lost(&mut self, now: Moment) -> Vec<Flight> {
+    /// Ends the flights that a later batch has overtaken. If some region `has_no_owner`, that goes for pursuits that may be lost too,
+    /// since they might be led there again and again.
+    pub fn take_lost(&mut self, now: Moment, has_no_owner: bool) -> Vec<Flight> {
         let is_lost = |_: &u64, sent: &mut Sent| {
-            let lane = &self.lanes[sent.flight.region.index()];
-            lane.answered > sent.after
-                && (!sent.flight.is_pursuit || now - sent.at >= lane.patience)
+            (has_no_owner || !sent.flight.is_pursuit) && sent.may_be_lost(now, &self.lanes)
         };
         self.sent.extract_if(.., is_lost).map(|(_, sent)| sent.flight).collect()
+    }
+
+    /// A region has changed owner, and any pursuit may have been passed on to its last one.
+    pub fn note_new_owner(&mut self) {
+        self.sent.values_mut().for_each(|it| it.may_have_strayed = it.flight.is_pursuit);
     }
 
     /// Ends the flights that are known to be lost for another reason.
@@ -154,21 +187,26 @@ impl Flights {
         probes
     }
 
-    /// Returns a copy of each flight that may have been in an envelope to or from `server`, unless it has only just left.
+    /// Returns a copy of each flight that is in doubt for this `reason`.
     pub fn repeat(
         &mut self,
         (now, clock): (Moment, Stamp),
-        server: ServerId,
+        reason: Doubt,
         mut requests_of: impl FnMut(&Flight) -> Vec<Request>,
     ) -> Vec<Order> {
         let mut copies = Vec::new();
-        for (&number, Sent { flight, at, after }) in &mut self.sent {
-            if (flight.owner == server || flight.is_pursuit)
-                && now - *at >= timing::REPEAT_AFTER_LOSS
-            {
-                (*at, *after) = (now, self.last_number);
-                let requests = requests_of(flight);
-                copies.push(flight.order(Batch {
+        for (&number, sent) in &mut self.sent {
+            let is_in_doubt = match reason {
+                Doubt::Silence => sent.flight.is_pursuit && sent.may_be_lost(now, &self.lanes),
+                Doubt::Loss(server) => {
+                    (sent.flight.owner == server || sent.flight.is_pursuit)
+                        && now - sent.at >= timing::REPEAT_AFTER_LOSS
+                }
+            };
+            if is_in_doubt {
+                (sent.at, sent.after, sent.may_have_strayed) = (now, self.last_number, false);
+                let requests = requests_of(&sent.flight);
+                copies.push(sent.flight.order(Batch {
                     gateway: self.me,
                     number,
                     sent: clock,
@@ -182,6 +220,15 @@ impl Flights {
     /// How quickly `region`'s last owner answered says nothing of its new one.
     pub fn forget_pace(&mut self, region: RegionId) {
         self.lanes[region.index()].patience = NEW_LANE.patience;
+    }
+}
+
+impl Sent {
+    fn may_be_lost(&self, now: Moment, lanes: &[Lane]) -> bool {
+        let (lane, age) = (&lanes[self.flight.region.index()], now - self.at);
+        let is_overtaken = lane.answered > self.after;
+        is_overtaken && (!self.flight.is_pursuit || age >= lane.patience)
+            || self.may_have_strayed && age >= lane.round_trip
     }
 }
 

@@ -3,6 +3,7 @@
 mod bans;
 mod costs;
 mod losses;
+mod pursuits;
 mod searches;
 
 use std::time::Duration;
@@ -21,12 +22,14 @@ use crate::{Clients, ConnectionId, Gateway, Pending, Sighting, Subject};
 const LAND: Land = Land { columns: 3, rows: 3, region_side_mm: 1000 };
 const PARENT: ObjectId = ObjectId(1);
 
-/// The rest of a front, whose mirror is empty.
+/// The rest of a front.
 #[derive(Default)]
 struct Front {
     stopped: Option<RegionId>,
     /// Another region that has no owner.
     electing: Option<RegionId>,
+    /// Where its mirror has every object, if it has any.
+    mirrored: Option<RegionId>,
     /// Each answered change's sequence, and whether a region answered it.
     replies: Vec<(u64, bool)>,
 }
@@ -44,7 +47,7 @@ impl Clients for Front {
     }
 
     fn locate(&self, _: ObjectId) -> Option<Sighting> {
-        None
+        Some((self.mirrored?, Version(1)))
     }
 
     fn owner(&self, region: RegionId) -> Option<ServerId> {

@@ -23,12 +23,12 @@ use crate::{
     writers::Writer,
 };
 
-/// Each look takes a commit, and a visit takes about this many.
-const LOOKS_PER_VISIT: u8 = 2;
 /// A visit is over within so many of a gateway's round trips to a region, with room to spare.
 const ROUND_TRIPS_PER_VISIT: u32 = 6;
+/// Its object has arrived within so many of those to the slower of the two regions.
+const ROUND_TRIPS_TO_ARRIVE: u32 = 2;
 const SHORTEST_SUMMONS: Duration = Duration::from_millis(100);
-/// The group may be somebody else's, and a player might summon it with no wish to come.
+/// The group may be somebody else's, which must keep its deadlines. In an overload there are none, and no visit is so quick.
 const LONGEST_SUMMONS_BY_A_PLAYER: Duration = Duration::from_millis(120);
 /// A read follows so many pointers without a rest.
 const QUICK_MISSES: u8 = 8;
@@ -58,17 +58,15 @@ pub struct Pending {
     pub replaced: Option<Box<Replaced>>,
     /// Once it has been in a batch, it stays as it is.
     pub(crate) was_sent: bool,
-    /// The region to which its object's group was last sent for the parent that it names, and how
-    /// often in a row. These few fields are narrow, since every change that waits has them.
-    /// For a read they say where its lap began, how often it has rested, and how long the lap is so far.
-    visited: u16,
-    visits: u8,
-    /// How often it has found that parent since, and not yet gone there.
-    looks: u8,
-    /// How often it has gone where the parent was said to be, in vain.
+    /// How often it has gone where its object or its parent was said to be, in vain. These few fields are
+    /// narrow, since every change that waits has them.
     misses: u8,
-    /// For how many steps the parent is to wait for it once it is found, or 0.
-    summons_steps: u8,
+    /// Whether its object has set out for another region on its account.
+    has_set_out: bool,
+    /// For a read: the region where its lap began, how long the lap is so far, and how often it has rested.
+    lap_start: u16,
+    lap_length: u8,
+    rests: u8,
     /// The work that a region has said it would take.
     quote: Option<u32>,
 }
@@ -95,11 +93,11 @@ impl Pending {
             is_in_doubt,
             replaced: None,
             was_sent: false,
-            visited: 0,
-            visits: 0,
-            looks: 0,
             misses: 0,
-            summons_steps: 0,
+            has_set_out: false,
+            lap_start: 0,
+            lap_length: 0,
+            rests: 0,
             quote: None,
         }
     }
@@ -139,7 +137,7 @@ impl Pending {
         if (self.parent_id().is_some() || self.players_place().is_some())
             && let Operation::Change(it) = &mut self.operation
         {
-            it.stretch = stretch;
+            it.stretch = it.stretch.max(stretch);
         } else if let Operation::Deal(step) = &mut self.operation
             && let DealStep::Pledge(.., allowed) = &mut **step
         {
@@ -161,28 +159,46 @@ impl Pending {
         }
     }
 
-    pub(crate) fn note_visit(&mut self, region: RegionId) {
-        let is_again = std::mem::replace(&mut self.visited, region.0 as u16) == region.0 as u16;
-        self.visits = if is_again { self.visits.saturating_add(1) } else { 1 };
+    /// Its object has set out, so only the object's record can tell what has become of it.
+    pub(crate) fn note_visit(&mut self) {
+        (self.has_set_out, self.is_in_doubt) = (true, true);
+    }
+
+    /// A region has taken a `round_trip` to say that it must go on, by a clock that has this `stretch`.
+    ///
+    /// Timeouts stretch only once most servers are slow. A visit to one slow region would come too late each time.
+    pub(crate) fn note_pace(&mut self, round_trip: Duration, stretch: Stretch) {
+        if self.has_set_out {
+            let visit = stretch.of(round_trip * ROUND_TRIPS_TO_ARRIVE);
+            self.allow(Stretch::new(visit.div_duration_f32(timing::EXCURSION_TIME)));
+        }
     }
 
     /// Its parent must be looked for, as a region has said in a `round_trip`.
     ///
     /// A parent that changes regions faster than its child can get there would never be caught. So once
     /// it has been missed, it is asked to wait for as long as that should take, and longer each time.
-    pub(crate) fn note_search(&mut self, round_trip: Duration) {
-        let had_lead = self.parent().is_some_and(|(_, lead)| *lead != Lead::Unknown);
-        self.misses = self.misses.saturating_add((had_lead || self.visits > 0).into());
+    pub(crate) fn note_search(&mut self, round_trip: Duration, is_overloaded: bool) {
+        let Operation::Change(it) = &mut self.operation else { return };
+        self.misses =
+            self.misses.saturating_add((it.lead != Lead::Unknown || self.has_set_out).into());
         // A first lead may just have been old, and has cost nothing unless it led to a visit.
-        if self.misses > 1 || self.visits > 0 {
-            let wait = (ROUND_TRIPS_PER_VISIT * round_trip).max(SHORTEST_SUMMONS);
-            let is_players = matches!(&self.operation, Operation::Change(it) if it.is_players());
-            let wait = match is_players {
-                true => wait.min(LONGEST_SUMMONS_BY_A_PLAYER),
-                false => (wait * self.misses.into()).min(timing::EXCURSION_HOLD),
+        if self.misses > 1 || self.has_set_out {
+            let visit = (ROUND_TRIPS_PER_VISIT * round_trip).max(SHORTEST_SUMMONS);
+            let wait = match (it.is_players(), is_overloaded) {
+                (true, false) => visit.min(LONGEST_SUMMONS_BY_A_PLAYER),
+                (true, true) => visit,
+                (false, _) => visit * self.misses.into(),
             };
-            self.summons_steps = wait.div_duration_f32(timing::STEP) as u8;
+            it.summons_ms = it.summons_ms.max(wait.min(timing::EXCURSION_HOLD).as_millis() as u16);
         }
+    }
+
+    /// The parent that it has summoned and has yet to set out for, and the region where that waits.
+    pub(crate) fn waiting_parent(&self) -> Option<(ObjectId, RegionId)> {
+        let Operation::Change(it) = &self.operation else { return None };
+        let (Lead::In(region) | Lead::InOrBeyond(region)) = it.lead else { return None };
+        Some((it.change.edit.parent().filter(|_| it.summons_ms > 0)?, region))
     }
 
     /// The region that was `asked` lacked its object, and has named the `next`. Returns how long a read is to rest, if
@@ -193,14 +209,14 @@ impl Pending {
         if !self.is_read() {
             return None;
         }
-        self.visited = if self.looks == 0 { asked.0 as u16 } else { self.visited };
-        (self.misses, self.looks) = (self.misses.saturating_add(1), self.looks + 1);
-        if self.visited != next.0 as u16 && self.looks < QUICK_MISSES {
+        self.lap_start = if self.lap_length == 0 { asked.0 as u16 } else { self.lap_start };
+        (self.misses, self.lap_length) = (self.misses.saturating_add(1), self.lap_length + 1);
+        if self.lap_start != next.0 as u16 && self.lap_length < QUICK_MISSES {
             return None;
         }
-        self.looks = 0;
-        let rest = (self.misses >= QUICK_MISSES).then(|| timing::TICK * (1 << self.visits))?;
-        self.visits += u8::from(rest < LONGEST_REST);
+        self.lap_length = 0;
+        let rest = (self.misses >= QUICK_MISSES).then(|| timing::TICK * (1 << self.rests))?;
+        self.rests += u8::from(rest < LONGEST_REST);
         Some(rest.min(LONGEST_REST))
     }
 
@@ -373,19 +389,26 @@ impl Track {
     }
 
     /// Brings the leads of the first `count` operations up to date. Any may have waited for seconds.
+    ///
+    /// The first one's may be from a search, and so be newer than where the mirror has `seen` its parent.
     #[inline]
     pub fn renew_leads(
         &mut self,
         count: usize,
+        seen: impl Fn(ObjectId) -> Option<RegionId>,
         lead_to: impl Fn(RegionId) -> Lead,
         lead_to_place: impl Fn(Place) -> Lead,
     ) {
-        for (place, lead) in self.queue[..count].iter_mut().filter_map(Pending::players_place) {
-            *lead = lead_to_place(place);
-        }
-        for (_, lead) in self.queue[..count].iter_mut().filter_map(Pending::parent) {
-            if let Lead::In(region) | Lead::InOrBeyond(region) = *lead {
-                *lead = lead_to(region);
+        for (nth, pending) in self.queue[..count].iter_mut().enumerate() {
+            if let Some((place, lead)) = pending.players_place() {
+                *lead = lead_to_place(place);
+            } else if let Some((parent, lead)) = pending.parent() {
+                let sighting = if nth > 0 { seen(parent) } else { None };
+                if let (Some(region), _) | (_, Lead::In(region) | Lead::InOrBeyond(region)) =
+                    (sighting, *lead)
+                {
+                    *lead = lead_to(region);
+                }
             }
         }
     }
@@ -460,10 +483,11 @@ impl Track {
 
     fn lookup(&self) -> Operation {
         let id = self.sought().expect("a track that isn't carrying seeks an object");
-        let for_ms = (timing::STEP * self.queue[0].summons_steps.into()).as_millis() as u32;
-        match (self.state, for_ms) {
-            (State::SeekingParent { .. }, 0) => Operation::Locate(id),
-            (State::SeekingParent { .. }, _) => Operation::Summon { id, for_ms },
+        match (self.state, &self.queue[0].operation) {
+            (State::SeekingParent { .. }, Operation::Change(it)) if it.summons_ms > 0 => {
+                Operation::Summon { id, for_ms: it.summons_ms.into() }
+            }
+            (State::SeekingParent { .. }, _) => Operation::Locate(id),
             _ => Operation::Read(id),
         }
     }
@@ -512,34 +536,15 @@ impl Track {
             (State::SeekingParent { .. }, Answer::Read(None)) => {
                 self.come_back(Lead::Refused(Refusal::UnknownParent));
             }
-            (State::SeekingParent { origin, .. }, Answer::Read(Some(found))) => {
-                self.find_parent(origin.region, land.region_at(found.bounds.place));
+            (State::SeekingParent { .. }, Answer::Read(Some(found))) => {
+                self.come_back(Lead::In(land.region_at(found.bounds.place)));
             }
-            (State::SeekingParent { origin, .. }, Answer::Located(region)) => {
-                self.find_parent(origin.region, region);
+            (State::SeekingParent { .. }, Answer::Located(region)) => {
+                self.come_back(Lead::In(region))
             }
             _ => {}
         }
         None
-    }
-
-    /// Takes its first change from its `own` region to the parent's `region`, unless it should look once more.
-    ///
-    /// Groups that are each sent to the next one's region can pass on the way, and do so again for as
-    /// long as they keep in step. But in every such ring some group is sent to a region with a higher
-    /// number, and some to one with a lower. So after a visit in vain the first kind waits, and longer each time.
-    ///
-    /// A parent that is in another region by now was not away on a visit. It is travelling, and
-    /// waiting would only let it get away again.
-    fn find_parent(&mut self, own: RegionId, region: RegionId) {
-        let first = &mut self.queue[0];
-        let gives_way = own < region
-            && first.visited == region.0 as u16
-            && first.looks < LOOKS_PER_VISIT.saturating_mul(first.visits);
-        first.looks = if gives_way { first.looks + 1 } else { 0 };
-        if !gives_way {
-            self.come_back(Lead::In(region));
-        }
     }
 
     /// Returns to its own object. If it has sought a parent, this is what it has `found`.

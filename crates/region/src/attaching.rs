@@ -18,7 +18,7 @@ use crate::{
     permit::Permit,
     plan, pledge, proviso,
     request::Attempt,
-    rights, trespass,
+    rights, summons, trespass,
 };
 
 /// Serves a new change that [concerns a group](crate::record::Record::concerns_group), or that may
@@ -82,7 +82,7 @@ fn set_out(commit: &mut Commit<impl Effects>, attempt: Attempt, target: RegionId
         let others = std::mem::take(&mut links.other_obstacles);
         return Answer::ChildrenOverdue([obstacle.1].into_iter().chain(others).collect());
     }
-    if attempt.edit().parent().is_some() && hold::awaits_a_visitor(commit, id, target) {
+    if summons::delays_visit(commit, attempt, target) {
         return Answer::Elsewhere(commit.here);
     }
     if commit.forest[id].parent().is_some() {
@@ -92,7 +92,6 @@ fn set_out(commit: &mut Commit<impl Effects>, attempt: Attempt, target: RegionId
         // The player's avatar may be in the group that stays.
         let (forest, site) = commit.site();
         visit.set_layers(rights::layers_of(attempt, forest, site));
-        hold::note_leaving(commit, id);
         excursion::begin(commit, id, attempt.submission.stretch);
     }
     commit.send_away(Before::of(commit.forest, id), id, target, Some(visit));
@@ -201,15 +200,17 @@ fn missing_parent(commit: &Commit<impl Effects>, attempt: Attempt) -> Option<Obj
     (is_missing && plan::admits(&commit.forest[attempt.id()], attempt).is_ok()).then_some(parent)
 }
 
-/// Where a change's object can follow a `parent` that has just left this region.
+/// Where a change's object can follow a `parent` that has left this region.
 ///
-/// Nobody has checked that the region there is running. A root goes all the same, since its whole group
-/// is meant to end up with the parent. Any other would hold up its ancestors, so it goes only if its
-/// gateway knew of no region that had stopped.
+/// Nobody has checked that the region there is running, unless the gateway knew of no region that had stopped. Then any
+/// pointer will do. Otherwise only a root goes, and only just behind the parent: any other would hold up its ancestors.
 fn follow(commit: &Commit<impl Effects>, attempt: Attempt, parent: ObjectId) -> Option<RegionId> {
-    let is_calm = matches!(attempt.submission.lead, Lead::InOrBeyond(_));
-    let may_go = is_calm || commit.forest[attempt.id()].parent().is_none();
-    commit.exchange.recent_departure(parent).filter(|_| may_go)
+    if let Lead::InOrBeyond(_) = attempt.submission.lead {
+        let hint = commit.exchange.whereabouts().hint(parent).filter(|it| !it.is_doubted());
+        return hint.map(|it| it.region).filter(|&it| it != commit.here);
+    }
+    let is_root = commit.forest[attempt.id()].parent().is_none();
+    commit.exchange.recent_departure(parent).filter(|_| is_root)
 }
 
 /// Makes a change or refuses it. Groups that it alters are added to `before`, to be published.
@@ -220,13 +221,8 @@ fn make(
     before: &mut Before,
 ) -> Outcome {
     let (id, mut alone) = (attempt.id(), None);
-    if let Some(parent) = attempt.edit().parent().filter(|&it| commit.forest.has(it)) {
-        hold::dismiss(commit.forest, parent);
-    }
+    summons::dismiss(commit, attempt);
     if let Ok(permit) = &permit {
-        if commit.forest[id].parent().is_some_and(|it| permit.parent() != Some(it)) {
-            hold::note_leaving(commit, id);
-        }
         let record = &commit.forest[id];
         let stays = permit.parent().is_some() && permit.parent() == record.parent();
         if before.is_empty() && stays && !permit.leaves_riders_behind() {

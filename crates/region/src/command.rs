@@ -4,7 +4,7 @@ use meridian_world::{CutId, Land, ObjectId, ServerId, Stamp, TimeOfDay};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AbsenceCheck, CutStep, HolderCheck, Request, Roll, Shipment, Tally,
+    AbsenceCheck, CutStep, HolderCheck, Operation, Request, Roll, Shipment, Tally,
     batch_reader::BatchReader,
     format::{self, MARK},
     handoff::MAX_HANDOFFS,
@@ -226,5 +226,10 @@ impl Batch {
     /// The object that it is after, if it is a pursuit's.
     pub fn quarry(&self) -> Option<ObjectId> {
         self.requests.first()?.operation.object()
+    }
+
+    /// The same, if it is after a parent to summon.
+    pub fn summoned(&self) -> Option<ObjectId> {
+        self.quarry().filter(|_| matches!(self.requests[0].operation, Operation::Summon { .. }))
     }
 }

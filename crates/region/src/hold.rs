@@ -5,7 +5,7 @@
 
 use std::{ops::RangeInclusive, time::Duration};
 
-use meridian_world::{Edit, ObjectId, RegionId, timing};
+use meridian_world::{Edit, ObjectId, timing};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -13,8 +13,7 @@ use crate::{
     absence::{self, Absent, Ticket},
     commit::Commit,
     expiry::Uptime,
-    forest::Forest,
-    holder_check,
+    holder_check, summons,
 };
 
 /// Its turn is kept for a waiting change for so many times as long as the excursions have taken, within
@@ -34,55 +33,21 @@ impl Lease {
         Self { since, for_ms }
     }
 
+    pub fn for_ms(self) -> u32 {
+        self.for_ms
+    }
+
     pub fn holds(self, now: Uptime) -> bool {
         now.ms_since(self.since) < self.for_ms
     }
-}
-
-/// Has the group of `parent` stay in this region until something is attached to it, or for so long.
-pub(crate) fn summon(commit: &mut Commit<impl Effects>, parent: ObjectId, for_ms: u32) {
-    if commit.forest.get(parent).is_some_and(|it| it.body.is_some()) {
-        let for_ms = for_ms.min(timing::EXCURSION_HOLD.as_millis() as u32);
-        let root = commit.forest.root_of(parent).id;
-        commit.forest[root].links_mut().stay = Some(Lease { since: commit.uptime, for_ms });
-    }
-}
-
-/// Whether an object must put off its visit to `target`, since its group has been summoned.
-///
-/// Groups in a ring would wait for each other. So only a visit to a region with a higher number waits.
-pub(crate) fn awaits_a_visitor(
-    commit: &Commit<impl Effects>,
-    id: ObjectId,
-    target: RegionId,
-) -> bool {
-    let stay = commit.forest.root_of(id).record.links.as_ref().and_then(|it| it.stay);
-    commit.here < target && stay.is_some_and(|it| it.holds(commit.uptime))
-}
-
-/// An attachment to `parent` has been made or refused.
-pub(crate) fn dismiss(forest: &mut Forest, parent: ObjectId) {
-    let root = forest.root_of(parent).id;
-    forest[root].links.iter_mut().for_each(|links| links.stay = None);
-}
-
-/// An object is leaving its parent. If it was summoned, its old root would wait for a child that goes elsewhere.
-pub(crate) fn note_leaving(commit: &mut Commit<impl Effects>, id: ObjectId) {
-    dismiss(commit.forest, id);
 }
 
 /// Whether an `edit` of the object `id` must wait.
 #[inline]
 pub(crate) fn delays(commit: &mut Commit<impl Effects>, id: ObjectId, edit: &Edit) -> bool {
     let Some(links) = &commit.forest[id].links else { return false };
-    let is_kept = |stay: Lease| {
-        let leaves = |place| commit.land.region_at(place) != commit.here;
-        // Nothing will be attached to an object that has been deleted since.
-        let is_in_vain = commit.forest[id].body.is_none();
-        stay.holds(commit.uptime) && !is_in_vain && edit.place().is_some_and(leaves)
-    };
     let may_lose_control = links.endings.is_some() && matches!(edit, Edit::Login(..));
-    links.stay.is_some_and(is_kept)
+    summons::delays_move(commit, id, edit)
         || (may_lose_control && holder_check::delays_login(commit, id))
         || (edit.takes_a_version() && is_anchored(commit, id))
 }

@@ -139,6 +139,7 @@ mod short_move;
 mod snapshot;
 mod stints;
 mod stretch;
+mod summons;
 mod survey;
 mod takeover;
 mod tally;

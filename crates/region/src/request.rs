@@ -80,7 +80,7 @@ pub enum Operation {
     Summon {
         /// The parent.
         id: ObjectId,
-        /// How long it waits at most.
+        /// How long it waits at most. With 0 it need wait no more.
         for_ms: u32,
     },
     /// Take, read or give up a cut of the whole world.
@@ -169,6 +169,8 @@ pub struct Submission {
     pub proviso: Option<Box<Proviso>>,
     /// How long its object may take to visit another region.
     pub stretch: Stretch,
+    /// For how long its gateway has [summoned](Operation::Summon) the parent, or 0. That is also its rank among the changes that have.
+    pub summons_ms: u16,
 }
 
 impl Submission {
@@ -186,6 +188,7 @@ impl Submission {
             asker: Asker::Service,
             proviso: None,
             stretch: Stretch::NONE,
+            summons_ms: 0,
         }
     }
 

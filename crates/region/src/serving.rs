@@ -14,7 +14,7 @@ use crate::{
     request::Attempt,
     rights,
     rulebook::steps,
-    trespass,
+    summons, trespass,
 };
 
 /// Serves a batch that is about one object, or sends it on after the object.
@@ -138,7 +138,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             if let Some(next) = self.commit.whereto(id) {
                 return Answer::Elsewhere(next);
             }
-            hold::summon(self.commit, id, for_ms);
+            summons::summon(self.commit, id, for_ms);
         }
         let Commit { forest, exchange, land, rulebook, here, .. } = &*self.commit;
         match &request.operation {

@@ -35,7 +35,13 @@ impl Mover {
     #[inline(always)]
     pub fn of(request: &Request) -> Option<Self> {
         let Operation::Change(
-            it @ Submission { veto: None, lead: Lead::Unknown, stretch: Stretch::NONE, .. },
+            it @ Submission {
+                veto: None,
+                lead: Lead::Unknown,
+                stretch: Stretch::NONE,
+                summons_ms: 0,
+                ..
+            },
         ) = &request.operation
         else {
             return None;
@@ -179,6 +185,7 @@ fn submission_of(row: Row, is_services: bool) -> Submission {
         lead: Lead::Unknown,
         proviso: None,
         stretch: Stretch::NONE,
+        summons_ms: 0,
         asker: if is_services { Asker::Service } else { Asker::Avatar(pace()) },
     }
 }

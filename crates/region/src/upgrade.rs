@@ -154,6 +154,7 @@ fn submission(old: old::request::Submission) -> Submission {
         asker,
         proviso,
         stretch,
+        summons_ms: 0,
     }
 }
 

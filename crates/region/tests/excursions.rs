@@ -442,26 +442,74 @@ fn a_summoned_parent_stays_in_its_region_until_its_child_has_come_or_the_time_is
         assert_eq!(outcome(without_port(&mut stage, bus, move_to(B))), Ok(()));
         assert_eq!(without_port(&mut stage, bus, move_to(HOME)), Answer::Elsewhere(B));
         match does_child_come {
-            true => stage.edit(ship, attach(bus)).unwrap(),
+            true => {
+                stage.sequence += 1;
+                let (writer, mut attachment) = stage.request(ship, attach(bus), Lead::In(B));
+                let Operation::Change(it) = &mut attachment else { unreachable!() };
+                it.summons_ms = 100;
+                commit(&mut stage.regions[PORT.index()], &batch(writer, [attachment]));
+                settle(&mut stage.regions);
+            }
             false => elapse(&mut stage.regions[B.index()], 100),
         }
         assert_eq!(outcome(without_port(&mut stage, bus, move_to(HOME))), Ok(()));
     }
 }
 
+/// Whether a visit from `here` to `there` waits for a summons of 100 ms. The bus carries the crate, and either may be the
+/// one that is `summoned`, or the `goer` whose own parent has been summoned for `own_ms`.
+fn visit_waits([here, there]: [RegionId; 2], [summoned, goer]: [usize; 2], own_ms: u16) -> bool {
+    let (mut stage, all @ [bus, cargo, ship]) = (Stage::new(), ids());
+    stage.edit(bus, create_in(here)).and(stage.edit(ship, create_in(there))).unwrap();
+    stage.hang(cargo, bus, 10).unwrap();
+    stage.sequence += 1;
+    let summons = Operation::Summon { id: ObjectId(all[summoned]), for_ms: 100 };
+    let (writer, mut attachment) = stage.request(all[goer], attach(ship), Lead::In(there));
+    let Operation::Change(it) = &mut attachment else { unreachable!() };
+    it.summons_ms = own_ms;
+    let entry = batch(writer, [summons, attachment]);
+    let answer = commit(&mut stage.regions[here.index()], &entry).answers.remove(1);
+    assert!([Answer::Elsewhere(here), Answer::Forwarded(there)].contains(&answer), "{answer:?}");
+    answer == Answer::Elsewhere(here)
+}
+
 #[test]
-fn nor_does_its_group_go_to_a_parent_of_its_own_unless_that_is_in_a_lower_region() {
-    for (here, there, goer) in [(A, B, 0), (A, B, 1), (B, A, 0), (B, A, 1)] {
-        let (mut stage, all @ [bus, cargo, ship]) = (Stage::new(), ids());
-        stage.edit(bus, create_in(here)).and(stage.edit(ship, create_in(there))).unwrap();
-        stage.hang(cargo, bus, 10).unwrap();
+fn a_visit_that_would_take_a_summoned_parent_along_waits_unless_it_has_the_higher_rank() {
+    for (way, goer) in [([A, B], 0), ([A, B], 1), ([B, A], 0), ([B, A], 1)] {
+        let waits = [0, 99, 100, 101].map(|own_ms| visit_waits(way, [1, goer], own_ms));
+        assert_eq!(waits, [true, true, way[0] < way[1], false]);
+    }
+}
+
+#[test]
+fn a_visit_that_leaves_a_summoned_parent_behind_does_not_wait() {
+    assert!(!visit_waits([A, B], [0, 1], 0));
+}
+
+#[test]
+fn a_summons_outlasts_another_childs_attachment_and_ends_when_its_gateway_says() {
+    let (mut stage, [bus, cargo, ship]) = harbour();
+    let summon = |stage: &mut Stage, for_ms| {
+        serve(&mut stage.regions, 2, Operation::Summon { id: ObjectId(cargo), for_ms });
+    };
+    summon(&mut stage, 100);
+    stage.edit(ship, attach(cargo)).unwrap();
+    assert_eq!(without_port(&mut stage, bus, move_to(HOME)), Answer::Elsewhere(B));
+    summon(&mut stage, 0);
+    assert_eq!(outcome(without_port(&mut stage, bus, move_to(HOME))), Ok(()));
+}
+
+#[test]
+fn a_visitor_follows_its_parent_from_the_parents_home_if_all_regions_were_running() {
+    for (lead, is_made) in [(Lead::In(HOME), false), (Lead::InOrBeyond(HOME), true)] {
+        let (mut stage, [_, cargo, _]) = harbour();
+        let ship = (100..).find(|&it| LAND.home_of(ObjectId(it)) == HOME).unwrap();
+        stage.edit(ship, create_in(PORT)).unwrap();
         stage.sequence += 1;
-        let summons = Operation::Summon { id: ObjectId(cargo), for_ms: 100 };
-        let (writer, attachment) = stage.request(all[goer], attach(ship), Lead::In(there));
-        let entry = batch(writer, [summons, attachment]);
-        let answer = commit(&mut stage.regions[here.index()], &entry).answers.remove(1);
-        let waits = here < there;
-        assert_eq!(answer, if waits { Answer::Elsewhere(here) } else { Answer::Forwarded(there) });
+        let (writer, attachment) = stage.request(cargo, attach(ship), lead);
+        commit(&mut stage.regions[B.index()], &batch(writer, [attachment]));
+        settle(&mut stage.regions);
+        assert_eq!(stage.at(cargo).unwrap().1 == ship, is_made);
     }
 }
 

@@ -10,7 +10,8 @@ use crate::{Command, Entry, Gaps, Marks, Region, Unheard};
 /// The fields that only format 13 has, and those that are worked out from others.
 const DROPPED: [&str; 3] = ["cargo", "asked_at", "pauses"];
 /// Those that only the current format has, as a conversion leaves them.
-const ADDED: [&str; 14] = [
+const ADDED: [&str; 15] = [
+    ", summons_ms: 0",
     ", ties: []",
     ", stretch: Stretch(0)",
     ", awaits_former: false",
