@@ -1647,3 +1647,11 @@ Each has a test whose wrong history the checker passed, or misjudged, before. No
 | H22's two expected failures for a crash beside disks of 1.5 s are plain tests | They pass. A new one counts changes and not entries, and is expected to fail for two disks of up to 1.8 s |
 | Replication's test cluster says which disks are slow, and then proposes an entry at each election | Its random faults now try unsaved votes and early entries. No check has changed |
 | The tests of cuts give each owner a coordinator, and take each owner's longest pause | Stricter. Every cut that is taken must now have overlapping pauses, not only those of one test |
+
+## Summonses with ranks
+
+| change | why |
+| --- | --- |
+| The test of which visits a summons holds back has four ranks, where it had none | A visit with no summons of its own now waits in both directions, and equal ranks go by their regions as all did before. A member that leaves the summoned parent behind no longer waits, and has a test of its own |
+| The child that ends a summons says that it has made one | Any other child no longer ends it, which has a test too |
+| The story of an eighth of the CPU plays twelve cities, and not three | Three passed by luck |

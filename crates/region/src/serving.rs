@@ -15,7 +15,7 @@ use crate::{
     rights,
     rulebook::steps,
     snapshot::PART_RECORDS,
-    trespass,
+    summons, trespass,
 };
 
 /// Serves a batch that is about one object, or sends it on after the object.
@@ -139,7 +139,7 @@ impl<'a, 'b, E: Effects> Serving<'a, 'b, E> {
             if let Some(next) = self.commit.whereto(id) {
                 return Answer::Elsewhere(next);
             }
-            hold::summon(self.commit, id, for_ms);
+            summons::summon(self.commit, id, for_ms);
         }
         let Commit { forest, exchange, land, rulebook, .. } = &*self.commit;
         match &request.operation {
