@@ -1,6 +1,6 @@
 # D3. Overload freezes near objects for over 5 s
 
-State: partly fixed. [Rounds](../rounds.md) and [stolen CPU](../stolen-cpu.md) have the latest rules and figures, and what is left. [A starved host](../starved-hosts.md) is now found out by its pacemaker. The rest of this page is from before them.
+State: partly fixed. [Rounds](../rounds.md) and [stolen CPU](../stolen-cpu.md) have the latest rules and figures, and what is left. [A starved host](../starved-hosts.md) is now found out by its pacemaker.
 [Another entry](../pursuits-in-an-overload.md) has the timeouts of work across regions. The rest of this page is from before them.
 
 **How it shows.** With two very slow servers, near objects have paused for up to 59 s. With every server on an eighth of the CPU that it needs, they have paused for 27 s. The promise is 5 s.
