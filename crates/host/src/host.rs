@@ -277,19 +277,14 @@ impl Host {
             counters: HostCounters::default(),
         };
         if map.founders.get(&settings.me) == Some(&settings.incarnation) {
-            host.found_regions(&map);
+            let land = map.world.land;
+            for region in land.regions().filter(|&r| map.servers_of(r).contains(&settings.me)) {
+                let genesis = Region::new(region, land).snapshot().into();
+                host.replicas.found(region, map.servers_of(region), genesis);
+            }
         }
         host.handle_map(now, map);
         host
-    }
-
-    /// Begins the logs of a new world.
-    fn found_regions(&mut self, map: &Map) {
-        let (land, me) = (map.world.land, self.settings.me);
-        for region in land.regions().filter(|&it| map.servers_of(it).contains(&me)) {
-            let genesis = Region::new(region, land).snapshot().into();
-            self.replicas.found(region, map.servers_of(region), genesis);
-        }
     }
 
     /// The highest stamp that it has heard of, or found on its disk.
