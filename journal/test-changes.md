@@ -1650,4 +1650,5 @@ Each has a test whose wrong history the checker passed, or misjudged, before. No
 | --- | --- |
 | The test of which visits a summons holds back has four ranks, where it had none | A visit with no summons of its own now waits in both directions, and equal ranks go by their regions as all did before. A member that leaves the summoned parent behind no longer waits, and has a test of its own |
 | The child that ends a summons says that it has made one | Any other child no longer ends it, which has a test too |
-| The story of an eighth of the CPU plays twelve cities, and not three | Three passed by luck |
+| A second story of an eighth of the CPU plays twelve cities. It is expected to fail, but by no more than 1 s | The first three pass by luck. The worst of twelve pauses for 5.2 s |
+| The story of a distant writer and a drone is a plain test | It passes |

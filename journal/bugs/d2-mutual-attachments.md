@@ -125,7 +125,7 @@ They were picked for being slow, so any change at all improves them by some 4 ms
 
 The last three rows all take a parent that is on its way as found. Looking ahead needs another state in each track, for a gain within the noise. Two more hops for a visitor gained nothing.
 
-**Tests.** Those of summonses in `region/tests/excursions.rs`, and `gateway/src/tests/pursuits.rs`.
+**Tests.** Those of summonses in `region/tests/excursions.rs`, and `gateway/src/tests/pursuits.rs`. The story of a distant writer and a drone, which was expected to fail, now passes.
 
 **Cost.** One byte in a logged change that is no plain move. A move across a border looks at each member of its group once more. A visit with no summons of its own now waits for one in any direction.
 

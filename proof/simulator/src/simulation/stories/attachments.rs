@@ -141,10 +141,9 @@ fn an_attached_object_catches_a_new_parent_that_keeps_changing_regions_in_time()
     });
 }
 
-/// The drone has gone on before the first visit, and a round trip of 120 ms may leave no time for a second.
+/// The drone has gone on before the first visit, and a round trip of 120 ms leaves little time for a second.
 #[test]
-#[should_panic(expected = "known issue D2")]
-fn so_does_one_whose_writer_is_far_away() {
+fn a_distant_writers_attachment_catches_a_parent_that_keeps_changing_regions_in_time() {
     journey::with_luck(vec![(); 40], |luck, ()| {
         let mut service = chase_of_a_drone();
         // Only a client that has an avatar is put at a distance.
@@ -160,6 +159,6 @@ fn so_does_one_whose_writer_is_far_away() {
         scenario.roles.push(distant);
         let verdict = scenario.run();
         assert!(verdict.harms().iter().all(|it| *it == crate::Harm::MissedDeadline), "{verdict}");
-        assert!(verdict.is_clean(), "known issue D2: {:?}", verdict.failures());
+        assert!(verdict.is_clean(), "with luck {luck}: {:?}", verdict.failures());
     });
 }
