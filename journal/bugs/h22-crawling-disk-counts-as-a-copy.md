@@ -125,3 +125,5 @@ A long write starts 80 ms later. While any disk in reach has long writes, the se
 - A failover takes the write that is under way and two more, so it passes 5 s from about 1.5 s each. A chore that falls into it adds one. Gateways would have to send to an owner that isn't open yet, to save another.
 - In the last row, a slow owner hands over to the region's only sound server, which then dies, so two failovers come in a row. The owner might keep the region until a sound majority exists. We didn't try that, since a slow server also refuses new mirrors.
 - Among three servers, a change that waits for two writes of 60 ms and a viewer's tick can miss its deadline.
+- The outside checker's whole game, on three servers with a disk of 0.4 s and a server down for 10 s, gains little. Side by side on a full machine, a set paused for 12.6 s before, and for 9.7 and 11.1 s after, with no wrong answer. One more run after had 13.5 s, and one before 10.8.
+  We suspect attachments and handoffs, which take several commits in a row, and have not traced it. On five servers the same plan pauses for 0.6 s.

@@ -276,15 +276,20 @@ impl Host {
             next_beat: now,
             counters: HostCounters::default(),
         };
-        if map.founders.get(&settings.me) == Some(&settings.incarnation) {
-            let land = map.world.land;
-            for region in land.regions().filter(|&r| map.servers_of(r).contains(&settings.me)) {
-                let genesis = Region::new(region, land).snapshot().into();
-                host.replicas.found(region, map.servers_of(region), genesis);
-            }
-        }
+        host.found_regions();
         host.handle_map(now, map);
         host
+    }
+
+    /// Begins the logs of this server's regions, if this very process is one of the world's founders.
+    fn found_regions(&mut self) {
+        let (map, me, land) = (&self.map, self.settings.me, self.map.world.land);
+        if map.founders.get(&me) == Some(&self.settings.incarnation) {
+            for region in land.regions().filter(|&r| map.servers_of(r).contains(&me)) {
+                let genesis = Region::new(region, land).snapshot().into();
+                self.replicas.found(region, map.servers_of(region), genesis);
+            }
+        }
     }
 
     /// The highest stamp that it has heard of, or found on its disk.
