@@ -14,7 +14,8 @@ use std::{
 use bytes::Bytes;
 use meridian_access::{Claims, Grant, Role, TokenKey};
 use meridian_client::{self as client, Action, Session};
-use meridian_host::ToFront;
+use meridian_host::{News, ToFront};
+use meridian_mesh::Load;
 use meridian_placement::{Map, Member, Standing};
 use meridian_protocol::{
     frame::{Event as Sight, Set},
@@ -122,6 +123,8 @@ pub struct Town {
     pub time_of_a_view: Duration,
     /// This server's steps have no time for first frames.
     pub lacks_time: Option<usize>,
+    /// The fronts hear that the cluster has this median load.
+    pub median_load: Option<Load>,
     /// The service that drives the carts, and then the player.
     pub guests: Vec<Guest>,
     /// Connections that the servers have closed, with what was left unread on them.
@@ -217,6 +220,7 @@ impl Town {
             views: settings.each_ref().map(|it| Views::new(it, &map, now)),
             time_of_a_view: Duration::ZERO,
             lacks_time: None,
+            median_load: None,
             guests: Vec::new(),
             farewells: Vec::new(),
             packets: Vec::new(),
@@ -293,7 +297,10 @@ impl Town {
         awake.for_each(|guest| guest.step(now, &mut self.fronts));
         for (at, (host, front)) in self.hosts.iter_mut().zip(&mut self.fronts).enumerate() {
             let views = &mut self.views[at];
-            while let Some(news) = host.poll_front() {
+            while let Some(mut news) = host.poll_front() {
+                if let (News::Peers(peers), Some(load)) = (&mut news.news, self.median_load) {
+                    peers.median_load = load;
+                }
                 if news.is_feed() {
                     self.late_feeds[at].push(news)
                 } else {

@@ -94,7 +94,7 @@ pub(crate) struct Destination {
 }
 
 impl Avatar {
-    pub fn new(now: Moment, id: ObjectId, near: Option<Place>) -> Self {
+    pub fn new((now, real_now): (Moment, Moment), id: ObjectId, near: Option<Place>) -> Self {
         Self {
             id,
             place: near,
@@ -115,7 +115,7 @@ impl Avatar {
             known_since: now,
             confirmed_at: None,
             reported_taken_at: None,
-            lease: Lease::new(now),
+            lease: Lease::new(real_now),
             has_brought_set: false,
         }
     }
@@ -131,9 +131,9 @@ impl Avatar {
     }
 
     /// The session has had another connection. Its ticket doesn't show that if it never read a Welcome.
-    pub fn note_resend(&mut self, now: Moment) {
+    pub fn note_resend(&mut self, real_now: Moment) {
         if !self.may_have_logged_in() {
-            self.lease = Lease::resumed(now);
+            self.lease = Lease::resumed(real_now);
         }
     }
 
@@ -220,11 +220,16 @@ impl Avatar {
     }
 
     /// The client has submitted a legal change to it.
-    pub fn note_change(&mut self, now: Moment, sequence: u64, change: &Change) {
+    pub fn note_change(
+        &mut self,
+        (now, real_now): (Moment, Moment),
+        sequence: u64,
+        change: &Change,
+    ) {
         if !self.may_have_logged_in() {
-            self.lease.renew(now);
+            self.lease.renew(real_now);
         }
-        self.lease.note_change(now, sequence);
+        self.lease.note_change(real_now, sequence);
         // A session that has lost its avatar can't stay by sending one doomed login after another.
         let is_too_late = matches!(self.login, Login::Lost { since, .. } if now - since.max(self.resends_until) > LAST_ANSWERS);
         if change.edit.is_deletion() && !is_too_late {
@@ -422,9 +427,9 @@ impl Avatar {
         !self.lease.is_touch_awaited() && is_overdue(self.touched_at.unwrap_or(self.known_since))
     }
 
-    pub fn note_touch_sent(&mut self, now: Moment) {
+    pub fn note_touch_sent(&mut self, (now, real_now): (Moment, Moment)) {
         (self.touched_at, self.touched_version) = (Some(now), self.version);
-        self.lease.note_touch_sent(now);
+        self.lease.note_touch_sent(real_now);
     }
 
     /// Its view has seen another session logged in as it, at this `version`. That may be an earlier
@@ -456,6 +461,7 @@ mod tests {
     use super::*;
 
     const NOW: Moment = Moment(0);
+    const CLOCKS: (Moment, Moment) = (NOW, NOW);
     const HOME: Place = Place::new(1, 1, 0);
     const AWAY: Place = Place::new(9, 9, 0);
 
@@ -474,10 +480,10 @@ mod tests {
 
     /// At home at version 5, with a move away and a move back on their way.
     fn out_and_back() -> Avatar {
-        let mut avatar = Avatar::new(NOW, ObjectId(1), None);
+        let mut avatar = Avatar::new(CLOCKS, ObjectId(1), None);
         avatar.observe(seen(5, HOME));
-        avatar.note_change(NOW, 1, &move_to(AWAY));
-        avatar.note_change(NOW, 2, &move_to(HOME));
+        avatar.note_change(CLOCKS, 1, &move_to(AWAY));
+        avatar.note_change(CLOCKS, 2, &move_to(HOME));
         avatar
     }
 
@@ -507,7 +513,7 @@ mod tests {
     fn a_rider_far_from_its_root_is_not_looked_for_in_the_roots_region_after_each_answer() {
         let land = Land { columns: 2, rows: 1, region_side_mm: 1000 };
         let (mut avatar, of_root) =
-            (Avatar::new(NOW, ObjectId(1), None), Some((RegionId(1), &land)));
+            (Avatar::new(CLOCKS, ObjectId(1), None), Some((RegionId(1), &land)));
         let wave = Change { edit: Edit::Update(Patch::default()), ..move_to(HOME) };
         avatar.note_answer(NOW, (1, &wave), Ok(Version(5)), of_root);
         avatar.observe(seen(5, HOME));
@@ -524,7 +530,7 @@ mod tests {
 
     #[test]
     fn nor_after_the_answer_to_its_boarding_if_a_view_has_seen_it_aboard() {
-        let mut avatar = Avatar::new(NOW, ObjectId(1), None);
+        let mut avatar = Avatar::new(CLOCKS, ObjectId(1), None);
         avatar.observe(seen(5, HOME));
         answer_to_a_rider(&mut avatar, 5);
         assert_eq!(destination(&avatar), (HOME, 5));
@@ -532,7 +538,7 @@ mod tests {
 
     #[test]
     fn an_answer_that_names_no_place_does_not_outrank_a_view_that_saw_a_rider_carried_off() {
-        let (mut avatar, far) = (Avatar::new(NOW, ObjectId(1), None), Place::new(1200, 1, 0));
+        let (mut avatar, far) = (Avatar::new(CLOCKS, ObjectId(1), None), Place::new(1200, 1, 0));
         answer_to_a_rider(&mut avatar, 5);
         avatar.observe(seen(5, HOME));
         answer_to_a_rider(&mut avatar, 7);
@@ -542,7 +548,7 @@ mod tests {
 
     #[test]
     fn a_set_whose_avatar_no_region_knows_is_not_left_standing_for_long() {
-        let mut avatar = Avatar::new(NOW, ObjectId(1), None);
+        let mut avatar = Avatar::new(CLOCKS, ObjectId(1), None);
         avatar.note_touch(NOW, None);
         let later = NOW + timing::RECOVERY;
         assert!(avatar.check(later, || (0, 0)).is_ok());
@@ -552,10 +558,10 @@ mod tests {
 
     #[test]
     fn a_region_that_has_forgotten_a_session_which_was_logged_in_does_not_vouch_for_it() {
-        let mut avatar = Avatar::new(NOW, ObjectId(1), None);
+        let mut avatar = Avatar::new(CLOCKS, ObjectId(1), None);
         avatar.note_touch(NOW, Some(Ok(HOME)));
         let after_a_split = NOW + Duration::from_secs(600);
-        avatar.note_touch_sent(after_a_split);
+        avatar.note_touch_sent((after_a_split, after_a_split));
         avatar.note_touch(after_a_split, None);
         assert!(avatar.fence().unwrap().from < after_a_split);
     }
@@ -565,7 +571,7 @@ mod tests {
         for (version, is_contradicted, ends) in
             [(6, false, true), (4, false, false), (6, true, false)]
         {
-            let mut avatar = Avatar::new(NOW, ObjectId(1), None);
+            let mut avatar = Avatar::new(CLOCKS, ObjectId(1), None);
             avatar.note_answer(NOW, (1, &move_to(HOME)), Ok(Version(5)), None);
             avatar.note_takeover(NOW, Version(version));
             assert!(avatar.check(NOW, || (0, 0)).is_ok());
@@ -579,7 +585,7 @@ mod tests {
     #[test]
     fn a_login_that_a_view_sees_ends_a_session_only_if_it_is_known_to_be_the_later() {
         for (own, ends) in [(None, false), (Some(7), false), (Some(5), true)] {
-            let mut avatar = Avatar::new(NOW, ObjectId(1), None);
+            let mut avatar = Avatar::new(CLOCKS, ObjectId(1), None);
             if let Some(own) = own {
                 avatar.note_answer(NOW, (1, &move_to(HOME)), Ok(Version(own)), None);
             }
@@ -590,12 +596,12 @@ mod tests {
 
     #[test]
     fn a_touch_that_a_views_news_has_overtaken_does_not_take_the_avatar_back() {
-        let mut avatar = Avatar::new(NOW, ObjectId(1), Some(HOME));
-        avatar.note_touch_sent(NOW);
+        let mut avatar = Avatar::new(CLOCKS, ObjectId(1), Some(HOME));
+        avatar.note_touch_sent(CLOCKS);
         avatar.observe(seen(6, AWAY));
         avatar.note_touch(NOW, Some(Ok(HOME)));
         assert_eq!(destination(&avatar), (AWAY, 6));
-        avatar.note_touch_sent(NOW);
+        avatar.note_touch_sent(CLOCKS);
         avatar.note_touch(NOW, Some(Ok(HOME)));
         assert_eq!(destination(&avatar), (HOME, 6));
     }

@@ -30,7 +30,7 @@ use crate::{
 /// Shows that a write has come through the gate.
 pub(crate) struct Pass(());
 
-/// Writes that came `from` then on wait for word that the `avatar` is still the session's.
+/// Writes that came `from` then on, by the steady clock, wait for word that the `avatar` is still the session's.
 #[derive(Clone, Copy)]
 pub(crate) struct Fence {
     pub avatar: ObjectId,
@@ -56,7 +56,7 @@ pub(crate) struct Gate {
 /// The limit on a connection's reads bounds it.
 #[derive(Default)]
 struct Others {
-    /// Each with when it came, the oldest first.
+    /// Each with when it came by the steady clock, the oldest first.
     fenced: VecDeque<(Moment, Write)>,
     /// The avatar's region has just been found stopped, so it can't vouch for those.
     is_unvouched: bool,
@@ -73,7 +73,7 @@ impl Gate {
     /// Takes a write that is legal, and that the client may make.
     fn admit(&mut self, write: Write, client: &mut Client, cx: &mut Context, shared: &mut Shared) {
         charge(write.price(), shared);
-        self.others.get_or_insert_default().fenced.push_back((cx.now, write));
+        self.others.get_or_insert_default().fenced.push_back((cx.real_now, write));
         self.release_others(client, cx, shared);
         client.viewing.iter_mut().for_each(|it| it.keep_lease(cx));
     }

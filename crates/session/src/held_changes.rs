@@ -28,6 +28,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 pub(crate) struct Accepted {
     pub sequence: u64,
     pub change: Change,
+    /// By the steady clock, as the lease is.
+    pub came: Moment,
     /// The moves that the client has replaced by it.
     pub replaced: Option<Box<Replaced>>,
     pub proviso: Option<Box<Proviso>>,
@@ -63,7 +65,7 @@ pub(crate) struct Envelope {
 /// The player's window bounds it.
 #[derive(Default)]
 pub(crate) struct HeldChanges {
-    /// Each with when it came.
+    /// Each with when it came, by the clock for timeouts.
     queue: Vec<(Accepted, Moment, Check)>,
     /// The last timestamp that the connection named.
     timestamp: Option<Stamp>,
@@ -98,9 +100,13 @@ impl HeldChanges {
         self.queue.iter().any(|(held, ..)| depends_on(change).any(|id| id == held.change.id))
     }
 
-    /// Whether a `change` that `came` then must wait at the `fence`. A logout would end the session, so it goes last.
-    pub fn is_fenced(&self, fence: Option<Fence>, came: Moment, change: &Change) -> bool {
-        fence.filter(|it| it.holds(came)).is_some_and(|it| {
+    /// Whether a change must wait at the `fence`. A logout would end the session, so it goes last.
+    pub fn is_fenced(
+        &self,
+        fence: Option<Fence>,
+        Accepted { change, came, .. }: &Accepted,
+    ) -> bool {
+        fence.filter(|it| it.holds(*came)).is_some_and(|it| {
             it.avatar != change.id || change.edit.is_deletion() && !self.is_empty()
         })
     }
@@ -115,8 +121,8 @@ impl HeldChanges {
 
     /// Whether the oldest change has waited for nothing but the `fence`, and is now past it.
     pub fn has_passed(&self, fence: Option<Fence>) -> bool {
-        matches!(self.queue.first(), Some((change, came, Check::Done { .. }))
-            if fence.is_none_or(|it| !it.holds(*came)) && !matches!(change.pin, Pin::Awaited(_)))
+        matches!(self.queue.first(), Some((change, _, Check::Done { .. }))
+            if fence.is_none_or(|it| !it.holds(change.came)) && !matches!(change.pin, Pin::Awaited(_)))
     }
 
     pub fn layers(&self) -> &Layers {
@@ -259,8 +265,8 @@ impl HeldChanges {
 
     /// Gives up the changes that wait at the `fence`, since the avatar's region has stopped.
     pub fn refuse_fenced(&mut self, fence: Fence) {
-        for (_, came, check) in &mut self.queue {
-            if fence.holds(*came) && matches!(check, Check::Done { veto: None }) {
+        for (accepted, _, check) in &mut self.queue {
+            if fence.holds(accepted.came) && matches!(check, Check::Done { veto: None }) {
                 *check = Check::Done { veto: Some(Refusal::Unavailable) };
             }
         }
@@ -279,7 +285,7 @@ impl HeldChanges {
         }
         let (mut released, mut blocked) = (Vec::new(), HashSet::default());
         for (accepted, since, mut check) in std::mem::take(&mut self.queue) {
-            let is_fenced = self.is_fenced(fence, since, &accepted.change);
+            let is_fenced = self.is_fenced(fence, &accepted);
             if let Check::Waiting(needed) = check
                 && is_blind
                 && is_fenced

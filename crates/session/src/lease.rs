@@ -2,6 +2,9 @@
 //!
 //! Only the avatar's region knows of a newer login, and a server can't tell a region that has stopped
 //! from one that runs beyond a split. So silence vouches for nothing.
+//!
+//! All its moments are by the steady clock, since an overload must not lengthen it. A touch covers all that came before it
+//! was sent, so a session gets on even while each answer takes longer than a lease lasts.
 
 use std::time::Duration;
 

@@ -214,7 +214,7 @@ impl Redirects {
         };
         let (view, clock) = ((me, id.number), cx.timestamp());
         let last = self.transfer.filter(|it| it.view == view && !it.has_expired(clock));
-        let lease_ms = (viewing.avatar.lease.ends() - cx.now).as_millis() as u16;
+        let lease_ms = (viewing.avatar.lease.ends() - cx.real_now).as_millis() as u16;
         let transfer = last.unwrap_or(Transfer { server, view, offered: clock, lease_ms });
         // A handshake costs less than relaying a large set for a few seconds, so only an overloaded server is spared it.
         let is_well = |it: &Presence| it.health == Health::Healthy && it.load < Load::OVERLOADED;

@@ -1,7 +1,8 @@
 //! A session that can't hear its avatar's region may have been superseded.
 
+use meridian_mesh::Load;
 use meridian_protocol::wire::close::Reason;
-use meridian_world::{Data, Edit, Land, ObjectId, Pose, Refusal, ServerId};
+use meridian_world::{Data, Edit, Land, ObjectId, Patch, Pose, Refusal, ServerId};
 
 use super::script::{SERVICE, grant_of};
 use crate::town::{ADA, Town, pose};
@@ -40,6 +41,27 @@ fn on_the_small_side_it_changes_nothing_else_until_it_hears_the_region_again() {
 #[test]
 fn nor_does_it_on_a_server_that_has_half_of_the_cluster_in_reach() {
     check_fence(&mut Town::quiet());
+}
+
+#[test]
+fn an_overload_does_not_lengthen_the_time_in_which_it_changes_other_objects_unvouched() {
+    // An earlier overload leaves the clock for timeouts behind the steady one.
+    for (steps_before, steps_apart, is_made) in [(0, 105, false), (500, 105, false), (500, 0, true)]
+    {
+        let town = &mut Town::quiet();
+        let (ada, chest) = far_from_her_avatar(town, &[]);
+        town.median_load = Some(Load(400));
+        town.run(10 + steps_before);
+        town.submit(ada, ADA, Edit::Update(Patch::default()));
+        town.run(20);
+        assert!(matches!(town.answers(ada)[..], [Ok(_)]));
+        town.step_apart(steps_apart);
+        town.submit(ada, chest, Edit::Delete);
+        town.step_apart(50);
+        assert_eq!(matches!(town.answers(ada)[..], [Ok(_)]), is_made, "{steps_before}");
+        town.run(200);
+        assert_eq!(matches!(town.answers(ada)[..], [Ok(_)]), !is_made, "{steps_before}");
+    }
 }
 
 fn check_fence(town: &mut Town) {

@@ -31,7 +31,7 @@ impl Gate {
         let (submit, changes) = client.requests.accept(client.who, submit, cx, shared)?;
         charge(changes.len(), shared);
         if let Some(viewing) = client.viewing.as_mut().filter(|_| submit.is_resent) {
-            viewing.avatar.note_resend(cx.now);
+            viewing.avatar.note_resend(cx.real_now);
         }
         let fence = client.fence();
         let needs_lease =
@@ -56,9 +56,10 @@ impl Gate {
                 && client.who.is_player()
                 && grant.avatar.is_some();
             let pin = if needs_pin { self.changes.await_pin() } else { Pin::None };
+            let (came, layers) = (cx.real_now, None);
             let accepted =
-                Accepted { sequence, change, replaced, proviso, submit, layers: None, pin };
-            let is_fenced = self.changes.is_fenced(fence, cx.now, &accepted.change);
+                Accepted { sequence, change, came, replaced, proviso, submit, layers, pin };
+            let is_fenced = self.changes.is_fenced(fence, &accepted);
             if needed.is_none() && self.lacks_layers_for(&accepted.change, client) {
                 self.changes.push_until_read(cx.now, accepted);
             } else if needed.is_none()
