@@ -1636,3 +1636,7 @@ Each has a test whose wrong history the checker passed, or misjudged, before. No
 | An edit renews a thing's place only for a layer that the thing may still have had to go back to | Stricter. The old test's right history was a wrong one, since its pack was picked up in public. It is now among the wrong ones |
 | W340's expected failure is a plain test, and asks too that the region is overdue 3 s later | It passes |
 | The tests of `History` expect a close if the newest entry is lost and no server vouches for it | Stricter about undone states. [It costs a login](floors-name-their-history.md#a-lost-entry-needs-a-witness) |
+
+## The author of a child's deletion
+
+The checker refuses `world` as the author of any deletion but an avatar's. That is stricter: it judged only versions that an answer names, and so passed [W350](bugs/w350-journal-blames-the-world-for-an-absent-child.md).

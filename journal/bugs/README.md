@@ -195,6 +195,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [D335](d335-two-late-frames.md) | A frame was late after a change of owner, and another behind an attachment. | fixed | `feed`, `view` |
 | | [Two false alarms at a change of holder](false-alarms-at-a-change-of-holder.md). | fixed | |
 | [W341](w341-an-extra-frame-goes-back.md) | An extra frame brings back an object that the viewer has seen deleted. | fixed | `view` |
+| [W350](w350-journal-blames-the-world-for-an-absent-child.md) | The journal lists a service's deletion of an absent child as the world's. | fixed | `region` |
 | **Security** | | | |
 | [S1](s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed | `node`, `view`, `world` |
 | [S2](s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed | `node`, `view-server` |
@@ -231,6 +232,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [S304](s304-a-seller-keeps-control-and-locks-are-passed.md) | A seller keeps control, and locks are got round. | fixed | `region` |
 | [S305](s305-an-empty-private-update-is-seen.md) | An empty update of private properties reaches bystanders. | fixed | |
 | [S330](s330-two-ways-round-a-parcel-on-one-layer.md) | Two ways round the rules for going back to a layer. | fixed | `region` |
+| [S350](s350-an-overload-lengthens-a-sessions-lease.md) | An overload lets a superseded session write for up to 16 s. | fixed | `session` |
 | **Crashes and hangs** | | | |
 | [H1](h1-large-entry-sets-off-elections.md) | One large entry sets off elections without end. | fixed | `gateway`, `host` |
 | [H2](h2-snapshot-is-one-packet.md) | A snapshot is one packet, and one write. | fixed | `replication` |
@@ -361,6 +363,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [T5](t5-tests-that-can-fail-by-chance.md) | Some tests can fail by chance. | fixed | |
 | [T200](t200-checker-overlooks-a-moved-slow-part.md) | The checker overlooks that a service has moved a part with a movement rule. | fixed | `checker` |
 | [T3](t3-a-recovery-switched-checks-off.md) | One forced recovery switched off the checks on values for a whole run. | fixed | `checker` |
+| [T350](t350-a-loss-that-was-a-deletion-with-children.md) | An outside checker took a deletion with children for a loss. | no fault of ours | |
 | **What can't be fixed** | | | |
 | | [A forced recovery that can lose changes can lose a refusal too](lost-refusal.md). | impossible | `replication` |
 | | [A narrow link makes a viewer late, and a cluster with no CPU makes no progress](narrow-link-or-no-cpu.md). | impossible | |

@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use meridian_world::{
-    Data, DealPart, Expected, Extras, Land, ObjectId, Outfit, Patch, Pledge, Properties, Stamp,
-    Version,
+    Data, DealPart, Editor, Expected, Extras, Land, ObjectId, Outfit, Patch, Pledge, Properties,
+    Stamp, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -42,7 +42,12 @@ pub(crate) struct Absence {
     parted: Vec<Group>,
     /// How long the child's ancestors wait for it.
     pub stretch: Stretch,
+    /// Who last changed which stand-ins. The journal tells that once the real records have caught up.
+    editors: Editors,
 }
+
+/// Each editor, with the objects that it has changed.
+pub(crate) type Editors = Vec<(Editor, Vec<ObjectId>)>;
 
 /// The children that have set out from one object, and may yet come back to it.
 #[derive(Clone, Copy, Debug, Default)]
@@ -60,7 +65,8 @@ impl AbsentChildren<'_> {
 struct Placed {
     parent: ObjectId,
     ticket: Ticket,
-    ids: Vec<ObjectId>,
+    /// Each with its version before the step.
+    stand_ins: Vec<(ObjectId, Version)>,
 }
 
 impl Absence {
@@ -74,7 +80,7 @@ impl Absence {
     ) -> Self {
         let stand_ins = forest.downward(child).map(|it| (it.id, stand_in_for(it.record)));
         let hanging = Some(Group(stand_ins.collect()));
-        Self { began, began_at, hanging, parted: Vec::new(), stretch }
+        Self { began, began_at, hanging, parted: Vec::new(), stretch, editors: Vec::new() }
     }
 
     /// Whether the child would still hang from its parent, if it came back now.
@@ -111,11 +117,12 @@ impl Absence {
         stand_ins.any(|(id, it)| it.body.is_none() && forest[*id].is_promised())
     }
 
-    /// Does to the real records, which have come back, all that was done to their stand-ins.
-    pub fn replay(self, forest: &mut Forest) {
+    /// Does to the real records, which have come back, all that was done to their stand-ins. Returns who did it.
+    pub fn replay(self, forest: &mut Forest) -> Editors {
         for (id, stand_in) in self.hanging.into_iter().chain(self.parted).flat_map(|it| it.0) {
             catch_up(&mut forest[id], stand_in);
         }
+        self.editors
     }
 
     /// Whether one that has come from another server is safe to work with on `land`.
@@ -178,15 +185,25 @@ pub(crate) fn under(forest: &Forest, tops: &[ObjectId]) -> Absent {
         .collect()
 }
 
-/// Takes a `step` with stand-ins in place of all that is absent under `tops`.
+/// Takes a `step` with stand-ins in place of all that is absent under `tops`. It only looks, or is the region's own.
 pub(crate) fn with_stand_ins<T>(
     forest: &mut Forest,
     tops: &[ObjectId],
     step: impl FnOnce(&mut Forest) -> T,
 ) -> T {
+    edit_with_stand_ins(forest, tops, &Editor::World, step)
+}
+
+/// The same for a `step` that an `editor` has brought about.
+pub(crate) fn edit_with_stand_ins<T>(
+    forest: &mut Forest,
+    tops: &[ObjectId],
+    editor: &Editor,
+    step: impl FnOnce(&mut Forest) -> T,
+) -> T {
     let placed = place(forest, tops);
     let result = step(forest);
-    placed.into_iter().rev().for_each(|it| lift(forest, it));
+    placed.into_iter().rev().for_each(|it| lift(forest, it, editor));
     result
 }
 
@@ -209,21 +226,37 @@ fn place(forest: &mut Forest, tops: &[ObjectId]) -> Vec<Placed> {
         forest.put(stand_ins.into_iter().flat_map(|it| it.0));
         forest.relink(ids[0], None, Some(parent));
         newest_first.extend(dated(forest, &ids[..1]));
-        placed.push(Placed { parent, ticket, ids });
+        let stand_ins = ids.into_iter().map(|id| (id, forest[id].version)).collect();
+        placed.push(Placed { parent, ticket, stand_ins });
     }
     placed
 }
 
-fn lift(forest: &mut Forest, Placed { parent, ticket, mut ids }: Placed) {
-    ids.retain(|&id| forest[id].parent().is_none_or(|it| it == parent));
-    for top in ids {
+fn lift(forest: &mut Forest, Placed { parent, ticket, mut stand_ins }: Placed, editor: &Editor) {
+    let changed = stand_ins.iter().filter(|(id, version)| forest[*id].version != *version);
+    let changed = Vec::from_iter(changed.map(|(id, _)| *id));
+    if !changed.is_empty() {
+        let Absence { editors, .. } = placed_absence(forest, parent, ticket);
+        // Only the last counts, which bounds the list.
+        editors.retain_mut(|(_, ids)| {
+            ids.retain(|id| !changed.contains(id));
+            !ids.is_empty()
+        });
+        editors.push((editor.clone(), changed));
+    }
+    stand_ins.retain(|&(id, _)| forest[id].parent().is_none_or(|it| it == parent));
+    for (top, _) in stand_ins {
         let hangs_from = forest[top].parent();
         forest.relink(top, hangs_from, None);
         let group = forest.take_group(top);
-        let absence = forest[parent].absence_mut(ticket).expect("no step ends an absence");
+        let absence = placed_absence(forest, parent, ticket);
         match hangs_from {
             Some(_) => absence.hanging = Some(group),
             None => absence.parted.push(group),
         }
     }
+}
+
+fn placed_absence(forest: &mut Forest, parent: ObjectId, ticket: Ticket) -> &mut Absence {
+    forest[parent].absence_mut(ticket).expect("no step ends an absence")
 }

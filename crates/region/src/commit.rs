@@ -227,8 +227,12 @@ impl<E: Effects> Commit<'_, E> {
         permit: Result<Permit, Refusal>,
         tops: &[ObjectId],
     ) -> Outcome {
-        let (now, (forest, site)) = (self.uptime, self.site());
-        let outcome = absence::with_stand_ins(forest, tops, |forest| {
+        // Even with no journal here, since an absent child may come back to a region that has one.
+        if permit.is_ok() {
+            self.journal.note_author(attempt, self.forest[attempt.id()].saved.account());
+        }
+        let (now, editor, (forest, site)) = (self.uptime, self.journal.editor(), self.site());
+        let outcome = absence::edit_with_stand_ins(forest, tops, &editor, |forest| {
             permit.map(|permit| proviso::carry_out(attempt, permit, forest, site, now))
         });
         self.keep_receipt(attempt, outcome)
@@ -304,8 +308,8 @@ impl<E: Effects> Commit<'_, E> {
     pub fn publish_groups(&mut self, before: Before) {
         let roots = before.0.keys().copied().filter(|&id| self.forest[id].parent().is_none());
         for root in Vec::from_iter(roots) {
-            let (forest, site) = self.site();
-            let fallen = passage::settle(root, forest, site);
+            let (editor, (forest, site)) = (self.journal.editor(), self.site());
+            let fallen = passage::settle(root, &editor, forest, site);
             if fallen.is_some() && forest[root].version == before.0[&root].version {
                 forest[root].take_version();
             }

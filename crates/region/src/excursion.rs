@@ -102,12 +102,13 @@ fn come_back(
         return forest.let_off(child, site.ground());
     };
     let hangs_from = absence.is_hanging().then_some(parent);
-    absence.replay(forest);
+    let editors = absence.replay(forest);
     forest[child].links_mut().anchor = None;
     forest.relink(child, None, hangs_from);
     if !is_within_limits(forest, child) {
         forest.let_off(child, site.ground());
     }
+    commit.journal.note_replayed(editors);
 }
 
 /// Its stand-in has kept room for it. But a group that a forced recovery has put together may have none.

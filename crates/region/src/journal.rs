@@ -20,7 +20,8 @@ pub(crate) use self::{
     sizes::{Size, Sizes},
 };
 use crate::{
-    Effects, WriterId, append, commit::Commit, request::Attempt, snapshot::Tail, touched::Likeness,
+    Effects, WriterId, absence::Editors, append, commit::Commit, request::Attempt, snapshot::Tail,
+    touched::Likeness,
 };
 
 /// A move this long after the last begins a new burst.
@@ -43,6 +44,9 @@ pub(crate) struct Journal {
     /// The avatar that it has logged in, if it has.
     #[serde(skip)]
     logged_in: Option<ObjectId>,
+    /// Who did what the present step has replayed on objects that were away.
+    #[serde(skip)]
+    replayed: Editors,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,8 +77,11 @@ impl Journal {
         self.pages.size_bytes()
     }
 
-    /// The present step has made a change. An avatar's plain move names no account, so it goes by the record's.
+    /// The present step makes a change. An avatar's plain move names no account, so it goes by the record's.
     pub fn note_author(&mut self, attempt: Attempt, own: Option<&Account>) {
+        if matches!(self.author, Some((_, Editor::Deal(_)))) {
+            return;
+        }
         let editor = attempt.player().map_or(Editor::Service, |player| {
             let own = own.filter(|_| attempt.submission.as_avatar);
             Editor::Player(player.account.as_ref().or(own).cloned())
@@ -83,9 +90,21 @@ impl Journal {
         self.logged_in = matches!(attempt.edit(), Edit::Login(..)).then_some(attempt.id());
     }
 
-    /// That change was a part of this deal.
-    pub fn note_deal(&mut self, deal: &DealId) {
-        self.author.iter_mut().for_each(|(_, editor)| *editor = Editor::Deal(deal.clone()));
+    /// The change that the `writer` is about to make is a part of this deal.
+    pub fn note_deal(&mut self, writer: WriterId, deal: &DealId) {
+        self.author = Some((writer, Editor::Deal(deal.clone())));
+    }
+
+    /// The present step has replayed what these did to stand-ins.
+    pub fn note_replayed(&mut self, editors: Editors) {
+        if self.is_on() {
+            self.replayed.extend(editors);
+        }
+    }
+
+    /// Whose step this is.
+    pub fn editor(&self) -> Editor {
+        self.author.as_ref().map(|(_, it)| it.clone()).unwrap_or_default()
     }
 
     /// A forced recovery has altered objects in ways that no entry can tell.
@@ -137,7 +156,8 @@ impl Journal {
         };
         let before = (kind != EditKind::Created).then(|| before.into_object(id));
         let after = (kind != EditKind::Deleted).then(|| after.into_object(id));
-        let editor = self.author.as_ref().map(|(_, it)| it.clone()).unwrap_or_default();
+        let replayed = self.replayed.iter().rfind(|(_, ids)| ids.contains(&id));
+        let editor = replayed.map_or_else(|| self.editor(), |(it, _)| it.clone());
         (before != after).then_some(JournalEdit {
             kind,
             id,
@@ -185,7 +205,7 @@ impl<E: Effects> Commit<'_, E> {
     /// Ends one step, which has made one change at most, and lists what it did.
     #[inline]
     pub fn write_journal(&mut self) {
-        if self.journal.is_on() {
+        if self.journal.is_on() || self.journal.author.is_some() {
             self.list_edits();
         }
     }
@@ -200,6 +220,7 @@ impl<E: Effects> Commit<'_, E> {
             forest.table().effort().add_encodings(usize::from(bytes > 0), bytes);
         }
         (journal.author, journal.logged_in) = (None, None);
+        journal.replayed.clear();
     }
 
     pub fn read_journal(&self, after: Option<JournalCursor>) -> Result<Vec<JournalEntry>, Refusal> {

@@ -9,7 +9,7 @@
 //! A part has a share in that passage. But one that a service has slowed or sold since has a passage of its own. If the
 //! thing is put back, such a part comes off first.
 
-use meridian_world::{Account, Land, Layer, ObjectId, Place, Pose, Rotation, Transform};
+use meridian_world::{Account, Editor, Land, Layer, ObjectId, Place, Pose, Rotation, Transform};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -159,12 +159,17 @@ impl Spot {
 
 /// Ends the passage of a root that its player has left. If that had to be put back, this returns the parts
 /// that came off it.
-pub(crate) fn settle(root: ObjectId, forest: &mut Forest, site: Site) -> Option<Vec<ObjectId>> {
+pub(crate) fn settle(
+    root: ObjectId,
+    editor: &Editor,
+    forest: &mut Forest,
+    site: Site,
+) -> Option<Vec<ObjectId>> {
     if !is_left(root, forest) {
         return None;
     }
     let mut parts = Vec::from_iter(forest.downward(root).skip(1).map(|it| it.id));
-    absence::with_stand_ins(forest, &[root], |forest| {
+    absence::edit_with_stand_ins(forest, &[root], editor, |forest| {
         let mut was_put_back = None;
         // Whatever comes off on the way has been left too.
         for id in Vec::from_iter(forest.downward(root).map(|it| it.id)) {

@@ -99,8 +99,8 @@ pub(crate) fn honour(commit: &mut Commit<impl Effects>, pledge: Box<Pledge>) -> 
     // One command may expire avatars and finish many deals, and each is a step with an author of its own.
     commit.write_journal();
     let submission = Submission::new(pledge.part.change(), commit.stamp.0);
+    commit.journal.note_deal(DEALER, &pledge.deal);
     let answer = serving::serve_own(commit, attempt(&submission, commit.stamp));
-    commit.journal.note_deal(&pledge.deal);
     commit.write_journal();
     if let Answer::Changed(outcome, _) = answer {
         let event = outcome.map_or_else(PledgeEvent::Refused, |it| PledgeEvent::Honoured(Some(it)));

@@ -1,6 +1,6 @@
 //! Where things would be if all players left, as they have once a backup is loaded.
 
-use meridian_world::{Area, Layer, ObjectId, PutBack};
+use meridian_world::{Area, Editor, Layer, ObjectId, PutBack};
 
 use crate::{forest::Forest, passage, permit::Site, record::Record};
 
@@ -35,7 +35,7 @@ pub(crate) fn in_group(group: &[(ObjectId, &Record)], site: Site) -> Vec<(Object
     let mut moved = Vec::new();
     for &(id, _) in group {
         if forest[id].parent().is_none()
-            && let Some(fallen) = passage::settle(id, &mut forest, site)
+            && let Some(fallen) = passage::settle(id, &Editor::World, &mut forest, site)
         {
             moved.extend([id].into_iter().chain(fallen));
         }

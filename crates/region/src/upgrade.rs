@@ -16,7 +16,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     Asker, Emitted, Player, Stretch, Submission, Tie,
-    absence::Absence,
+    absence::{Absence, Editors},
     append,
     arrival::Duplicates,
     cargo::Cargo,
@@ -292,6 +292,7 @@ fn links(old: old::record::Links, version: Version) -> Links {
     }
 }
 
+/// What has befallen its stand-ins has no known author, so the journal calls it the world's.
 fn absence(old: old::absence::Absence) -> Absence {
     let old::absence::Absence { began, began_at, hanging, parted } = old;
     unchanged(&(
@@ -300,5 +301,6 @@ fn absence(old: old::absence::Absence) -> Absence {
         hanging.map(group),
         Vec::from_iter(parted.into_iter().map(group)),
         Stretch::NONE,
+        Editors::new(),
     ))
 }

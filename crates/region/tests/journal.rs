@@ -3,10 +3,13 @@
 mod kit;
 
 use kit::{town::*, *};
-use meridian_region::{Answer, Command, DealAnswer, DealStep, Operation, Region, Roll, Stretch};
+use meridian_region::{
+    Answer, Command, DealAnswer, DealStep, Entry, Lead, Operation, Region, Roll, Stretch, Unheard,
+};
 use meridian_world::{
-    DealPart, Edit, EditKind, EditKind::*, Editor, JournalCursor, JournalEdit, JournalEntry,
-    JournalRequest, ObjectId, Patch, Refusal, RegionId, Stamp, Verdict, limits,
+    Data, DealPart, Edit, EditKind, EditKind::*, Editor, JournalCursor, JournalEdit, JournalEntry,
+    JournalRequest, ObjectId, Offset, Patch, Pose, Refusal, RegionId, Stamp, Verdict, limits,
+    timing,
 };
 
 const AMPLE: u64 = 64 << 20;
@@ -125,6 +128,51 @@ fn what_a_change_does_to_other_objects_is_listed_under_its_editor() {
     assert_eq!(story_of(&mut town, BOB), [(Updated, bob), (Updated, Editor::Service)]);
     town.expire(BOB);
     assert_eq!(story_of(&mut town, BOB)[2..], [(Deleted, Editor::World)]);
+}
+
+/// Sends the attached object `id` out for a parent that it won't find, and has its group stop waiting for it.
+fn strand(town: &mut Town, id: u64) {
+    let (here, _) = town.stage.find(id).unwrap();
+    let there = RegionId(u32::from(here.0 == 0));
+    town.stage.sequence += 1;
+    let (writer, operation) = town.stage.request(id, hang(999, 0), Lead::In(there));
+    let region = &mut town.stage.regions[here.index()];
+    assert_eq!(serve_now(region, writer, operation), Answer::Forwarded(there));
+    let later = Stamp(region.stamp().0 + timing::EXCURSION_HOLD.as_micros() as u64);
+    region.apply(&Entry::encode(later, &[]), &mut Unheard);
+}
+
+/// Serves a change where its object is, and delivers no handoff.
+fn serve_in_place(town: &mut Town, player: Option<u64>, id: u64, edit: Edit) {
+    town.stage.sequence += 1;
+    town.stage.player = player.map(|it| town.player(it));
+    let (writer, operation) = town.stage.request(id, edit, Lead::Unknown);
+    town.stage.player = None;
+    let (here, _) = town.stage.find(id).unwrap();
+    let answer = serve_now(&mut town.stage.regions[here.index()], writer, operation);
+    assert!(matches!(answer, Answer::Changed(Ok(_), _)), "{answer:?}");
+}
+
+#[test]
+fn what_befalls_a_child_that_is_away_is_listed_under_whoever_did_it() {
+    let by_a_service = (None, Edit::DeleteWithChildren, (Deleted, Editor::Service));
+    for (player, deletion, last) in [by_a_service, (Some(ADA), Edit::Delete, (Updated, ada()))] {
+        let mut town = town_with_journals();
+        town.by(ADA, CHEST, create(101)).unwrap();
+        for (id, parent) in [(CHEST + 1, CHEST), (CHEST + 2, CHEST + 1)] {
+            let data = Data::default().with_parent(Some(ObjectId(parent)));
+            let pose = Pose { place: Offset::new(10, 0, 0).into(), ..pose(0) };
+            town.by(ADA, id, Edit::Create(pose, data)).unwrap();
+        }
+        // The lower one leaves first, so only a stand-in remembers it.
+        [CHEST + 2, CHEST + 1].into_iter().for_each(|id| strand(&mut town, id));
+        serve_in_place(&mut town, player, CHEST, deletion);
+        town.stage.regions.iter_mut().for_each(|it| *it = Region::restore(&it.snapshot()));
+        settle(&mut town.stage.regions);
+        assert_eq!(story_of(&mut town, CHEST + 1)[1..], [last.clone()]);
+        let of_lower = Vec::from_iter(Some(last).filter(|it| it.0 == Deleted));
+        assert_eq!(story_of(&mut town, CHEST + 2)[1..], of_lower);
+    }
 }
 
 #[test]

@@ -110,7 +110,7 @@ pub enum EditKind {
 }
 
 /// Who made an edit.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Editor {
     /// A region by itself, as when an avatar expires.
     #[default]

@@ -127,7 +127,8 @@ impl JournalRecord {
         Ok(())
     }
 
-    /// Each is listed under its maker. A deal is named only for its own parts, and once for each.
+    /// Each is listed under its maker. A deal is named only for its own parts, and once for each. The world deletes
+    /// nothing but avatars, so a child that goes with its parent has an author too.
     fn check_authors(&self, edits: &[&JournalEdit]) -> Result<(), String> {
         let mut deals = BTreeSet::new();
         for edit @ JournalEdit { id, version, editor, before, after, .. } in edits {
@@ -140,12 +141,14 @@ impl JournalRecord {
             // A change of private properties keeps the version that another has made.
             let may_keep_version =
                 is_private || edit.kind == EditKind::Saved && private(before) != private(after);
+            let was_an_avatar = before.as_ref().is_some_and(|it| it.data.extras().is_avatar);
             let is_true = match (editor, self.authors.get(&(*id, *version))) {
                 (Editor::Deal(deal), _)
                     if !self.parts.contains_key(&(*id, deal.clone())) || !deals.insert(deal) =>
                 {
                     false
                 }
+                (Editor::World, _) if edit.kind == EditKind::Deleted && !was_an_avatar => false,
                 _ if may_keep_version => matches!(editor, Editor::Service | Editor::Deal(_)),
                 (_, author) => author.is_none_or(|it| it == editor),
             };

@@ -10,7 +10,7 @@ use crate::{Command, Entry, Gaps, Marks, Region, Unheard};
 /// The fields that only format 13 has, and those that are worked out from others.
 const DROPPED: [&str; 3] = ["cargo", "asked_at", "pauses"];
 /// Those that only the current format has, as a conversion leaves them.
-const ADDED: [&str; 14] = [
+const ADDED: [&str; 16] = [
     ", ties: []",
     ", stretch: Stretch(0)",
     ", awaits_former: false",
@@ -23,6 +23,8 @@ const ADDED: [&str; 14] = [
     ", leapt_move: None",
     ", unset: 0",
     ", mark: None",
+    ", editors: []",
+    ", replayed: []",
     ", token_ids: None",
     ", imported_at: Stamp(0)",
 ];

@@ -108,6 +108,18 @@ fn each_edit_is_listed_under_its_author() {
 }
 
 #[test]
+fn a_deletion_that_no_answer_names_is_not_the_worlds_unless_it_is_an_avatars() {
+    for (editor, complaint) in [(Editor::Service, None), (Editor::World, Some("the wrong author"))]
+    {
+        let (kind, after) = (EditKind::Deleted, None);
+        let deletion = edit(4).map(|it| JournalEdit { kind, after, editor, ..it });
+        let mut record = record((1..).zip([edit(1), edit(2), edit(3), deletion]).collect());
+        record.stored.clear();
+        check(&record, complaint);
+    }
+}
+
+#[test]
 fn a_login_is_listed_though_it_alters_nothing() {
     let mut record = record((1..=3).map(|it| (it, edit(it))).collect());
     record.committed.insert((CUP, Version(4)), Some(Object { version: Version(4), ..cup(3) }));
