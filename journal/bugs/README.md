@@ -196,6 +196,7 @@ Before you change a crate, search this page for its name. The last column has th
 | | [Two false alarms at a change of holder](false-alarms-at-a-change-of-holder.md). | fixed | |
 | [W341](w341-an-extra-frame-goes-back.md) | An extra frame brings back an object that the viewer has seen deleted. | fixed | `view` |
 | [W350](w350-journal-blames-the-world-for-an-absent-child.md) | The journal lists a service's deletion of an absent child as the world's. | fixed | `region` |
+| [H370](h370-no-frames-beside-two-stopped-regions.md) | After a power cut, a viewer of a running region gets no frames. | fixed | `feed`, `region`, `simulator` |
 | **Security** | | | |
 | [S1](s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed | `node`, `view`, `world` |
 | [S2](s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed | `node`, `view-server` |
