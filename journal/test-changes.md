@@ -1656,3 +1656,7 @@ Each has a test whose wrong history the checker passed, or misjudged, before. No
 | The child that ends a summons says that it has made one | Any other child no longer ends it, which has a test too |
 | A second story of an eighth of the CPU plays twelve cities. It is expected to fail, but by no more than 1 s | The first three pass by luck. The worst of twelve pauses for 5.2 s |
 | The story of a distant writer and a drone is a plain test | It passes |
+
+## The author of a child's deletion
+
+The checker refuses `world` as the author of any deletion but an avatar's. That is stricter: it judged only versions that an answer names, and so passed [W350](bugs/w350-journal-blames-the-world-for-an-absent-child.md).

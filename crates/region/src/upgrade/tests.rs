@@ -10,7 +10,7 @@ use crate::{Command, Entry, Gaps, Marks, Region, Unheard};
 /// The fields that only format 13 has, and those that are worked out from others.
 const DROPPED: [&str; 3] = ["cargo", "asked_at", "pauses"];
 /// Those that only the current format has, as a conversion leaves them.
-const ADDED: [&str; 15] = [
+const ADDED: [&str; 17] = [
     ", summons_ms: 0",
     ", ties: []",
     ", stretch: Stretch(0)",
@@ -24,6 +24,8 @@ const ADDED: [&str; 15] = [
     ", leapt_move: None",
     ", unset: 0",
     ", mark: None",
+    ", editors: []",
+    ", replayed: []",
     ", token_ids: None",
     ", imported_at: Stamp(0)",
 ];
