@@ -1643,3 +1643,12 @@ Each has a test whose wrong history the checker passed, or misjudged, before. No
 | An edit renews a thing's place only for a layer that the thing may still have had to go back to | Stricter. The old test's right history was a wrong one, since its pack was picked up in public. It is now among the wrong ones |
 | W340's expected failure is a plain test, and asks too that the region is overdue 3 s later | It passes |
 | The tests of `History` expect a close if the newest entry is lost and no server vouches for it | Stricter about undone states. [It costs a login](floors-name-their-history.md#a-lost-entry-needs-a-witness) |
+
+## Two false alarms in the simulator's own notes
+
+No second reader has checked these yet. Their seeds are their only tests.
+
+| change | why |
+| --- | --- |
+| A version that a recovery makes again counts as a fork, also if an event is the first to tell of it | **This asks less**, and as much as of any other fork. In `970033069 --hostile` the event hid the fork, so the second content was taken for the acknowledged one. Nobody was shown or told that content under that number |
+| A region counts as stopped from when most of its servers are down, to within 50 ms | **This asks less**, and what [the limits](../docs/concepts/limits.md#a-region-can-stop) say. It was dated from its owner's resignation. In `970045150 --hostile` a child left 3.06 s after the crash, and was said to be 0.2 s early. `962200056 --hostile --links internet` looked the same on another build |

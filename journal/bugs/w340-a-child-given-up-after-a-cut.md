@@ -33,6 +33,8 @@ The flicker of `6007710052 --hostile` shows only on 76d9467f, where a probe trac
 
 So it had its full 3 s. But no region had stopped, which takes 5 s without a commit, and no server had failed. `flicker` names only those. A view can't tell a slow disk from either, so today's code would do the same. To wait for 5 s would keep a deleted parent, and a rider's frames, past the 5 s that a fault may cost. No fix was tried.
 
+`6962000116 --hostile` showed the same on another build, after 5.9 s. By the promise's words the system is wrong, so the checker is unchanged. A view could wait until the child's own region is known to have stopped, as a read by id can tell it. It doesn't use that yet.
+
 ## A child that had only just left for a stopped region
 
 **Found by** the fresh seed `961001306 --hostile`, one of 1,500. It fails before these fixes too.

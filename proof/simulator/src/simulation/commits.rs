@@ -249,6 +249,25 @@ struct Listener<'a> {
     used_again: BTreeSet<ObjectId>,
 }
 
+impl Listener<'_> {
+    /// A recovery may make a version again. That is a fork, whether a change or an event is the first to tell of it.
+    fn note_state(&mut self, (id, version): (ObjectId, Version), object: Option<Object>) {
+        let stock = &mut *self.stock;
+        // A replica that lags only repeats what is known.
+        let is_behind = stock.newest.get(&id).is_some_and(|newest| version < newest.0);
+        let is_new = !stock.versions.contains_key(&(id, version));
+        if let Some(before) = self.outdated.get(&id).or(is_behind.then_some(&Version(0)))
+            && is_new
+        {
+            stock.log.forked(self.now, id, before.next());
+        }
+        stock.note(self.now, (id, version), object);
+        if let Some(forced_at) = self.revived_at.filter(|_| is_new) {
+            stock.log.revived(forced_at, id, version);
+        }
+    }
+}
+
 impl Effects for Listener<'_> {
     fn changed(&mut self, step: Transition<'_>) {
         let Transition { id, version, after, departure, .. } = step;
@@ -264,18 +283,8 @@ impl Effects for Listener<'_> {
         let has_leapt = stock.newest.get(&id).is_some_and(|it| it.0.0 >> 32 < version.0 >> 32);
         let is_creation = after.is_some() && step.created == version;
         self.used_again.extend((self.has_ended_census && has_leapt && is_creation).then_some(id));
-        // A replica that lags only repeats what is known.
-        let is_behind = stock.newest.get(&id).is_some_and(|newest| version < newest.0);
-        let is_new = !stock.versions.contains_key(&(id, version));
-        if let Some(before) = self.outdated.get(&id).or(is_behind.then_some(&Version(0)))
-            && is_new
-        {
-            stock.log.forked(self.now, id, before.next());
-        }
-        stock.note(self.now, (id, version), object);
-        if let Some(forced_at) = self.revived_at.filter(|_| is_new) {
-            stock.log.revived(forced_at, id, version);
-        }
+        self.note_state((id, version), object);
+        let stock = &mut *self.stock;
         stock.excursions.note(&step);
         // A group changes its region with no new version, when its root moves.
         let newest = stock.newest.entry(id).or_insert((version, region));
@@ -287,7 +296,7 @@ impl Effects for Listener<'_> {
     /// A subscriber may be sent this state, though the entry goes on to another.
     fn emitted(&mut self, _: Emitter<'_>, event: &Emitted) {
         if let Some(object) = event.origin.line.0.first() {
-            self.stock.note(self.now, (object.id, object.version), Some(object.clone()));
+            self.note_state((object.id, object.version), Some(object.clone()));
         }
     }
 

@@ -33,6 +33,8 @@ pub(super) struct Outages {
     pub failed_owners: Vec<Vacancy>,
     /// The owner of each region that each server last knew of.
     last_owners: BTreeMap<(RegionId, usize), ServerId>,
+    /// Since when most of each region's servers have been down.
+    majority_lost_at: HashMap<RegionId, Moment>,
     /// Since when each server has known of no owner for each region.
     ownerless_since: HashMap<(usize, RegionId), Moment>,
     /// When each client may last have used a server for which each region had stopped.
@@ -176,8 +178,28 @@ impl Simulation<'_> {
         }
     }
 
+    /// A region stops as most of its servers go down, though its owner may take over a second to say so.
+    fn note_lost_majorities(&mut self) {
+        let (now, outages) = (self.agenda.now, &mut self.clients.outages);
+        for region in self.scenario.world.land.regions() {
+            let all = self.map.servers_of(region);
+            let is_down = |it: &&ServerId| self.servers[it.0 as usize].process.is_none();
+            if 2 * all.iter().filter(is_down).count() <= all.len() {
+                outages.majority_lost_at.remove(&region);
+                continue;
+            }
+            // It has happened since the last glance.
+            let earliest = Moment(now.0.saturating_sub(GLANCE.as_micros() as u64));
+            let due = *outages.majority_lost_at.entry(region).or_insert(earliest) + NEWS_LOST_AFTER;
+            if due <= now {
+                prolong(&mut outages.vacancies, region, [due, now]);
+            }
+        }
+    }
+
     pub(super) fn note_outages(&mut self) {
         self.note_failed_owners();
+        self.note_lost_majorities();
         let (now, mut stopped) = (self.agenda.now, Vec::new());
         for (server, process) in self.servers.iter().map(|it| &it.process).enumerate() {
             let mut is_owned = vec![process.is_none(); self.scenario.world.land.region_count()];
