@@ -127,3 +127,5 @@ A long write starts 80 ms later. While any disk in reach has long writes, the se
 - Among three servers, a change that waits for two writes of 60 ms and a viewer's tick can miss its deadline.
 - The outside checker's whole game, on three servers with a disk of 0.4 s and a server down for 10 s, gains little. Side by side on a full machine, a set paused for 12.6 s before, and for 9.7 and 11.1 s after, with no wrong answer. One more run after had 13.5 s, and one before 10.8.
   We suspect attachments and handoffs, which take several commits in a row, and have not traced it. On five servers the same plan pauses for 0.6 s.
+
+**A tester of that fix** started a copy of a lone server's folder that was 12 s old, on a disk of 250 ms, and it passed for the true one. In a world with fewer than three copies the generation is now raised every second, as before. That has no test of its own.

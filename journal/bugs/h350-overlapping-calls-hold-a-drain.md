@@ -8,8 +8,10 @@
 
 **Cause.** A transfer waits until no call is in flight, and new calls wait for the transfer. An earlier fix ended that second wait after 5 s, by sending those calls on the old connection. So there was always one in flight.
 
-**Fix.** When calls have waited those 5 s for a server that is leaving, the SDKs move without the transfer. The old connection stays for its outcomes.
+**Fix.** After six offers of a transfer, a server asks a viewer to move without one. It used not to count the offers that it made while a call was open, and that exception is gone. The old connection stays for its outcomes.
 
-**Tests.** "Calls that overlap keep no session on a server that is leaving", in the Rust and the TypeScript SDK.
+**What failed.** We first had the SDKs drop the transfer by themselves. A model tester of that fix lost two or three delivered messages for each such player, since only the server's own Redirect makes it hold messages back. That change is undone.
 
-**Cost.** Such a viewer resumes its view, and so has a gap in its frames, as after a crash but with no wait to notice.
+**Test.** `slow_calls_that_overlap_hold_up_no_drain_and_cost_no_message`, in `node/src/front/talk_tests.rs`.
+
+**Cost.** A viewer whose call outlasts the first 6 s of a drain resumes its view, and so has a short gap in its frames.

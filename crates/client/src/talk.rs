@@ -106,9 +106,6 @@ impl Talk {
         } else if now - *self.held_since.get_or_insert(now) >= LONGEST_HOLD {
             (self.held_since, self.last_released) = (Some(now), self.last_request);
             self.former.iter_mut().for_each(|it| it.is_overdue = true);
-            // Slow calls that overlap would never leave the moment that a transfer needs.
-            let is_in_the_way = |it: &&mut wire::Redirect| it.leaving && !self.unsent.is_empty();
-            self.deferred.iter_mut().filter(is_in_the_way).for_each(|it| it.transfer.clear());
         }
     }
 
@@ -140,8 +137,10 @@ impl Talk {
         fresh: Option<wire::Redirect>,
     ) -> Option<wire::Redirect> {
         self.deferred = fresh.or(self.deferred.take());
+        let due =
+            self.deferred.take_if(|it| self.current.in_flight() == 0 || it.transfer.is_empty());
         self.review_hold(now);
-        self.deferred.take_if(|it| self.current.in_flight() == 0 || it.transfer.is_empty())
+        due
     }
 }
 

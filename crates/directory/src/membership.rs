@@ -213,7 +213,10 @@ impl Shared {
     fn raise_generation(&self) {
         let mut raised = time::Instant::now();
         while self.rest(REPORT_EVERY) {
-            if self.log.lock().allows_chore(raised, time::Instant::now()) {
+            // With no other copy to catch up from, an older copy of this folder must never pass for it.
+            let is_only_copy =
+                self.member.is_so(|ledger, _| ledger.plan().iter().any(|it| it.len() < 3));
+            if is_only_copy || self.log.lock().allows_chore(raised, time::Instant::now()) {
                 self.member.raise_generation();
                 raised = time::Instant::now();
             }

@@ -20,7 +20,8 @@ const LAST_PATIENCE: Duration = Duration::from_secs(160);
 const TRANSFER_LIFE: Duration = Duration::from_secs(3);
 /// A client that ought to leave is reminded this often, each time of other servers.
 const REMINDER: Duration = Duration::from_secs(1);
-/// So many offers to leave with a transfer span two transfers' lives. A client that is still here can't finish one in time.
+/// So many offers to leave with a transfer span two transfers' lives. A client that is still here can't finish one in time,
+/// or has slow calls that never leave the moment which a transfer needs.
 const MOST_LAST_OFFERS: u8 = (2 * TRANSFER_LIFE.as_secs() / REMINDER.as_secs()) as u8;
 /// A client that answers no ping is taken to have read a Redirect after this long.
 const LONGEST_UNREAD: Duration = Duration::from_secs(60);
@@ -64,7 +65,7 @@ pub(crate) struct Redirects {
     patience: Duration,
     /// The last that was offered. A reminder repeats it, so that a move under way goes on.
     transfer: Option<Transfer>,
-    /// How often in this drain it was offered one, and had no outcome to wait for.
+    /// How often in this drain it was offered one.
     last_offers: u8,
     /// Until then it isn't asked to leave.
     stays_until: Moment,
@@ -231,7 +232,7 @@ impl Redirects {
                 // Further transfers would keep it here for good, and hold its calls back.
                 return Some(redirect);
             }
-            self.last_offers += u8::from(!cx.exchange.awaits_outcomes(id.connection));
+            self.last_offers += 1;
             (self.following, self.transfer) = (Some((server, cx.now)), Some(transfer));
             return Some(Redirect {
                 transfer: signer.sign_transfer(transfer),

@@ -133,9 +133,6 @@ export class Talk<Redirect extends Move> {
     if (now - (this.#heldSince ?? now) < LONGEST_HOLD_MS) return;
     [this.#heldSince, this.#lastReleased] = [now, this.#lastRequest];
     for (const it of this.#dealings.values()) it.isOverdue = it !== this.#current;
-    // Slow calls that overlap would never leave the moment that a transfer needs.
-    if (this.#deferred?.isLeaving && this.#unsent.size > 0)
-      this.#deferred = { ...this.#deferred, transfer: undefined };
   }
 
   flush(): void {
@@ -155,11 +152,10 @@ export class Talk<Redirect extends Move> {
    * times a second at least.
    */
   dueRedirect(fresh: Redirect | undefined, now: number): Redirect | undefined {
-    this.#deferred = fresh ?? this.#deferred;
-    this.#reviewHold(now);
-    const redirect = this.#deferred;
+    const redirect = fresh ?? this.#deferred;
     const isDue = !this.#current?.inFlight.size || !redirect?.transfer;
     this.#deferred = isDue ? undefined : redirect;
+    this.#reviewHold(now);
     return isDue ? redirect : undefined;
   }
 

@@ -188,23 +188,3 @@ test("the end of a session reaches a journal's reader that has caught up", async
   end("a").say(close(TOKEN_EXPIRED));
   await assert.rejects(next, { reason: "TOKEN_EXPIRED" });
 });
-
-test("calls that overlap keep no session on a server that is leaving", (t) => {
-  const { client, end, wait } = stage(t);
-  void client.call(NOTHING);
-  end("a").admit();
-  end("a").say(redirect(["c"], 70, true));
-  void client.call(NOTHING);
-  for (let second = 0; second < 5; second++) {
-    wait(1000);
-    end("a").say([]);
-  }
-  end("c").admit();
-  void client.call(NOTHING);
-  end("c").heard();
-  for (let second = 0; second < 6; second++) {
-    wait(1000);
-    for (const url of ["a", "c"]) end(url).say([]);
-  }
-  assert.deepEqual(end("c").heard(), ["call 3"]);
-});

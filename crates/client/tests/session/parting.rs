@@ -136,20 +136,3 @@ fn a_move_holds_a_call_behind_a_slow_one_for_only_five_seconds() {
         assert_eq!(each_second, ["", "", "", "", "call 2"]);
     }
 }
-
-#[test]
-fn calls_that_overlap_keep_no_session_on_a_server_that_is_leaving() {
-    let mut last_offer = transfer("d", "key");
-    last_offer.redirect.as_mut().unwrap().leaving = true;
-    let mut stage = Stage::connected();
-    stage.session.call(b"slow").unwrap();
-    stage.inbox("a");
-    stage.say("a", last_offer);
-    stage.session.call(b"as slow").unwrap();
-    for _ in 0..5 {
-        stage.wait_hearing("a", 1000);
-        stage.say("a", Notice::default());
-    }
-    stage.welcome("d");
-    assert_eq!(stage.session.url().map(|it| it.to_string()).as_deref(), Some("d"));
-}

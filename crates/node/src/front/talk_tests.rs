@@ -167,6 +167,51 @@ fn a_viewer_whose_transfers_keep_failing_in_a_drain_is_sent_on_without_one_and_c
     assert!(kinds.ends_with(&[(true, false), (false, true)]), "{kinds:?}");
 }
 
+#[test]
+fn slow_calls_that_overlap_hold_up_no_drain_and_cost_no_message() {
+    let mut town = Town::quiet();
+    let ada = town.invite(grant_of(ADA));
+    town.guests[ada].stays_on = Some(0);
+    let region = town.fronts[0].owners().find(|it| it.1 == ServerId(1)).unwrap().0;
+    let area = town.fronts[0].parts.map.world.land.area_of(region);
+    let [x, y] = area.min.map(|mm| u64::from(mm) / 1000 + 50);
+    town.submit(ada, ADA, Edit::Login(pose(x, y, 1000), Data::default()));
+    town.guests[SERVICE].session.set_takes_calls(true);
+    town.run(100);
+    let (mut open, mut messages) = (VecDeque::new(), Vec::new());
+    for step in 0..1200 {
+        if step % 150 == 0 {
+            town.guests[ada].session.call(b"").unwrap();
+        }
+        if step == 50 {
+            drain_first_server(&mut town);
+            town.guests[ada].stays_on = None;
+        }
+        if step % 4 == 0 && step < 1024 {
+            town.guests[SERVICE].session.send_message(ADA.into(), &[(step / 4) as u8]).unwrap();
+        }
+        town.guests[ada].session.handle_timeout(town.now);
+        town.step();
+        for event in events(&mut town, SERVICE) {
+            if let Event::Called(call) = event {
+                open.push_back((step + 400, call.id));
+            }
+        }
+        if let Some((_, call)) = open.pop_front_if(|(due, _)| *due <= step) {
+            town.guests[SERVICE].session.reply(call, Some(b"")).unwrap();
+        }
+        for event in events(&mut town, ada) {
+            match event {
+                Event::Message(payload) => messages.extend(payload),
+                Event::Talked { result, .. } => assert!(result.is_ok(), "{result:?}"),
+                _ => {}
+            }
+        }
+    }
+    assert_eq!(town.guests[ada].session.url(), Some("1"));
+    assert_eq!(messages, Vec::from_iter(0..=255));
+}
+
 fn drain_first_server(town: &mut Town) {
     let mut map = Map::clone(&town.fronts[0].parts.map);
     map.members.get_mut(&ServerId(0)).unwrap().standing = Standing::Draining;
