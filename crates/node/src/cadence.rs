@@ -10,12 +10,6 @@ use meridian_world::{Moment, ServerId, timing};
 
 /// A publisher that has delivered on so many beats in a row is waited for on the next.
 const STEADY_BEATS: u8 = 4;
-/// Beats are served together only if that should take no longer than this, in percent of a step.
-const LONGEST_MERGED_STEP: Load = Load(180);
-/// For each beat that is served. Beyond this the view's clock falls behind too, so no view is taken for abandoned.
-const MOST_PUT_OFF: u32 = 2;
-/// A slow server's step serves one more beat for each such span since the last, so other work can't crowd frames out.
-const LONGEST_BEAT: Duration = Duration::from_millis(400);
 
 /// All its moments are the steady clock's.
 pub(crate) struct Cadence {
@@ -47,66 +41,14 @@ struct Streak {
 pub(crate) struct Stride {
     /// The time since the step before began.
     pub length: Duration,
+    /// The same for the last step that had a cue, and so wrote frames.
+    pub wait: Duration,
     /// How long after it could have begun it did, plus how late the front's step on the same beat began.
     pub lateness: Duration,
     /// The beats that have gone by with no step.
     pub missed: u32,
     /// Whether the front has taken a step on this beat, or since the step before.
     pub is_cued: bool,
-}
-
-/// How a step makes up for the beats that have gone by since the last.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Portion {
-    /// It serves so many beats' viewers. Nobody is served twice, so that is at most a tick.
-    pub served: u32,
-    /// Everyone else's turn comes so many beats later.
-    pub put_off: u32,
-}
-
-impl Stride {
-    /// A server with time to spare serves all who are due. On one that has none, such a step would only make the
-    /// next longer, until each took a whole tick and its last frames were a tick old. So that one's steps stay short,
-    /// and its tick grows by as much as it is short of time. See journal/no-cliff.md.
-    ///
-    /// A server that `is_in_rounds` doesn't go by its `load`, which takes two slow steps to rise.
-    pub fn portion(self, tick: u32, load: Load, is_in_rounds: bool) -> Portion {
-        let passed = (1 + self.missed).min(tick);
-        let most = match (self.is_cued, is_in_rounds) {
-            (false, _) => 1,
-            (true, true) => 1 + self.length.div_duration_f32(LONGEST_BEAT) as u32,
-            (true, false) => u32::from(LONGEST_MERGED_STEP.0 / load.0.max(1)).max(1),
-        };
-        let served = passed.min(most);
-        Portion { served, put_off: (passed - served).min(MOST_PUT_OFF * served) }
-    }
-}
-
-/// Measures how long it takes to serve a whole tick's beats.
-#[derive(Default)]
-pub(crate) struct Lap {
-    last: Duration,
-    /// The time and the beats of the lap under way.
-    so_far: Duration,
-    beats: u32,
-}
-
-impl Lap {
-    pub fn note_step(&mut self, stride: Duration, served: u32, tick: u32) {
-        (self.so_far, self.beats) = (self.so_far + stride, self.beats + served);
-        if self.beats >= tick {
-            *self = Self { last: self.so_far * tick / self.beats, ..Self::default() };
-        }
-    }
-
-    pub fn length(&self) -> Duration {
-        self.last.max(self.so_far)
-    }
-}
-
-/// How many times as slowly as the real one the view's clock goes, at a high `load`.
-pub(crate) fn slowdown_of_clock(load: Load) -> f32 {
-    f32::from(load.0) / f32::from(Load::FULL.0) / (1 + MOST_PUT_OFF) as f32
 }
 
 impl Cadence {
@@ -184,10 +126,11 @@ impl Cadence {
         let front_lateness = Some(cued - self.beat).filter(|it| *it < self.step);
         let lateness = (now - self.look) + front_lateness.unwrap_or_default();
         let is_cued = self.cued.replace(cued) != Some(cued) || cued >= self.beat;
+        let (length, wait) = (now - self.began, now - self.served);
+        let stride = Stride { length, wait, lateness, missed, is_cued };
         if is_cued {
             self.served = now;
         }
-        let stride = Stride { length: now - self.began, lateness, missed, is_cued };
         let served = self.beat + self.step * missed;
         self.publishers.retain(|_, it| it.last_beat + self.step >= served);
         (self.began, self.beat) = (now, served + self.step);
@@ -256,27 +199,6 @@ mod tests {
         assert!(cadence.begin(at(31), at(20)).is_cued && !cadence.begin(at(231), at(20)).is_cued);
         let looks = [20, 100].map(|ms| cadence.next_look(at(ms), timing::WAIT_FOR_FRONT));
         assert_eq!(looks, [431, 251].map(at));
-    }
-
-    #[test]
-    fn a_late_step_serves_only_as_many_beats_as_leave_it_short() {
-        let portion = |(missed, load)| {
-            let it =
-                Stride { missed, is_cued: true, ..Stride::default() }.portion(5, Load(load), false);
-            [it.served, it.put_off]
-        };
-        let cases = [(0, 500), (47, 0), (3, 60), (1, 110), (47, 2000)];
-        assert_eq!(cases.map(portion), [[1, 0], [5, 0], [3, 1], [1, 1], [1, 2]]);
-    }
-
-    #[test]
-    fn a_step_in_rounds_serves_one_beat_whatever_its_load_unless_steps_are_far_apart() {
-        let served = |ms| {
-            let length = Duration::from_millis(ms);
-            let stride = Stride { length, missed: 47, is_cued: true, ..Stride::default() };
-            stride.portion(5, Load(0), true).served
-        };
-        assert_eq!([100, 399, 400, 9000].map(served), [1, 1, 2, 5]);
     }
 
     #[test]

@@ -112,7 +112,7 @@ impl FromViews {
 #[derive(Debug, Default)]
 pub(crate) struct Report {
     pub load: Load,
-    /// How long it takes until every viewer has had a turn.
+    /// How long it takes until every viewer has had a turn, at the pace of that step.
     pub lap: Duration,
     /// Only the parts that are about the views' own thread.
     pub busy: Busy,

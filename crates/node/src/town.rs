@@ -309,7 +309,9 @@ impl Town {
             std::iter::from_fn(|| front.poll_views()).for_each(|it| views.handle_front(now, it));
             views.take_feeds(now);
             let (to_front, ahead) = std::sync::mpsc::channel();
-            views.step(now, &Inline, |part| to_front.send(part).expect("the front is there"));
+            let to_front = |part| to_front.send(part).expect("the front is there");
+            views.step(now, &Inline, to_front);
+            while views.catch_up(now, &Inline, to_front) {}
             let (readings, pace) = (AtomicU64::new(0), u64::from(self.lacks_time == Some(at)));
             let clock = || now + Duration::from_secs(readings.fetch_add(pace, Relaxed));
             views.admit(&Inline, Duration::ZERO, clock);

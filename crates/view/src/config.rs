@@ -9,7 +9,7 @@ use crate::Step;
 /// How often viewers are served, and how much.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Config {
-    /// How often [`View::step`](crate::View::step) is called. It is the view's only clock.
+    /// How often [`View::step`](crate::View::step) is called, while the server keeps up.
     pub step_ms: u32,
     /// Each viewer is due at least once in so many steps.
     pub steps_per_tick: u32,

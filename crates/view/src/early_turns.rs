@@ -75,12 +75,12 @@ impl View {
         // They leave room for new attachments.
         seen.truncate(MOST_ATTACHMENTS / 2);
         seen.into_iter().for_each(|(key, it)| self.attachments.note(key, it));
-        if places.is_empty() || self.delays.overload.is_some() {
+        if places.is_empty() || self.delays.is_overloaded {
             return;
         }
         let sees_any = |from: Viewpoint| places.iter().any(|(pose, layer)| from.sees(pose, *layer));
         let wait = |viewer: &Viewer| (viewer.looked + SHORTEST_GAP).saturating_sub(self.now).max(1);
-        let soonest = |viewer: &Viewer| self.beat() + wait(viewer);
+        let soonest = |viewer: &Viewer| self.now + wait(viewer);
         let waiting = viewers.filter(|viewer| {
             soonest(viewer) < viewer.due
                 && viewer.ration.can_afford_extra_frame()

@@ -91,7 +91,5 @@ pub use viewer::Viewer;
 
 /// Counts calls of [`View::step`], from 1. A change belongs to the step that comes after it.
 pub type Step = u64;
-/// The same, without those that have [put turns off](View::put_turns_off).
-type Beats = u64;
 
 const UNPOISONED: &str = "no holder panics";

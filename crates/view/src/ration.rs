@@ -11,6 +11,7 @@
 
 pub(crate) mod crowding;
 pub(crate) mod rota;
+pub(crate) mod time;
 
 use std::ops::RangeInclusive;
 
@@ -19,6 +20,7 @@ use meridian_index::{LOTS, prefetch};
 use self::{
     crowding::Crowding,
     rota::{LAP_MS, Lots, Offer, Rota, is_sweep},
+    time::Time,
 };
 use crate::{Config, Step};
 
@@ -102,9 +104,8 @@ pub(crate) struct Delays {
     pub is_haste_put_off: bool,
     /// At this step, a hand that a low budget has slowed goes all the way round.
     pub catch_up_at: Step,
-    /// While this server is overloaded, how many times as long as usual its steps take. Distant
-    /// objects are slowed further, and the nearest never are.
-    pub overload: Option<f32>,
+    /// While this server is overloaded, distant objects are slowed further. The nearest never are.
+    pub is_overloaded: bool,
     /// Until this step, lots that an overload has held up just wait for the hand. To send them all
     /// at once would be another overload.
     pub recovering_until: Step,
@@ -126,7 +127,8 @@ pub(crate) struct Ration {
     /// A subscriber is sent everything. Only its socket can slow that.
     is_unlimited: bool,
     pub crowding: Crowding,
-    now: Step,
+    /// That of its last turn.
+    time: Time,
     throttled_until: Step,
     /// The last step after which nothing was owed.
     paid: Step,
@@ -135,7 +137,7 @@ pub(crate) struct Ration {
 }
 
 impl Ration {
-    pub fn new(config: Config, budget_bytes_per_s: u32, now: Step) -> Self {
+    pub fn new(config: Config, budget_bytes_per_s: u32, time: Time) -> Self {
         let mut ration = Self {
             config,
             budget_bytes_per_s: 0.0,
@@ -144,9 +146,9 @@ impl Ration {
             credit_bytes: 0.0,
             is_unlimited: false,
             crowding: Crowding::default(),
-            now,
+            time,
             throttled_until: 0,
-            paid: now,
+            paid: time.step,
             rota: None,
         };
         ration.set_budget(budget_bytes_per_s);
@@ -183,7 +185,7 @@ impl Ration {
     /// many that have just `changed`.
     pub fn weighs_debts(&self, delays: Delays, changed: usize) -> bool {
         let is_low = self.budget_bytes_per_s < Config::FULL_BUDGET_BYTES_PER_S as f32;
-        is_low || self.spends_budget || delays.overload.is_some() && changed <= WORTH_CHOOSING
+        is_low || self.spends_budget || delays.is_overloaded && changed <= WORTH_CHOOSING
     }
 
     /// Whether its plan is the same for any count of changed objects from the `least` to the `most`.
@@ -216,13 +218,13 @@ impl Ration {
     }
 
     pub fn is_throttled(&self) -> bool {
-        self.now < self.throttled_until
+        self.time.step < self.throttled_until
     }
 
     /// Whether it had just been found to be crowded at its last frame.
     #[inline]
     pub fn is_proven_crowded(&self) -> bool {
-        self.crowding.is_proven(self.now, &self.config)
+        self.crowding.is_proven(self.time.step, &self.config)
     }
 
     /// A step at which, or since which, the client has had the newest state of every object.
@@ -230,44 +232,44 @@ impl Ration {
         self.rota.as_ref().map_or(0, |rota| rota.oldest()).max(self.paid)
     }
 
-    /// Plans the frame of step `now`, given how many objects in view have `changed` since the last
+    /// Plans the frame of this `time`, given how many objects in view have `changed` since the last
     /// and how many are `owed` with them. `None` means that all are sent.
     pub fn plan(
         &mut self,
-        now: Step,
+        time: Time,
         [changed, owed]: [usize; 2],
         delays: Delays,
         offer: Option<&Offer>,
     ) -> Option<Share> {
-        let since = std::mem::replace(&mut self.now, now);
-        let elapsed_ms = (now - since) as f32 * self.config.step_ms as f32;
+        let last = std::mem::replace(&mut self.time, time);
+        let (since, now, elapsed_ms) = (last.step, time.step, time.ms_since(last, &self.config));
         let tick_ms = (self.config.steps_per_tick * self.config.step_ms) as f32;
         self.earn(self.budget_bytes_per_s * elapsed_ms / 1000.0);
         let most_bytes = LARGEST_BURST_S * self.budget_bytes_per_s;
         let affordable = self.credit_bytes.min(most_bytes) / TYPICAL_UPDATE_BYTES;
         let stretch = Config::FULL_BUDGET_BYTES_PER_S as f32 / self.budget_bytes_per_s;
-        let is_crowded = self.crowding.count([since, now], changed, stretch, &self.config);
-        let is_eased = delays.overload.is_some() && owed > WORTH_CHOOSING;
+        let is_crowded = self.crowding.count([last, time], changed, stretch, &self.config);
+        let is_eased = delays.is_overloaded && owed > WORTH_CHOOSING;
         let is_affordable = stretch <= 1.0 || affordable >= owed as f32;
         let is_calm = is_affordable && !is_crowded && !is_eased;
         if owed == 0 || self.is_unlimited || (is_calm && !self.has_less_detail) {
             self.paid = now;
             return None;
         } else if is_calm {
-            return Some(self.plan_less_detail(since, offer));
+            return Some(self.plan_less_detail(last, offer));
         }
         self.throttled_until = now + self.config.steps_in(THROTTLED_MS);
 
         // A turn that falls between two frames waits for the second, hence the tick less.
         let wait_ms = (WAIT_MS * stretch - tick_ms).max(1.0);
-        let lap_ms = self.lap_ms(is_crowded, delays.overload, stretch, wait_ms);
+        let lap_ms = self.lap_ms(is_crowded, delays.is_overloaded, stretch, wait_ms);
         let laps = if is_crowded && now < delays.recovering_until { OVERLOADED_LAPS } else { 1.0 };
         let overdue = now.saturating_sub(self.config.steps_in((laps * lap_ms + tick_ms) as u32));
         let must_catch_up = stretch > 1.0 && (since + 1..=now).contains(&delays.catch_up_at);
         let overdue = if must_catch_up { now } else { overdue };
         let overdue = (self.paid < overdue).then_some(overdue);
         let (config, has_credit) = (self.config, self.credit_bytes > 0.0);
-        let is_spending = self.spends_budget && delays.overload.is_none();
+        let is_spending = self.spends_budget && !delays.is_overloaded;
         let spare_bytes = if is_spending { SHARE_TO_SPEND * self.credit_bytes } else { 0.0 };
         let affordable_laps = spare_bytes / (owed as f32 * TYPICAL_UPDATE_BYTES);
         let rota = self.rota.get_or_insert_with(|| Box::new(Rota::new(now, &config)));
@@ -276,27 +278,24 @@ impl Ration {
         // A faster pace than its own costs bytes.
         let is_taken = |it: &&Offer| has_credit || it.lap_ms * MOST_EXTRA_PACE >= lap_ms;
         let offer = wished_lap_ms.and(offer).filter(is_taken);
-        let laps = (elapsed_ms / lap_ms).max(affordable_laps);
+        // Outside a crowd, even a whole lap is no more than a turn that is on time may bring.
+        let hand_ms = if is_crowded { time.crowd_ms_since(last, &config) } else { elapsed_ms };
+        let laps = (hand_ms / lap_ms).max(affordable_laps);
         let lots = rota.turn(laps, offer, [overdue.unwrap_or(0), now]);
-        let every = |span_ms: u32, last: &mut Step| {
-            let is_time = now - *last >= config.steps_in(span_ms);
-            *last = if is_time { now } else { *last };
-            is_time
-        };
+        let are_nearest_due = time.real - rota.nearest >= config.steps_in(wait_ms as u32);
         let spare = affordable - (owed * lots.count_ones() as usize) as f32 / f32::from(LOTS);
         let spare = if stretch > 1.0 { spare as usize } else { usize::MAX };
         // Unless it is crowded, the hand alone keeps the promise for the nearest.
-        let nearest =
-            if spare >= *NEAREST.end() || is_crowded && every(wait_ms as u32, &mut rota.nearest) {
-                rota.nearest = now;
-                if self.has_less_detail { NEAREST_WITH_LESS_DETAIL } else { *NEAREST.start() }
-            } else if self.budget_bytes_per_s >= BYTES_PER_S_FOR_FEWEST {
-                FEWEST_NEAREST.max(spare * NEAREST.start() / NEAREST.end())
-            } else {
-                spare / 2
-            };
+        let nearest = if spare >= *NEAREST.end() || is_crowded && are_nearest_due {
+            rota.nearest = time.real;
+            if self.has_less_detail { NEAREST_WITH_LESS_DETAIL } else { *NEAREST.start() }
+        } else if self.budget_bytes_per_s >= BYTES_PER_S_FOR_FEWEST {
+            FEWEST_NEAREST.max(spare * NEAREST.start() / NEAREST.end())
+        } else {
+            spare / 2
+        };
         // A budget that is too low for all the nearest is too low for all of these.
-        let featured = if rota.nearest == now { FEATURED } else { FEATURED.min(nearest / 2) };
+        let featured = if rota.nearest == time.real { FEATURED } else { FEATURED.min(nearest / 2) };
         let has_room = has_credit && spare >= NEAREST.end() + LARGEST.start();
         let largest = has_room
             && !is_eased
@@ -313,10 +312,10 @@ impl Ration {
         })
     }
 
-    fn plan_less_detail(&mut self, since: Step, offer: Option<&Offer>) -> Share {
+    fn plan_less_detail(&mut self, last: Time, offer: Option<&Offer>) -> Share {
         let is_in_step = offer.is_some_and(|it| it.sweeps);
-        let sweeps = is_in_step || is_sweep([since, self.now], &self.config);
-        self.paid = if sweeps { self.now } else { self.paid };
+        let sweeps = is_in_step || is_sweep([last, self.time], &self.config);
+        self.paid = if sweeps { self.time.step } else { self.paid };
         // It wants offers, but has no use for the hand.
         let (nearest, wished_lap_ms) = (NEAREST_WITH_LESS_DETAIL, Some(f32::INFINITY));
         Share {
@@ -351,12 +350,12 @@ impl Ration {
     }
 
     /// How long a lap may take, if the budget's `stretch` lets a prompt update wait for `wait_ms`.
-    fn lap_ms(&self, is_crowded: bool, overload: Option<f32>, stretch: f32, wait_ms: f32) -> f32 {
-        match (is_crowded, overload) {
-            (true, None) => self.crowded_lap_ms() * stretch.max(1.0),
-            (true, Some(_)) => self.crowded_lap_ms() * stretch.max(OVERLOADED_LAPS),
-            (false, None) => wait_ms,
-            (false, Some(slowdown)) => wait_ms.max(OVERLOADED_LAP_MS / slowdown.max(1.0)),
+    fn lap_ms(&self, is_crowded: bool, is_overloaded: bool, stretch: f32, wait_ms: f32) -> f32 {
+        match (is_crowded, is_overloaded) {
+            (true, false) => self.crowded_lap_ms() * stretch.max(1.0),
+            (true, true) => self.crowded_lap_ms() * stretch.max(OVERLOADED_LAPS),
+            (false, false) => wait_ms,
+            (false, true) => wait_ms.max(OVERLOADED_LAP_MS),
         }
     }
 

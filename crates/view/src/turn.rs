@@ -484,7 +484,7 @@ impl<'a> Turn<'a> {
             sheet.since = [viewer.looked, viewer.ration.oldest().min(viewer.looked)];
             let was_throttled = viewer.ration.is_throttled();
             sheet.share =
-                viewer.ration.plan(view.now, [changed, owed], view.delays, offer.as_ref());
+                viewer.ration.plan(view.time(), [changed, owed], view.delays, offer.as_ref());
             plans.add(sheet.seat, sheet.share.as_ref());
             if let Some(share) = sheet.share {
                 // The frame is seen from the avatar's newest version, however many share its very place.

@@ -5,7 +5,7 @@ use meridian_protocol::frame::Values;
 use meridian_world::{Layers, ObjectId, Pose, Stamp, Version, ViewSettings};
 
 use crate::{
-    Beats, Key, Standpoint, Step,
+    Key, Standpoint, Step,
     admission::Admission,
     clearance::{Clearance, Reveals},
     hearing::Hearing,
@@ -50,7 +50,7 @@ pub struct Viewer {
     pub(crate) last_packed_ms: u64,
     /// That of its next frame.
     pub(crate) turn: Option<Turn>,
-    pub(crate) due: Beats,
+    pub(crate) due: Step,
     /// Until this step, it is due at every one if its arrival isn't complete.
     pub(crate) hurried_until: Step,
     pub(crate) riding: Riding,

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use meridian_index::prefetch;
 
-use crate::{Config, Step};
+use crate::{Config, Step, ration::time::Time};
 
 /// The promise allows rationing from this rate in any one second, and for 5 s after.
 const CHANGES_PER_MS: f32 = 15.0;
@@ -40,12 +40,15 @@ impl Crowding {
     /// An operator who raises the budget, so that its `stretch` is under 1, puts rationing off in proportion.
     pub fn count(
         &mut self,
-        [since, now]: [Step; 2],
+        [last, time]: [Time; 2],
         changed: usize,
         stretch: f32,
         config: &Config,
     ) -> bool {
         self.latest = [self.latest[1], changed];
+        // A late frame has the changes of more time than its steps stand for.
+        let changed = (changed as f32 / time.lateness_since(last)) as usize;
+        let (since, now) = (last.step, time.step);
         self.recent.push_back((since, changed));
         self.total += changed;
         let start = now.saturating_sub(config.steps_in(WINDOWS_MS[2]));

@@ -7,7 +7,7 @@
 
 use meridian_index::LOTS;
 
-use crate::{Config, Step};
+use crate::{Config, Step, ration::time::Time};
 
 /// The promise is 2 s, or 1 s for each 7,500 changing objects. The rest is for their way here.
 pub(crate) const LAP_MS: f32 = 1_600.0;
@@ -44,6 +44,7 @@ pub(crate) struct Rota {
     lots: [Step; LOTS as usize],
     /// The least of those. Each frame asks for it twice.
     oldest: Step,
+    /// In [real](Time::real) time.
     pub nearest: Step,
     largest: Step,
 }
@@ -90,11 +91,11 @@ impl Rota {
     }
 }
 
-/// Whether a turn in step `now`, after one in step `since`, is a *sweep*: one in which viewers that have
+/// Whether a turn `now`, after one at `since`, is a *sweep*: one in which viewers that have
 /// less detail get all that they are owed. Those are too few objects to be worth dealing into lots.
-pub(crate) fn is_sweep([since, now]: [Step; 2], config: &Config) -> bool {
+pub(crate) fn is_sweep([since, now]: [Time; 2], config: &Config) -> bool {
     let every = config.steps_in(SWEEP_EVERY_MS).max(1);
-    since / every != now / every
+    since.real / every != now.real / every
 }
 
 pub(crate) fn each_lot(lots: Lots) -> impl Iterator<Item = u8> {
@@ -124,16 +125,16 @@ impl Beat {
         self.wished_lap_ms = Some(self.wished_lap_ms.map_or(lap_ms, |it| it.min(lap_ms)));
     }
 
-    /// For a turn in step `now`, after one in step `since`. There is none unless a viewer has wished for it.
-    pub fn offer(&mut self, [since, now]: [Step; 2], config: &Config) -> Option<Offer> {
+    /// For a turn `now`, after one at `since`. There is none unless a viewer has wished for it.
+    pub fn offer(&mut self, [since, now]: [Time; 2], config: &Config) -> Option<Offer> {
         let Some(lap_ms) = self.wished_lap_ms.take() else {
             self.rota = None;
             return None;
         };
-        let rota = self.rota.get_or_insert_with(|| Box::new(Rota::new(now, config)));
-        let laps = (now - since) as f32 * config.step_ms as f32 / lap_ms;
+        let rota = self.rota.get_or_insert_with(|| Box::new(Rota::new(now.step, config)));
+        let laps = now.crowd_ms_since(since, config) / lap_ms;
         let (lots, largest) =
-            (rota.turn(laps, None, [0, now]), rota.turn_to_largest(None, now, config));
+            (rota.turn(laps, None, [0, now.step]), rota.turn_to_largest(None, now.step, config));
         Some(Offer {
             lots,
             largest,

@@ -5,8 +5,11 @@
 use std::sync::{Mutex, OnceLock};
 
 use crate::{
-    Beats, Config, Step, UNPOISONED,
-    ration::rota::{Beat, Offer},
+    Config, Step, UNPOISONED,
+    ration::{
+        rota::{Beat, Offer},
+        time::Time,
+    },
     seating::stagger::Turn,
     updates::{
         lists::{LIST_COUNT, NEAR},
@@ -21,28 +24,28 @@ pub(crate) struct District {
     distant: OnceLock<Box<[SharedTracks]>>,
     beat: Mutex<Beat>,
     offer: Option<Offer>,
-    /// The last step that was opened for a turn, and the first beat after that which may be.
-    opened: Step,
-    due: Beats,
+    /// The last step that was opened for a turn, and the first after that which may be.
+    opened: Time,
+    due: Step,
 }
 
 impl District {
-    /// Opens step `now` for a turn, if one is due. Returns whether this call has done so.
+    /// Opens the step of `now` for a turn, if one is due. Returns whether this call has done so.
     #[inline]
-    pub fn open_if_due(&mut self, turn: Turn, (now, beat): (Step, Beats), config: &Config) -> bool {
-        if beat < self.due {
+    pub fn open_if_due(&mut self, turn: Turn, now: Time, config: &Config) -> bool {
+        if now.step < self.due {
             return false;
         }
         self.offer = self.beat.get_mut().expect(UNPOISONED).offer([self.opened, now], config);
         if self.offer.is_none() {
             self.distant.take();
         }
-        (self.opened, self.due) = (now, turn.next_beat(beat));
+        (self.opened, self.due) = (now, turn.next_step(now.step));
         true
     }
 
     pub fn is_open(&self, now: Step) -> bool {
-        self.opened == now
+        self.opened.step == now
     }
 
     /// Its step is over.

@@ -16,7 +16,8 @@ use meridian_world::{HashMap, Place};
 use slab::Slab;
 
 use crate::{
-    Beats, Config, Step, UNPOISONED, Viewer,
+    Config, Step, UNPOISONED, Viewer,
+    ration::time::Time,
     seating::{districts::District, row::Row, stagger::Turn},
     updates::tracks::SpareTables,
 };
@@ -133,15 +134,10 @@ impl Neighbourhoods {
         }
     }
 
-    /// Has a viewer sit among those that have this `turn`. Returns whether they are served `now`.
+    /// Has a viewer sit among those that have this `turn`. Returns whether they are served at this `time`.
     #[inline]
-    pub fn attend(
-        &mut self,
-        viewer: &mut Viewer,
-        turn: Turn,
-        (now, beat): (Step, Beats),
-        config: &Config,
-    ) -> bool {
+    pub fn attend(&mut self, viewer: &mut Viewer, turn: Turn, time: Time, config: &Config) -> bool {
+        let now = time.step;
         let seating = match viewer.seating.filter(|it| it.turn == turn) {
             Some(seating) => seating,
             None => {
@@ -152,7 +148,7 @@ impl Neighbourhoods {
             }
         };
         let district = &mut self.districts[seating.district];
-        if district.open_if_due(turn, (now, beat), config) {
+        if district.open_if_due(turn, time, config) {
             self.open.push(seating.district);
         }
         if !district.is_open(now) {

@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use meridian_index::Square;
 use meridian_world::HashMap;
 
-use crate::{Beats, Step};
+use crate::Step;
 
 /// Viewers beyond a batch join a step until it exceeds the mean by this part of it.
 const UNEVENNESS: u32 = 16;
@@ -71,8 +71,8 @@ impl Turn {
         Self { square: self.square.map(|it| it >> DISTRICT_BITS), ..self }
     }
 
-    /// Its first beat after `now`.
-    pub fn next_beat(self, now: Beats) -> Beats {
+    /// Its first step after `now`.
+    pub fn next_step(self, now: Step) -> Step {
         now + self.tick - (now + self.tick - self.phase as Step) % self.tick
     }
 }

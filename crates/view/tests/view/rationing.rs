@@ -17,8 +17,8 @@ struct Crowd {
     tick: u64,
     /// So many count as the nearest.
     nearest: usize,
-    /// So many steps put the turn off in each tick.
-    put_off: u64,
+    /// So many steps are lost in each tick.
+    lost: u32,
 }
 
 /// The worst of a few seconds. Ages are in ticks, which are also versions.
@@ -35,7 +35,7 @@ impl Crowd {
         let mut stage = Stage::new();
         let mut client = stage.connect(AVATAR, 0, Set::default());
         client.viewer.set_budget(budget_bytes_per_s);
-        let mut crowd = Self { stage, client, size, place, tick: 0, nearest: 200, put_off: 0 };
+        let mut crowd = Self { stage, client, size, place, tick: 0, nearest: 200, lost: 0 };
         crowd.play(4, size);
         crowd
     }
@@ -49,7 +49,7 @@ impl Crowd {
         for _ in 0..ticks {
             self.tick += 1;
             (1..=movers).for_each(|id| self.stage.put(id, (self.place)(id, self.tick)));
-            (0..self.put_off).for_each(|_| self.stage.view.put_turns_off());
+            self.stage.view.lose_steps(self.lost);
             (0..4).for_each(|_| self.stage.step([]));
             self.stage.step([&mut self.client]);
             figures.bytes_per_s += self.client.written.bytes * TICKS_PER_S / ticks;
@@ -121,28 +121,49 @@ fn a_crowded_viewer_gets_its_nearest_at_once_and_the_rest_in_turn() {
 }
 
 #[test]
-fn while_turns_are_put_off_a_crowds_distant_objects_keep_their_pace() {
-    let mut crowd = Crowd { put_off: 3, ..Crowd::new(4_000, 0, tower) };
-    crowd.play(2, crowd.size);
-    let figures = crowd.play(5, crowd.size);
-    let age_ms = figures.age * (5 + crowd.put_off) * 20;
-    assert!(figures.nearest_age == 0 && age_ms <= 1_700, "{figures:?}");
+fn a_crowds_distant_objects_keep_their_pace_while_its_nearest_can_be_on_time() {
+    for lost in [1, 2] {
+        let mut crowd = Crowd { lost, ..Crowd::new(4_000, 0, tower) };
+        crowd.play(2, crowd.size);
+        let figures = crowd.play(5, crowd.size);
+        let age_ms = figures.age * u64::from(5 + lost) * 20;
+        assert!(figures.nearest_age == 0 && age_ms <= 1_700, "{figures:?}");
+    }
 }
 
 #[test]
-fn a_turn_that_is_put_off_comes_so_many_steps_later() {
-    let Crowd { mut stage, mut client, .. } = Crowd::new(300, 0, tower);
-    let mut wait_for_turn = |put_off| {
-        let began = stage.view.steps();
-        (0..put_off).for_each(|_| stage.view.put_turns_off());
-        while !stage.view.is_due(&client.viewer) {
-            stage.step([]);
-        }
-        stage.step([&mut client]);
-        stage.view.steps() - began
-    };
-    wait_for_turn(0);
-    assert_eq!([0, 1, 7, 0].map(wait_for_turn), [5, 6, 12, 5]);
+fn a_crowds_turn_sends_no_more_however_late_it_is_and_always_has_the_nearest() {
+    for is_overloaded in [false, true] {
+        let frame_bytes = [3, 10, 100].map(|lost| {
+            let mut crowd = Crowd { lost, ..Crowd::new(4_000, 0, tower) };
+            crowd.stage.view.set_overloaded(is_overloaded);
+            crowd.play(2, crowd.size);
+            let figures = crowd.play(5, crowd.size);
+            assert_eq!(figures.nearest_age, 0);
+            figures.bytes_per_s / TICKS_PER_S
+        });
+        assert!(frame_bytes.iter().all(|it| 10 * it < 11 * frame_bytes[0]), "{frame_bytes:?}");
+    }
+}
+
+#[test]
+fn late_turns_do_not_make_a_viewer_crowded_while_its_nearest_can_be_on_time() {
+    let mut crowd = Crowd::new(2_000, 0, tower);
+    crowd.play(5, 1_400);
+    crowd.lost = 2;
+    assert_eq!(crowd.play(4, 2_000).age, 0);
+}
+
+#[test]
+fn outside_a_crowd_an_overloaded_server_sends_distant_objects_within_2_s_however_late_its_turns_are()
+ {
+    for lost in [0, 10, 45] {
+        let mut crowd = Crowd { lost, ..Crowd::new(1_000, 0, tower) };
+        crowd.stage.view.set_overloaded(true);
+        let figures = crowd.play(4, crowd.size);
+        let age_ms = figures.age * u64::from(5 + lost) * 20;
+        assert!(figures.nearest_age == 0 && (1..=1_500).contains(&age_ms), "{figures:?}");
+    }
 }
 
 #[test]
@@ -394,7 +415,7 @@ fn a_viewer_that_spends_its_budget_gets_distant_objects_sooner_and_keeps_within_
 fn an_overloaded_server_spends_nothing_extra() {
     let mut crowd = Crowd::new(4_000, 0, field);
     crowd.client.viewer.set_spends_budget(true);
-    crowd.stage.view.set_overload(Some(3.0));
+    crowd.stage.view.set_overloaded(true);
     assert!(crowd.play(3, crowd.size).bytes_per_s < 50_000);
 }
 
@@ -402,9 +423,9 @@ fn an_overloaded_server_spends_nothing_extra() {
 fn the_end_of_an_overload_brings_no_burst_and_the_promise_holds_again_in_three_seconds() {
     let mut crowd = Crowd::new(4_000, 0, tower);
     let usual = (0..16).map(|_| crowd.play_ticks(1, crowd.size).bytes_per_s).max().unwrap();
-    crowd.stage.view.set_overload(Some(1.0));
+    crowd.stage.view.set_overloaded(true);
     assert!(crowd.play(7, crowd.size).age > 50);
-    crowd.stage.view.set_overload(None);
+    crowd.stage.view.set_overloaded(false);
     for _ in 0..30 {
         let figures = crowd.play_ticks(1, crowd.size);
         assert!(figures.bytes_per_s < 3 * usual, "{figures:?} against {usual}");

@@ -105,9 +105,13 @@ impl Bill {
         self.weight as usize
     }
 
-    pub fn add(&mut self, work: Work, count: u64) {
+    pub fn price(&self, work: Work) -> Duration {
         let (price_ns, is_weighted) = work.price(self.prices);
-        let cost_ns = price_ns * count * if is_weighted { self.weight } else { 1 };
+        Duration::from_nanos(price_ns * if is_weighted { self.weight } else { 1 })
+    }
+
+    pub fn add(&mut self, work: Work, count: u64) {
+        let cost_ns = self.price(work).as_nanos() as u64 * count;
         if cost_ns > 0 {
             tracing::trace!(target: "bill", ?work, cost_ns);
         }
@@ -119,6 +123,10 @@ impl Bill {
     pub fn add_instalment(&mut self) {
         let part_ns = self.spread_ns / Self::INSTALMENTS;
         (self.spread_ns, self.due_ns) = (self.spread_ns - part_ns, self.due_ns + part_ns);
+    }
+
+    pub fn due(&self) -> Duration {
+        Duration::from_nanos(self.due_ns)
     }
 
     /// Takes all that is due.

@@ -1,0 +1,3 @@
+# Overdue beats
+
+The figures follow.
