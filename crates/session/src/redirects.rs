@@ -199,8 +199,10 @@ impl Redirects {
         cx: &mut Context,
         &Shared { me, ref signer, .. }: &Shared,
     ) -> Option<Redirect> {
+        // A view that has left for want of time writes frames faster elsewhere, so relaying them is more work than before.
+        let wait = if cx.balancer.routes().is_short() { Duration::ZERO } else { SETTLED_AFTER };
         let (server, id) = match viewing.link() {
-            ViewLink::Live(live) if live.at.0 == me || cx.now - live.since < SETTLED_AFTER => {
+            ViewLink::Live(live) if live.at.0 == me || cx.now - live.since < wait => {
                 return None;
             }
             ViewLink::Live(live) => live.at,
