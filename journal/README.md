@@ -198,6 +198,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [Views that settle](views-that-settle.md) | Only a wrong patch is put right, and a team evens itself out as fast as its slack allows. | measured |
 | [The full size, with seats](the-full-size-with-seats.md) | Where the time goes in two more runs. On equally robbed machines the city misses a seventh as many deadlines, and is still invalid. | measured in single runs |
 | [Crowds, measured again](crowds-measured-again.md) | A concert's failover is clean on a fast machine, and takes 5 to 7 s on a slower one. What stands in the way of each goal. | measured |
+| [Overdue beats](overdue-beats.md) | A step serves the most overdue viewers while it has time, and none is faked. Having distant objects give way sooner failed. | measured in single runs |
 | [The line for first frames](the-line.md) | Displaced views go first, a move by choice waits for an invitation, a client dials one server, and answers wait for a late frame. | measured in single runs |
 | [A crowd's failover](a-crowds-failover.md) | A busy server no longer hastens its crowd after a failure. | measured in single runs |
 | [The packets that are left](packets-that-are-left.md) | Half of a server's packets with its peers are worth about 3% of a core, and stay. Heartbeats to idle peers are spread and bounded. | estimated, and simulated |

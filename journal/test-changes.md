@@ -1643,3 +1643,10 @@ Each has a test whose wrong history the checker passed, or misjudged, before. No
 | An edit renews a thing's place only for a layer that the thing may still have had to go back to | Stricter. The old test's right history was a wrong one, since its pack was picked up in public. It is now among the wrong ones |
 | W340's expected failure is a plain test, and asks too that the region is overdue 3 s later | It passes |
 | The tests of `History` expect a close if the newest entry is lost and no server vouches for it | Stricter about undone states. [It costs a login](floors-name-their-history.md#a-lost-entry-needs-a-witness) |
+
+## [Overdue beats](overdue-beats.md)
+
+| change | why |
+| --- | --- |
+| The tests of `Stride::portion` and of `put_turns_off` are replaced by those of `Arrears` | That code is gone |
+| With `--overload`, a step's clock goes by what its feeds and frames cost, at the pace of the last step | The views now read a clock within a step. Every price is as it was |

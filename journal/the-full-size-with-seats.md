@@ -60,7 +60,7 @@ The answer's median is under its limit, since services, which are in the datacen
 The second run missed five times as many deadlines as [the best earlier one](the-full-size-again.md#the-city-on-6eda687e), whose machines lost as much on average. Five of its machines lost 29 to 52% over the whole minute, though all had passed the probe. We can't rule out that keeping work on such a server for longer costs more than it saves.
 
 - **A robbed machine is mostly blamed for its network**: 11 of 14 verdicts, and then 8 of 14. Its tunnel runs on the same cores. Such a server still gives everything away.
-- **The worst misses wait 4 s for a viewer's turn**, on a robbed server. That was so in both runs, and is not traced.
+- **The worst misses wait 4 s for a viewer's turn**, on a robbed server. That was so in both runs. [It was most likely a paced client's budget](overdue-beats.md#the-4-s-for-the-viewers-turn).
 - One server was still slow, and so not ready, as the second run ended.
 - The bots of a robbed machine fall behind with it, which no server can mend. A valid run needs dedicated cores.
 

@@ -1,13 +1,14 @@
 //! How the time between two turns is counted, on a server that is short of time.
 //!
-//! Such a server takes fewer steps, so its turns are further apart. If each then made up for the wait, it would cost
-//! more, and the next would be later still. So a crowd's distant objects keep their pace only while the nearest can
-//! be on time. Beyond that they give way, and a turn costs the same however late it is. See journal/overdue-beats.md.
+//! Such a server takes fewer steps, so its turns are further apart. If each made up for all of its wait, it would cost
+//! ever more, and the next would be later still. So a crowd's distant objects keep their pace only up to a point. Beyond
+//! that they give way, and a turn costs the same however late it is. See journal/overdue-beats.md.
 
 use crate::{Config, Step};
 
-/// With a tick that is so many times as long as usual, the nearest objects are only just in time.
-const MOST_MADE_UP: f32 = 1.5;
+/// A failover makes a tick up to so many times as long. Distant objects that gave way then would be late for a whole
+/// lap after it.
+const MOST_MADE_UP: f32 = 3.0;
 
 /// When a turn is.
 #[derive(Clone, Copy, Debug, Default)]

@@ -121,8 +121,8 @@ fn a_crowded_viewer_gets_its_nearest_at_once_and_the_rest_in_turn() {
 }
 
 #[test]
-fn a_crowds_distant_objects_keep_their_pace_while_its_nearest_can_be_on_time() {
-    for lost in [1, 2] {
+fn a_crowds_distant_objects_keep_their_pace_while_its_turns_are_somewhat_late() {
+    for lost in [1, 3] {
         let mut crowd = Crowd { lost, ..Crowd::new(4_000, 0, tower) };
         crowd.play(2, crowd.size);
         let figures = crowd.play(5, crowd.size);
@@ -132,9 +132,9 @@ fn a_crowds_distant_objects_keep_their_pace_while_its_nearest_can_be_on_time() {
 }
 
 #[test]
-fn a_crowds_turn_sends_no_more_however_late_it_is_and_always_has_the_nearest() {
+fn beyond_three_ticks_a_crowds_turn_sends_no_more_however_late_it_is_and_always_has_the_nearest() {
     for is_overloaded in [false, true] {
-        let frame_bytes = [3, 10, 100].map(|lost| {
+        let frame_bytes = [10, 30, 100].map(|lost| {
             let mut crowd = Crowd { lost, ..Crowd::new(4_000, 0, tower) };
             crowd.stage.view.set_overloaded(is_overloaded);
             crowd.play(2, crowd.size);
@@ -147,7 +147,7 @@ fn a_crowds_turn_sends_no_more_however_late_it_is_and_always_has_the_nearest() {
 }
 
 #[test]
-fn late_turns_do_not_make_a_viewer_crowded_while_its_nearest_can_be_on_time() {
+fn turns_that_are_somewhat_late_do_not_make_a_viewer_crowded() {
     let mut crowd = Crowd::new(2_000, 0, tower);
     crowd.play(5, 1_400);
     crowd.lost = 2;
