@@ -10,7 +10,7 @@ How many beats a step served was guessed from the last load, with three rules to
 1. **Each step of the view serves one beat's viewers**, and none is faked. Beats go in order, so the next is the most overdue, and no row is parted. (`node/src/arrears.rs`)
 2. **Missed beats follow at once, until the step is 20 ms old by the clock.** The rest follow in the next steps.
 3. **At a load of 100 they are lost**, and every turn comes later. Steps that are over 0.8 s apart still serve more than one.
-4. **A crowd's turn makes up for three ticks at most**, as it did before. Beyond that its distant objects give way. [Less was tried](#what-failed). Budgets, sweeps and all laps outside a crowd go by real time. (`view/src/ration/time.rs`)
+4. **A crowd's turn makes up for three ticks at most**, as it did before. Beyond that its distant objects give way. [Less was tried](#what-failed). Late turns no longer make a viewer pass for uncrowded, which had it sent everything. Budgets, sweeps and all laps outside a crowd go by real time. (`view/src/ration/time.rs`)
 5. **A short server's clients follow their views at once**, and not after 0.5 s.
 
 `Portion`, `Lap`, `owed_beats`, `was_step_slow`, `put_turns_off`, `slowdown_of_clock`, the empty steps and the views' own definition of rounds are gone. The view still counts the steps that it has lost, for its rations alone.

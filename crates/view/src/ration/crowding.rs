@@ -15,6 +15,9 @@ const BUNCHING_MS: u32 = 250;
 /// With its bunching, the shortest is just over the promise's second. So it tells soonest of a crowd that starts to move.
 const WINDOWS_MS: [u32; 3] = [800, 1_000, 2_000];
 const CALM_MS: u32 = 2_000;
+/// Frames that are later than this miss their deadline anyway. Each counts an object once, however often that has
+/// changed, so by real time a crowd would seem to have gone, and be sent everything just when time is short.
+const MOST_LATENESS: f32 = 1.5;
 /// A floor says that its viewer is crowded if a count has shown so this lately.
 const LATELY_MS: u32 = 300;
 /// The viewer may then be rationed for so long after that floor. The second that made it crowded may have ended
@@ -47,7 +50,7 @@ impl Crowding {
     ) -> bool {
         self.latest = [self.latest[1], changed];
         // A late frame has the changes of more time than its steps stand for.
-        let changed = (changed as f32 / time.lateness_since(last)) as usize;
+        let changed = (changed as f32 / time.lateness_since(last).min(MOST_LATENESS)) as usize;
         let (since, now) = (last.step, time.step);
         self.recent.push_back((since, changed));
         self.total += changed;
