@@ -1669,3 +1669,10 @@ No second reader has checked these yet. Their seeds are their only tests.
 | --- | --- |
 | A version that a recovery makes again counts as a fork, also if an event is the first to tell of it | **This asks less**, and as much as of any other fork. In `970033069 --hostile` the event hid the fork, so the second content was taken for the acknowledged one. Nobody was shown or told that content under that number |
 | A region counts as stopped from when most of its servers are down, to within 50 ms | **This asks less**, and what [the limits](../docs/concepts/limits.md#a-region-can-stop) say. It was dated from its owner's resignation. In `970045150 --hostile` a child left 3.06 s after the crash, and was said to be 0.2 s early. `962200056 --hostile --links internet` looked the same on another build |
+
+## [Overdue beats](overdue-beats.md)
+
+| change | why |
+| --- | --- |
+| The tests of `Stride::portion` and of `put_turns_off` are replaced by those of `Arrears` | That code is gone |
+| With `--overload`, a step's clock goes by what its feeds and frames cost, at the pace of the last step | The views now read a clock within a step. Every price is as it was |
