@@ -113,7 +113,7 @@ No entry counts before it is saved, as before.
 | 5 | 2 | 1.5 s | 16 s | ≥ 38 s | 4.7 s | 4.7 s |
 | 5 | 2 | 1.5 s | 4 s | ≥ 26 s | 7.9 s | 9.4 s |
 
-The other fixes were not measured one by one. Among three servers, with the crash past, each region's updates came 1.5 to 1.6 s apart. That is one fsync, and the floor: a change must be on two disks, and there are no others.
+Without relief, the simulated story of two disks that turn slow pauses for up to 2.6 s, and with it for 5.1. The other fixes were not measured one by one. Among three servers, with the crash past, each region's updates came 1.5 to 1.6 s apart. That is one fsync, and the floor: a change must be on two disks, and there are no others.
 
 **Tests.** `three_servers_go_on_within_5_s_of_a_crash_beside_slow_disks` and replication's story above were expected to fail, and pass. The chores, the gathering and the search each have a test beside them. Replication's random faults now include unsaved votes and early entries.
 

@@ -79,7 +79,7 @@ fn a_region_stands_still_for_no_more_than_5_s_as_two_of_its_disks_turn_slow() {
         let mut scenario = town(1, luck);
         let servers = scenario.placement().swap_remove(STAGE.index());
         let servers = servers[luck as usize % 2..][..2].to_vec();
-        let fault = Fault::SlowDisk { servers, most_fsync_ms: 1500 };
+        let fault = Fault::SlowDisk { servers, most_fsync_ms: 2000 };
         scenario.faults.push((after_opening(SLOW_FROM_MS)..scenario.healed, fault));
         let mut simulation = Simulation::new(&scenario);
         simulation.open();
