@@ -169,7 +169,7 @@ fn what_befalls_a_child_that_is_away_is_listed_under_whoever_did_it() {
         serve_in_place(&mut town, player, CHEST, deletion);
         town.stage.regions.iter_mut().for_each(|it| *it = Region::restore(&it.snapshot()));
         settle(&mut town.stage.regions);
-        assert_eq!(story_of(&mut town, CHEST + 1)[1..], [last.clone()]);
+        assert_eq!(story_of(&mut town, CHEST + 1)[1..], *std::slice::from_ref(&last));
         let of_lower = Vec::from_iter(Some(last).filter(|it| it.0 == Deleted));
         assert_eq!(story_of(&mut town, CHEST + 2)[1..], of_lower);
     }
