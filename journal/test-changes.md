@@ -1676,3 +1676,17 @@ No second reader has checked these yet. Their seeds are their only tests.
 | --- | --- |
 | The tests of `Stride::portion` and of `put_turns_off` are replaced by those of `Arrears` | That code is gone |
 | With `--overload`, a step's clock goes by what its feeds and frames cost, at the pace of the last step | The views now read a clock within a step. Every price is as it was |
+
+## What a reader of a11ccadf..ddd36d62 found
+
+A model that wrote none of those changes read them, and ran nothing. All that is not below is as strict as before, or stricter.
+
+| change | verdict |
+| --- | --- |
+| A stop is dated from its crash | It also counted a region that ran after a forced recovery. That is narrowed. It still dates the stop up to 50 ms early, and has no scripted test |
+| An event notes a fork | **Too wide, and not narrowed.** The second content becomes the truth, so nothing checks that no client was shown it. An event now also logs a revival, which the limits allow |
+| A child's named parents | Within the promise. But an older gap remains: `may_need_one_of` counts a parent that was named once for the rest of the run |
+| Replication's story for H22 | It now times the election's own entry. In a host that is the takeover, so a client's change takes one more fsync. The new story that counts changes is expected to fail |
+| The tests of cuts | They take each owner's longest pause, so repeated pauses now pass. **Not narrowed** |
+| The benchmark of intake | It times only a job's longest part, and leaves out a collection's publishing |
+| `known-failures.txt` | It has gained fresh seeds that had no row here. Most are under D2 and D3, and those of D3 were not all traced |

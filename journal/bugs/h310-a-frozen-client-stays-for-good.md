@@ -30,3 +30,5 @@ A third model tester found both on real processes, in a place where something mo
   Now any ping that is owed counts, once in 6 s, so such a viewer goes after 28 s. The test is `a_silent_client_is_given_up_though_every_ping_rides_on_a_frame`.
 - **A healthy listener at 20 kbit/s was closed after 15 s**, behind 100 kB of messages, as on 0.3.0. Its frame waited behind them, and only reports counted as reading. A pong for the pings among the notices now does too.
   The test is `a_viewer_whose_frames_wait_behind_messages_at_20_kbit_a_second_gets_them_all`. So a game that takes no frames stays for as long as it is sent 8 kB of notices in each 15 s, and reads those.
+
+**The first of those fixes closed healthy viewers**, as a model tester of it found: one without reports that read 400 kB of frames at 100 kbit/s. It now has time for the longest run of frames between two pings, at that speed. The test follows the first one's.

@@ -16,3 +16,8 @@ But its view went on following the avatar, which the other session was moving ab
 **Tests.** `a_session_that_no_region_knows_is_closed_though_its_view_keeps_following_another_sessions_avatar`, in `node/src/front/login_tests.rs`, and the seed.
 
 **Cost.** Such a session's frames are relayed for its last 3 s. The session's end still doesn't say whether its last changes were made.
+
+## A replaced session whose second login is refused, which is open
+
+`970033132 --hostile` shows it. A session logs in, reconnects, and sends another login, which is refused. Its changes to other objects wait at the fence for 11 s, and it ends with them unanswered.
+By the record and the code, another session has taken the avatar meanwhile. But a region gives the same answer to a session whose only login was refused, and that one has 10 s to try another. No fix was tried.

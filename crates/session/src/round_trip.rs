@@ -19,6 +19,8 @@ const MOST_STRIKES: u8 = 4;
 const BRIEF_READING: Duration = Duration::from_secs(12);
 /// No client is given longer for the notices between two pings.
 const LONGEST_READING: Duration = Duration::from_secs(60);
+/// A byte of a frame takes so long on the narrowest link that is promised any, of 100 kbit/s.
+const SLOWEST_FRAME_BYTE: Duration = Duration::from_micros(80);
 /// These pings count from 1 to this. Higher ones are the pacer's.
 pub(crate) const LAST_PING: u32 = 127;
 
@@ -39,6 +41,9 @@ pub(crate) struct RoundTrip {
     /// Its strikes since it last said anything. They are absent until it is known to answer pings.
     strikes: Option<u8>,
     next_strike: Moment,
+    /// The bytes of frames since the last ping, and the most between any two that it may have yet to read.
+    frame_bytes: u32,
+    longest_frame_run: u32,
 }
 
 impl RoundTrip {
@@ -52,6 +57,8 @@ impl RoundTrip {
             next_ping: now + FIRST_PING_AFTER,
             strikes: None,
             next_strike: now,
+            frame_bytes: 0,
+            longest_frame_run: 0,
         }
     }
 
@@ -73,10 +80,16 @@ impl RoundTrip {
         (self.sent_at, self.next_ping) = (None, now);
     }
 
+    /// A frame of so many `bytes` is about to be sent. Call it before any ping is added to that.
+    pub fn note_frame(&mut self, bytes: usize) {
+        self.frame_bytes = self.frame_bytes.saturating_add(bytes as u32);
+        self.longest_frame_run = self.longest_frame_run.max(self.frame_bytes);
+    }
+
     /// Adds a ping to a notice that is about to be sent, if one is due.
     pub fn ping(&mut self, now: Moment, notice: &mut Notice) {
         if self.is_due(now) {
-            self.last_ping = self.last_ping % LAST_PING + 1;
+            (self.last_ping, self.frame_bytes) = (self.last_ping % LAST_PING + 1, 0);
             (notice.ping, self.sent_at, self.next_ping) =
                 (self.last_ping, Some(now), now + PING_EVERY);
         }
@@ -116,6 +129,7 @@ impl RoundTrip {
 
     /// Whether it should answer pings, and doesn't, though it has had this much more time to read up to one.
     pub fn is_dead(&self, reading: Duration) -> bool {
+        let reading = reading + SLOWEST_FRAME_BYTE * self.longest_frame_run;
         let more = time_for_reading(reading).as_secs() / STRIKE_EVERY.as_secs();
         self.strikes >= Some(MOST_STRIKES + more as u8)
     }
@@ -131,6 +145,7 @@ impl RoundTrip {
     /// away, write them more frames, and stay late for that reason alone.
     pub fn handle_pong(&mut self, now: Moment, ping: u32, is_late: bool) -> Option<Duration> {
         let then = self.sent_at.take_if(|_| ping == self.last_ping)?;
+        self.longest_frame_run = self.frame_bytes;
         if !is_late {
             self.samples = Some([self.samples.map_or(now - then, |[_, newer]| newer), now - then]);
             self.has_believed_a_pong = true;
@@ -145,17 +160,28 @@ impl RoundTrip {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_silent_client_is_given_up_though_every_ping_rides_on_a_frame() {
+    /// In which tenth of a second a silent client is given up, if it is sent so many `bytes` at once, and then small frames.
+    fn given_up_after(bytes: usize) -> Option<u64> {
         let mut round_trip = RoundTrip::new(Moment(0), Duration::ZERO);
         round_trip.expect_answers();
-        let is_dead_by = |tenth: &u64| {
+        round_trip.note_frame(bytes);
+        (0..600).find(|tenth| {
             let now = Moment(tenth * 100_000);
+            round_trip.note_frame(100);
             round_trip.ping(now, &mut Notice::default());
             assert!(!round_trip.probe(now, &mut Notice::default()));
             round_trip.is_dead(Duration::ZERO)
-        };
-        assert_eq!((0..600).find(is_dead_by), Some(190));
+        })
+    }
+
+    #[test]
+    fn a_silent_client_is_given_up_though_every_ping_rides_on_a_frame() {
+        assert_eq!(given_up_after(0), Some(190));
+    }
+
+    #[test]
+    fn it_has_time_to_read_the_frames_ahead_of_a_ping_at_100_kbit_a_second() {
+        assert_eq!(given_up_after(400_000), Some(490));
     }
 
     #[test]

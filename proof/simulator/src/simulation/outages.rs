@@ -190,8 +190,11 @@ impl Simulation<'_> {
             }
             // It has happened since the last glance.
             let earliest = Moment(now.0.saturating_sub(GLANCE.as_micros() as u64));
-            let due = *outages.majority_lost_at.entry(region).or_insert(earliest) + NEWS_LOST_AFTER;
-            if due <= now {
+            let lost_at = *outages.majority_lost_at.entry(region).or_insert(earliest);
+            // After a forced recovery it may run without them.
+            let may_run = self.operator.forced.as_ref().is_some_and(|it| *it.end() >= lost_at);
+            let due = lost_at + NEWS_LOST_AFTER;
+            if due <= now && !may_run {
                 prolong(&mut outages.vacancies, region, [due, now]);
             }
         }
