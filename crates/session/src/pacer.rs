@@ -85,6 +85,8 @@ struct Timed {
     sent_at: Moment,
     /// Its bytes, and those of all frames since.
     bytes: usize,
+    /// Those of the unreported frames before it.
+    bytes_ahead: usize,
     /// Otherwise its report waits for the client's next move.
     is_asked_for: bool,
 }
@@ -107,6 +109,8 @@ struct Flight {
     count: u64,
     frames: usize,
     bytes: usize,
+    /// Those of earlier frames that it waits behind, and that no flight has.
+    bytes_ahead: usize,
     /// When the first was sent.
     sent_at: Moment,
 }
@@ -163,7 +167,7 @@ impl Pacer {
     /// and the longest `run` of notices between two pings.
     pub fn has_stopped_reading(&self, now: Moment, run: Duration) -> bool {
         let State::Paced(paced) = &self.state else { return false };
-        let bytes = paced.in_flight.front().map_or(0, |it| it.bytes);
+        let bytes = paced.in_flight.front().map_or(0, |it| it.bytes + it.bytes_ahead);
         let passage = Duration::from_secs_f32(bytes as f32 / LEAST_BUDGET_BYTES_PER_S);
         let silence = paced.silence(now).min(now - paced.read_at);
         silence > timing::MAX_BACKED_UP + passage + time_for_reading(run)
@@ -188,6 +192,7 @@ impl Pacer {
                         count: self.sent,
                         frames: 1,
                         bytes,
+                        bytes_ahead: 0,
                         sent_at: now,
                     });
                 }
@@ -199,7 +204,9 @@ impl Pacer {
                 let is_wanted = self.sent == 1 || timed.map_or(*late_in_a_row > 0, is_quiet);
                 let is_asked_for = is_wanted && notice.ping == 0;
                 if is_asked_for || timed.is_none() {
-                    *timed = Some(Timed { count: self.sent, sent_at: now, bytes, is_asked_for });
+                    let (count, bytes_ahead) =
+                        (self.sent, timed.map_or(0, |it| it.bytes + it.bytes_ahead));
+                    *timed = Some(Timed { count, sent_at: now, bytes, bytes_ahead, is_asked_for });
                 } else if let Some(timed) = timed {
                     timed.bytes += bytes;
                 }
@@ -300,10 +307,11 @@ impl Pacer {
                     it.is_asked_for && now - it.sent_at > self.round_trip + OVERDUE_AFTER
                 };
                 if *late_in_a_row >= LATE_IN_A_ROW || timed.is_some_and(is_overdue) {
-                    let since_timed = timed.map(|Timed { count, sent_at, bytes, .. }| {
-                        let frames = (self.sent + 1 - count) as usize;
-                        Flight { count: self.sent, frames, bytes, sent_at }
-                    });
+                    let since_timed =
+                        timed.map(|Timed { count, sent_at, bytes, bytes_ahead, .. }| {
+                            let frames = (self.sent + 1 - count) as usize;
+                            Flight { count: self.sent, frames, bytes, bytes_ahead, sent_at }
+                        });
                     let (in_flight, throughput) =
                         (since_timed.into_iter().collect(), Throughput::default());
                     self.state = State::Paced(Box::new(Paced {

@@ -183,6 +183,18 @@ fn a_client_that_reports_nothing_still_has_a_small_frame_in_every_second_until_i
 }
 
 #[test]
+fn a_client_has_time_for_a_large_frame_that_went_ahead_of_the_one_it_was_asked_to_report() {
+    let (mut pacer, at) = (Pacer::new(Reporting::Reports, ms(20)), |it| Moment(0) + ms(it));
+    pacer.note_frame(at(0), 100, &mut Notice::default());
+    pacer.handle_report(at(20), 1, None).unwrap();
+    pacer.note_frame(at(1000), 200_000, &mut Notice::default());
+    pacer.note_frame(at(1200), 100, &mut Notice::default());
+    pacer.review(at(2000), &mut Notice::default());
+    assert!(pacer.is_paced());
+    assert_eq!([30_000, 90_000].map(|it| pacer.has_stopped_reading(at(it), ms(0))), [false, true]);
+}
+
+#[test]
 fn a_client_that_stops_answering_pings_is_not_starved() {
     let mut scene = Scene::new(Reporting::Silent, 20);
     scene.run(5);
