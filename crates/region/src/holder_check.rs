@@ -8,10 +8,7 @@
 //! The holder may come back while the answer is on its way. So its login waits until it is heard that those terms have
 //! ended. No region may keep it waiting for long, so an answer that is too old ends nothing, and the login waits no longer.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use meridian_world::{ObjectId, RegionId, Stamp, Tenure, Version};
 use serde::{Deserialize, Serialize};
@@ -60,9 +57,9 @@ enum Stage {
 /// What the record of an avatar that is logged out keeps of the answers that have said so.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Endings {
-    /// The terms that they may yet end, while the `lease` lasts.
-    terms: BTreeSet<Held>,
-    lease: Lease,
+    /// The terms that they may yet end, and for how long. Each has its own lease, or answers about others would keep
+    /// alive one whose answer was lost.
+    terms: BTreeMap<Held, Lease>,
     /// When the last was given.
     pub answered_at: Stamp,
     /// While this lasts a login is waiting, and no more are given.
@@ -72,7 +69,7 @@ pub(crate) struct Endings {
 /// Whether a login as `avatar` must wait.
 pub(crate) fn delays_login(commit: &mut Commit<impl Effects>, avatar: ObjectId) -> bool {
     let (now, endings) = (commit.uptime, &mut commit.forest[avatar].links_mut().endings);
-    endings.take_if(|it| !it.lease.holds(now));
+    endings.take_if(|it| !it.terms.values().any(|lease| lease.holds(now)));
     endings.iter_mut().for_each(|it| it.turn = Some(Lease::new(now, LOGINS_TURN_MS)));
     endings.is_some()
 }
@@ -113,7 +110,7 @@ impl HolderCheck {
             Stage::Gone(_) => self.end_tenures(commit),
             Stage::Ended if commit.forest.get(self.avatar).is_some_and(|it| it.links.is_some()) => {
                 let endings = &mut commit.forest[self.avatar].links_mut().endings;
-                endings.iter_mut().for_each(|it| it.terms.retain(|it| !self.held.contains(it)));
+                endings.iter_mut().for_each(|it| it.terms.retain(|it, _| !self.held.contains(it)));
                 endings.take_if(|it| it.terms.is_empty());
             }
             Stage::Ended => {}
@@ -131,10 +128,10 @@ impl HolderCheck {
         if endings.as_ref().and_then(|it| it.turn).is_some_and(|it| it.holds(now)) {
             return;
         }
-        let earlier = endings.take().filter(|it| it.lease.holds(now));
-        let terms = earlier.into_iter().flat_map(|it| it.terms).chain(self.held.clone()).collect();
-        let lease = Lease::new(now, LONGEST_WAIT_MS);
-        *endings = Some(Box::new(Endings { terms, lease, answered_at, turn: None }));
+        let mut terms = endings.take().map(|it| it.terms).unwrap_or_default();
+        terms.retain(|_, lease| lease.holds(now));
+        terms.extend(self.held.iter().map(|&it| (it, Lease::new(now, LONGEST_WAIT_MS))));
+        *endings = Some(Box::new(Endings { terms, answered_at, turn: None }));
         self.reply(Stage::Gone(answered_at), commit);
     }
 
