@@ -291,6 +291,20 @@ fn checks_whose_answers_are_all_lost_do_not_keep_a_login_waiting() {
 }
 
 #[test]
+fn answers_about_later_terms_do_not_prolong_the_wait_for_one_that_was_lost() {
+    let regions = &mut after([create_in(away_from_bob()), give(BOB, away_from_bob())]);
+    answer_about_bob(regions).unwrap();
+    serve(regions, 8, change(1, give(ADA, away_from_bob())));
+    serve(regions, 8, change(2, give(BOB, away_from_bob())));
+    let_pass(regions, 2000);
+    let answer = answer_about_bob(regions).unwrap();
+    let receipt = hop(regions, answer).unwrap();
+    hop(regions, receipt);
+    let_pass(regions, 501);
+    assert!(bob_gets_in(regions));
+}
+
+#[test]
 fn a_holder_that_stays_logged_out_does_not_keep_its_term_by_using_it() {
     let regions = &mut after([create_in(away_from_bob()), give(BOB, away_from_bob())]);
     let answer = answer_about_bob(regions).unwrap();
