@@ -45,7 +45,11 @@ impl<E: Effects> Serving<'_, '_, E> {
         let born = Batch::born(self.heading.sent, submission.age_ms);
         let (submission, player) = (&*submission, player.as_ref());
         let attempt = Attempt { writer, submission, player, replaced: None, born };
-        if !is_unhindered(attempt, record) {
+        // Anything that hangs from it may have been summoned to stay.
+        let leaves = |place| land.region_at(place) != *here;
+        if !is_unhindered(attempt, record)
+            || !record.children().is_empty() && attempt.edit().place().is_some_and(leaves)
+        {
             return None;
         }
         record.refuse_before(horizon.stamp());

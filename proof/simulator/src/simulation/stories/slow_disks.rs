@@ -205,15 +205,10 @@ fn three_servers_go_on_within_5_s_of_a_crash_beside_slow_disks() {
 
 /// That takes the write that is under way, the one that opens the region, and the change's own.
 #[test]
-#[should_panic(expected = "known issue H22")]
 fn and_serve_their_next_change_by_then() {
     let pauses_ms = [&[1][..], &[2], &[1, 2]]
         .map(|slow| longest_pause_among_three_ms(slow, |it| it.counters().requests));
-    assert!(
-        pauses_ms[0].max(pauses_ms[1]) <= 5000 && pauses_ms[2] <= 3 * 1800 + 500,
-        "{pauses_ms:?}"
-    );
-    assert!(pauses_ms[2] <= 5000, "known issue H22: {pauses_ms:?}");
+    assert!(pauses_ms.iter().all(|&it| it <= 5000), "{pauses_ms:?}");
 }
 
 /// The deadlines that three servers miss beside a disk of 25 to 100 ms, if the stage's owner `is_killed` or not.
