@@ -1690,3 +1690,11 @@ A model that wrote none of those changes read them, and ran nothing. All that is
 | The tests of cuts | They take each owner's longest pause, so repeated pauses now pass. **Not narrowed** |
 | The benchmark of intake | It times only a job's longest part, and leaves out a collection's publishing |
 | `known-failures.txt` | It has gained fresh seeds that had no row here. Most are under D2 and D3, and those of D3 were not all traced |
+
+## After the merge of those changes
+
+| test | change |
+| --- | --- |
+| The simulator's audit of `UNAVAILABLE` | **Asks less.** A move may need a part that is away unheard, if that part's place is locked. `910100337 --rules --economy --instances` came to such a move: we printed both judgements, which were "made" without the part and `RESERVED` with it |
+| `and_serve_their_next_change_by_then` | It passes, so it is a plain test |
+| `known-failures.txt` | `400000635`, `400030935` and `962000423` pass. `15300012`, `962000455` and `970033132` are known to fail. None of those three was in a list at a11ccadf |

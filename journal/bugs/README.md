@@ -197,6 +197,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [W341](w341-an-extra-frame-goes-back.md) | An extra frame brings back an object that the viewer has seen deleted. | fixed | `view` |
 | [W350](w350-journal-blames-the-world-for-an-absent-child.md) | The journal lists a service's deletion of an absent child as the world's. | fixed | `region` |
 | [H370](h370-no-frames-beside-two-stopped-regions.md) | After a power cut, a viewer of a running region gets no frames. | fixed | `feed`, `region`, `simulator` |
+| | [A lost answer about control delays a much later login](a-lost-answer-delays-a-much-later-login.md). | fixed | `region` |
 | **Security** | | | |
 | [S1](s1-forged-parents.md) | One player froze other players' views with false parents in a Watch. | fixed | `node`, `view`, `world` |
 | [S2](s2-revoked-layer-in-a-split.md) | A revoked layer stayed open for as long as a split lasted. | fixed | `node`, `view-server` |
@@ -315,6 +316,7 @@ Before you change a crate, search this page for its name. The last column has th
 | [H351](h351-waiting-deals-block-all-deals.md) | Deals that wait for a stopped region block all of a service's deals. | fixed | |
 | [H309](h309-thin-servers-never-start.md) | Hundreds of thin servers never start. | fixed | `directory` |
 | [H352](h352-a-rollback-cannot-run-in-a-pod.md) | A rollback can't be run in a pod. | fixed | `cli` |
+| [H353](h353-a-teleport-on-a-slow-link-is-closed.md) | A player on a slow link is closed as she reads a heavy place. | fixed | `session` |
 | **Deadlines, and other promises** | | | |
 | [D1](d1-attachments-wait-a-step-at-each-hop.md) | Attachments missed the 250 ms on an idle cluster. | partly fixed | `gateway`, `host`, `simulator` |
 | [D2](d2-mutual-attachments.md) | Roots that attach to each other passed on the way. | partly fixed | `checker`, `region`, `simulator` |

@@ -361,6 +361,15 @@ impl Simulation<'_> {
         if may_delete_or_hide(&refused.change) {
             ids.extend(stock.excursions.unheard_below(refused.change.id, refused.at));
         }
+        // A part whose place is locked forbids the move if it comes back, and doesn't if it has gone.
+        if refused.change.edit.place().is_some() {
+            let is_locked = |it: &ObjectId| {
+                stock.object(*it).is_some_and(|it| it.data.extras().rules.reserved.place)
+            };
+            ids.extend(
+                stock.excursions.unheard_below(refused.change.id, refused.at).filter(is_locked),
+            );
+        }
         let visited = |id: &ObjectId| self.commits.stock.visits.regions_since(*id, Moment(since));
         regions.extend(ids.iter().flat_map(visited).chain(ids.iter().map(|&it| land.home_of(it))));
         regions
