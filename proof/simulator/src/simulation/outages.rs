@@ -311,11 +311,16 @@ impl Simulation<'_> {
         own: &[Submitted],
         what: &str,
     ) -> Option<String> {
-        let (outages, mut needed) = (&self.clients.outages, self.regions_needed(refused, own));
+        let (outages, mut needed) =
+            (&self.clients.outages, self.regions_needed(client, refused, own));
         // A change needs word that the session still has its avatar, as a change to that would bring. A read doesn't.
         if let Some((id, _)) = self.scenario.roles[client].avatar.filter(|_| refused.sequence > 0) {
             let change = Change { id, edit: Edit::Update(Default::default()), expected: None };
-            needed.extend(self.regions_needed(&Submitted { change, url: None, ..*refused }, own));
+            needed.extend(self.regions_needed(
+                client,
+                &Submitted { change, url: None, ..*refused },
+                own,
+            ));
         }
         let had_stopped = |&region: &RegionId| {
             outages.last_stopped.get(&(client, region)).is_some_and(|&at| at + GLANCE >= refused.at)
@@ -331,7 +336,12 @@ impl Simulation<'_> {
 
     /// The regions of its object and of that one's home. It also waits for the `earlier` changes to
     /// its object, and so for all that those need: their destinations, and their parents.
-    fn regions_needed(&self, refused: &Submitted, earlier: &[Submitted]) -> BTreeSet<RegionId> {
+    fn regions_needed(
+        &self,
+        client: usize,
+        refused: &Submitted,
+        earlier: &[Submitted],
+    ) -> BTreeSet<RegionId> {
         let land = self.scenario.world.land;
         if let Some(forced) = &self.operator.forced
             && !self.commits.stock.censuses.have_settled_in(*forced.end()..refused.at)
@@ -349,9 +359,14 @@ impl Simulation<'_> {
             }
         }
         let stock = &self.commits.stock;
+        // A part whose place is locked forbids a player's move if it comes back, and doesn't if it has gone.
+        let is_a_players_move = self.scenario.roles[client].grant.is_some()
+            && matches!(&refused.change.edit, Edit::Update(patch) if patch.place.is_some());
+        let is_locked =
+            |id| stock.object(id).is_some_and(|it| it.data.extras().rules.reserved.place);
         for (parent, child) in stock.excursions.unheard_since(refused.at) {
             let above = successors(Some(parent), |&it| stock.object(it)?.data.parent());
-            if may_delete_or_hide(&refused.change)
+            if (may_delete_or_hide(&refused.change) || is_a_players_move && is_locked(child))
                 && above.take(MAX_GROUP_DEPTH).any(|it| it == refused.change.id)
             {
                 ids.insert(child);
@@ -360,15 +375,6 @@ impl Simulation<'_> {
         // What lacked the word may have come off its ancestors before the refusal was read.
         if may_delete_or_hide(&refused.change) {
             ids.extend(stock.excursions.unheard_below(refused.change.id, refused.at));
-        }
-        // A part whose place is locked forbids the move if it comes back, and doesn't if it has gone.
-        if refused.change.edit.place().is_some() {
-            let is_locked = |it: &ObjectId| {
-                stock.object(*it).is_some_and(|it| it.data.extras().rules.reserved.place)
-            };
-            ids.extend(
-                stock.excursions.unheard_below(refused.change.id, refused.at).filter(is_locked),
-            );
         }
         let visited = |id: &ObjectId| self.commits.stock.visits.regions_since(*id, Moment(since));
         regions.extend(ids.iter().flat_map(visited).chain(ids.iter().map(|&it| land.home_of(it))));

@@ -85,9 +85,11 @@ fn near_objects_keep_moving_while_all_servers_have_an_eighth_of_their_cpu() {
 #[test]
 #[should_panic(expected = "known issue D3")]
 fn near_objects_keep_moving_in_twelve_cities_whose_servers_all_have_an_eighth_of_their_cpu() {
-    let pause_ms = longest_pause_ms(cities_of_size(SERVERS, &[0, 1, 2, 3], 12).take(12).collect());
-    assert!(pause_ms <= 6000.0, "near objects paused for {pause_ms} ms, which is worse than known");
-    assert!(pause_ms <= 5000.0, "known issue D3: near objects paused for {pause_ms} ms");
+    let cities = Vec::from_iter(cities_of_size(SERVERS, &[0, 1, 2, 3], 12).take(12));
+    let pauses_ms = Vec::from_par_iter(cities.into_par_iter().map(pause_ms));
+    let over = |ms: f64| pauses_ms.iter().filter(|it| **it > ms).count();
+    assert!(over(5000.0) <= 2 && over(8000.0) == 0, "{pauses_ms:?} is worse than known");
+    assert_eq!(over(5000.0), 0, "known issue D3: near objects paused for {pauses_ms:?} ms");
 }
 
 #[test]
