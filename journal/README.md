@@ -199,6 +199,7 @@ Not every rival was built, so the last column says what each choice rests on.
 | [The full size, again](the-full-size-again.md) | Where the time goes in three more runs. The city missed one deadline in 900, and then one in 14 on worse machines. Nine in ten misses go through machines that lose CPU. | measured |
 | [Evening a team out](evening-a-team-out.md) | Moves that aren't pressing are paced by the size of their sets, so a returning server makes nobody late. | measured |
 | [Views that settle](views-that-settle.md) | Only a wrong patch is put right, and a team evens itself out as fast as its slack allows. | measured |
+| [The full size in slowed time](the-full-size-in-slowed-time.md) | With the crowd's owner killed it misses 724 deadlines, all as that server returns. | measured in one run |
 | [The full size, with seats](the-full-size-with-seats.md) | Where the time goes in two more runs. On equally robbed machines the city misses a seventh as many deadlines, and is still invalid. | measured in single runs |
 | [Crowds, measured again](crowds-measured-again.md) | A concert's failover is clean on a fast machine, and takes 5 to 7 s on a slower one. What stands in the way of each goal. | measured |
 | [Overdue beats](overdue-beats.md) | A step serves the most overdue viewers while it has time, and none is faked. Having distant objects give way sooner failed. | measured in single runs |

@@ -1697,5 +1697,5 @@ A model that wrote none of those changes read them, and ran nothing. All that is
 | --- | --- |
 | The simulator's audit of `UNAVAILABLE` | **Asks less.** A player's move may need a part that is away unheard, if that part's place is locked. A second reader found the dependency true, and had it narrowed to players' updates. It still excuses a locked part that a guest carries, and has no scripted test. `910100337 --rules --economy --instances` came to such a move: we printed both judgements, which were "made" without the part and `RESERVED` with it |
 | `and_serve_their_next_change_by_then` | It passes, so it is a plain test |
-| `known-failures.txt` | `400000635`, `400030935` and `962000423` pass. `15300012`, `962000455` and `970033132` are known to fail. None of those three was in a list at a11ccadf |
+| `known-failures.txt` | `400000635`, `400030935` and `962000423` pass. `15300012`, `962000455`, `970140126` and `971000306` are known to fail, and the last two were not traced. None of those was in a list at a11ccadf. Five more fresh seeds failed on earlier builds and now pass, which may be luck |
 | The new story of twelve cities at an eighth of their CPU | Its cap on the worst city was 6 s, from a build on which that was 5.2. After the merge it was 6.6. Of 48 cities, 10 pause for over 5 s and the worst for 7.2; without the overdue beats, 8 and 7.4. So the cap was luck. **It is now 8 s, which asks less**, and at most two of the twelve may pass 5 s, which asks more. No second reader has seen this |

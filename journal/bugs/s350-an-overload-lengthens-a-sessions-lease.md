@@ -25,3 +25,6 @@ Sixty seeds of `--overload` gave the very same counts and pauses before and afte
 | runs with a pause that lasted over 7 s beyond the fault's end | 0 | 2 |
 
 We didn't trace those twelve. Three of a tester's eight such runs of the earlier program had eleven. In both slow recoveries the machine had no core to spare, and seven runs can't tell that from the fix.
+
+**A model tester of the fix** found that the old program made five changes of a replaced session, and the new one none of 606. No other session was refused.
+In four pairs of deep overloads, changes to other objects waited longer: 3.9 to 4.7 s at the median, against 2.8 to 3.5. The machine was busy, and avatars' own changes were slower too in three pairs.

@@ -19,3 +19,5 @@ It now takes those steps once more after a wait for a stopped region, which cost
 
 **A deal that was over before the recovery keeps its outcome**, if it is sent again. The same tester showed that, and our guide had claimed more. It is a confirmed change that the operator chose to lose, like any other.
 A closed outcome names no parts, so a keeper could only doubt all of its last hour. A game that replays its orders after a disaster would then get `FORGOTTEN` for every one, and an hour later pay each again. We judged that worse, and narrowed the guide's sentence.
+
+A model tester of that fix showed its price. The time of a loss is kept for the whole world, so a deal that has waited through any lossy recovery is answered `FORGOTTEN` even if it is whole, and may name a part whose region never stopped.

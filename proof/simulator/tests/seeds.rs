@@ -65,6 +65,15 @@ fn every_seed_that_was_late_passes_or_fails_as_it_is_known_to() {
     assert!(surprises.is_empty(), "the top of known-failures.txt says what to do: {surprises:#?}");
 }
 
+/// The list of known failures takes no refusal.
+#[test]
+#[should_panic(expected = "known issue H340: 970033132 --hostile: refused => only missed")]
+fn a_replaced_session_whose_second_login_is_refused_ends_promptly() {
+    if let Some(failure) = Failure::of("970033132 --hostile".parse().unwrap()) {
+        panic!("known issue H340: {failure}");
+    }
+}
+
 #[test]
 fn every_known_failure_is_run_and_is_tied_to_a_known_issue() {
     let open_bugs = include_str!("../../../docs/reference/open-bugs.md");
